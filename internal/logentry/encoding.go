@@ -1,0 +1,69 @@
+// Package logentry defines what stores, gateways and the vault share: the entries of a shard's
+// history, their hash chain, and the keys and values of rows.
+package logentry
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+)
+
+// FormatVersion is the first byte of every encoded entry. It also covers row keys and values.
+const FormatVersion = 1
+
+// ErrChainMismatch reports an entry that does not directly follow a position.
+var ErrChainMismatch = errors.New("entry does not extend the hash chain")
+
+// Encode returns FormatVersion followed by the entry's protobuf form. The hash chain covers exactly
+// these bytes, so they are stored and forwarded unchanged, never encoded again.
+func Encode(entry *Entry) []byte {
+	encoded := make([]byte, 1+entry.SizeVT())
+	encoded[0] = FormatVersion
+	if _, err := entry.MarshalToSizedBufferVT(encoded[1:]); err != nil {
+		panic(fmt.Sprintf("encode entry: sequence=%d: %v", entry.GetSequence(), err))
+	}
+	return encoded
+}
+
+// Decode parses an encoded entry. The result's strings and byte slices alias encoded.
+func Decode(encoded []byte) (*Entry, error) {
+	if len(encoded) == 0 || encoded[0] != FormatVersion {
+		return nil, fmt.Errorf("decode entry: version=%v, expected %d", encoded[:min(len(encoded), 1)], FormatVersion)
+	}
+	entry := new(Entry)
+	if err := entry.UnmarshalVTUnsafe(encoded[1:]); err != nil {
+		return nil, fmt.Errorf("decode entry: %w", err)
+	}
+	for index, mutation := range entry.GetMutations() {
+		if len(mutation.GetKey()) == 0 {
+			return nil, fmt.Errorf("decode entry: sequence=%d mutation=%d has an empty key", entry.GetSequence(), index)
+		}
+	}
+	return entry, nil
+}
+
+// GenesisPosition returns the position of an empty shard. Its hash binds the history to one shard of
+// one cluster.
+func GenesisPosition(clusterID string, shard uint32) *Position {
+	hash := sha256.Sum256(fmt.Appendf(nil, "tessaly history %d %s %d", FormatVersion, clusterID, shard))
+	return &Position{Hash: hash[:]}
+}
+
+// Advance returns the position after entry, whose encoded form is encoded. It returns an error that
+// wraps ErrChainMismatch unless the entry directly follows p.
+func (p *Position) Advance(entry *Entry, encoded []byte) (*Position, error) {
+	if entry.GetSequence() != p.GetSequence()+1 || entry.GetCommitTime() <= p.GetCommitTime() ||
+		!bytes.Equal(entry.GetPreviousHash(), p.GetHash()) {
+		return nil, fmt.Errorf("%w: entry has sequence=%d commit_time=%d previous_hash=%x, position has sequence=%d commit_time=%d hash=%x",
+			ErrChainMismatch, entry.GetSequence(), entry.GetCommitTime(), entry.GetPreviousHash(),
+			p.GetSequence(), p.GetCommitTime(), p.GetHash())
+	}
+	hash := sha256.Sum256(encoded)
+	return &Position{Sequence: entry.GetSequence(), CommitTime: entry.GetCommitTime(), Hash: hash[:]}, nil
+}
+
+// AffectsValidity reports whether gateways need the mutation.
+func (m *Mutation) AffectsValidity() bool {
+	return KindOf(m.GetKey()) < FirstNonValidityKind && !m.GetValidityUnchanged()
+}

@@ -1,0 +1,154 @@
+package logentry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tessaly/registry/internal/token"
+)
+
+// Kind is the first byte of a row key. The values are part of the disk format.
+type Kind byte
+
+// In the key layouts, "owner" is the account name, a zero byte and the 8-byte UID. Names contain no
+// zero byte, so the keys of each kind that starts with a name are in name order. Integers are big-endian.
+const (
+	// KindWatermark has no further key bytes and holds a WatermarkRow.
+	KindWatermark Kind = 0x01
+	// KindPrefixRevocation is keyed by prefix and holds a RevocationRow that covers tokens.
+	KindPrefixRevocation Kind = 0x02
+	// KindAccountRevocation is keyed by name and holds a RevocationRow that covers account UIDs.
+	KindAccountRevocation Kind = 0x03
+	// KindAccountTokensRevocation is keyed by name and holds a RevocationRow that covers tokens.
+	KindAccountTokensRevocation Kind = 0x04
+	// KindTokenRevocation is keyed by token ID and holds a RevocationRow.
+	KindTokenRevocation Kind = 0x05
+	// KindAccount is keyed by name and holds an AccountRow.
+	KindAccount Kind = 0x06
+	// KindToken is keyed by owner and token ID, and holds a TokenRow.
+	KindToken Kind = 0x07
+
+	// KindAccountDocument is keyed by owner and holds a compressed document.
+	KindAccountDocument Kind = 0x10
+	// KindTokenDocument is keyed by owner and token ID, and holds a compressed document.
+	KindTokenDocument Kind = 0x11
+
+	// KindTokenMarker is keyed by token ID and holds a TokenMarkerRow. It locates the token's rows, and
+	// stays until the watermark passes it, so that an ID is issued at most once.
+	KindTokenMarker Kind = 0x20
+	// KindDeletedAccount is keyed by the 8-byte deletion time and owner, and is empty. It schedules the
+	// sweep of the account's remaining rows.
+	KindDeletedAccount Kind = 0x21
+	// KindRequest holds the result of a request that had a request ID. Package registry defines it.
+	KindRequest Kind = 0x22
+	// KindQuota counts a principal's revocations of never-issued IDs. Package registry defines it.
+	KindQuota Kind = 0x23
+	// KindRoster has no further key bytes and holds a RosterRow.
+	KindRoster Kind = 0x24
+)
+
+// FirstNonValidityKind bounds the kinds that a check reads: they are exactly those below it.
+const FirstNonValidityKind Kind = 0x10
+
+const uidSize = 8
+
+// KindOf returns the kind of a non-empty key.
+func KindOf(key []byte) Kind { return Kind(key[0]) }
+
+// IsRestorable reports whether a restore may write rows of this kind.
+func (k Kind) IsRestorable() bool {
+	return k == KindAccount || k == KindToken || k == KindAccountDocument || k == KindTokenDocument
+}
+
+// Key is a decoded row key. Fields that its kind does not have are zero.
+type Key struct {
+	Kind Kind
+	// Name is the account name or prefix. It aliases the parsed bytes.
+	Name    []byte
+	UID     uint64
+	TokenID token.ID
+	// DeleteTime is in Unix nanoseconds.
+	DeleteTime int64
+}
+
+// SingletonKey returns the key of a kind that has one row per shard.
+func SingletonKey(kind Kind) []byte { return []byte{byte(kind)} }
+
+// NameKey returns the key of a kind that is keyed by name or prefix.
+func NameKey(kind Kind, name string) []byte {
+	return append(append(make([]byte, 0, 1+len(name)), byte(kind)), name...)
+}
+
+// IDKey returns the key of a kind that is keyed by token ID.
+func IDKey(kind Kind, id token.ID) []byte {
+	return append(append(make([]byte, 0, 1+token.IDSize), byte(kind)), id[:]...)
+}
+
+// OwnerKey returns the key of an account document, or the common prefix of an account's token keys.
+func OwnerKey(kind Kind, name string, uid uint64) []byte {
+	return appendOwner(append(make([]byte, 0, 2+len(name)+uidSize+token.IDSize), byte(kind)), name, uid)
+}
+
+// TokenKey returns the key of a token or a token document.
+func TokenKey(kind Kind, name string, uid uint64, id token.ID) []byte {
+	return append(OwnerKey(kind, name, uid), id[:]...)
+}
+
+// DeletedAccountKey returns the key of a KindDeletedAccount row.
+func DeletedAccountKey(deleteTime int64, name string, uid uint64) []byte {
+	return appendOwner(binary.BigEndian.AppendUint64(SingletonKey(KindDeletedAccount), uint64(deleteTime)), name, uid)
+}
+
+func appendOwner(key []byte, name string, uid uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(key, name...), 0), uid)
+}
+
+// PrefixEnd returns the smallest key above every key that starts with prefix, or nil if there is none.
+func PrefixEnd(prefix []byte) []byte {
+	for index := len(prefix) - 1; index >= 0; index-- {
+		if prefix[index] != 0xff {
+			return append(bytes.Clone(prefix[:index]), prefix[index]+1)
+		}
+	}
+	return nil
+}
+
+// ParseKey decodes a key. For kinds whose layout this package does not define, it sets only Kind.
+func ParseKey(encoded []byte) (Key, error) {
+	if len(encoded) == 0 {
+		return Key{}, fmt.Errorf("parse row key: length=0")
+	}
+	key, rest, ok := Key{Kind: KindOf(encoded)}, encoded[1:], true
+	switch key.Kind {
+	case KindPrefixRevocation, KindAccountRevocation, KindAccountTokensRevocation, KindAccount:
+		key.Name = rest
+	case KindTokenRevocation, KindTokenMarker:
+		ok = copy(key.TokenID[:], rest) == token.IDSize && len(rest) == token.IDSize
+	case KindAccountDocument:
+		ok = key.parseOwner(rest)
+	case KindToken, KindTokenDocument:
+		ownerSize := len(rest) - token.IDSize
+		if ok = ownerSize > 0 && key.parseOwner(rest[:ownerSize]); ok {
+			key.TokenID = token.ID(rest[ownerSize:])
+		}
+	case KindDeletedAccount:
+		if ok = len(rest) > 8 && key.parseOwner(rest[8:]); ok {
+			key.DeleteTime = int64(binary.BigEndian.Uint64(rest))
+		}
+	default:
+	}
+	if !ok {
+		return Key{}, fmt.Errorf("parse row key: kind=%#x length=%d does not match the kind's layout", encoded[0], len(encoded))
+	}
+	return key, nil
+}
+
+func (k *Key) parseOwner(owner []byte) bool {
+	nameSize := len(owner) - uidSize - 1
+	if nameSize < 1 || owner[nameSize] != 0 {
+		return false
+	}
+	k.Name, k.UID = owner[:nameSize], binary.BigEndian.Uint64(owner[nameSize+1:])
+	return true
+}
