@@ -1,0 +1,86 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// ReservedScopePrefix starts every scope that grants access to the registry itself.
+const ReservedScopePrefix = "tessaly:"
+
+// IsReservedScope reports whether scope grants access to the registry itself.
+func IsReservedScope(scope string) bool { return strings.HasPrefix(scope, ReservedScopePrefix) }
+
+// AccountFacts is the state that decides whether one account UID is usable.
+type AccountFacts struct {
+	// Exists is true if the account row of the name has this UID.
+	Exists          bool
+	Disabled        bool
+	CreatedSequence uint64
+	// RevokedThrough is the sequence of the name's account revocation, or zero.
+	RevokedThrough uint64
+}
+
+// IsRevoked reports whether a revocation covers the existing account.
+func (f AccountFacts) IsRevoked() bool { return f.Exists && f.CreatedSequence <= f.RevokedThrough }
+
+// TokenFacts is the state that decides whether a token is valid, all read at one sequence.
+type TokenFacts struct {
+	Expiry    token.Expiry
+	Watermark token.Expiry
+	// Exists is true if the token row exists. Otherwise the fields after Revoked are ignored.
+	Exists bool
+	// Revoked is true if a revocation names the token's ID.
+	Revoked         bool
+	CreatedSequence uint64
+	// RevokedThrough is the highest sequence among the token revocations of the account's name and of
+	// its prefixes, or zero.
+	RevokedThrough uint64
+	Account        AccountFacts
+}
+
+// Decide applies the validity rule at time now, in Unix nanoseconds: the records allow the token and
+// no revocation matches. Expiry is tested first, so that the sweep changes no answer.
+func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
+	var reason tessalyv1.InvalidReason
+	switch {
+	case facts.Expiry <= facts.Watermark || int64(facts.Expiry)*1e9 <= now:
+		reason = tessalyv1.InvalidReason_INVALID_REASON_EXPIRED
+	case facts.Revoked:
+		reason = tessalyv1.InvalidReason_INVALID_REASON_REVOKED
+	case !facts.Exists:
+		reason = tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN
+	case facts.CreatedSequence <= max(facts.RevokedThrough, facts.Account.RevokedThrough) || facts.Account.IsRevoked():
+		// A token is newer than its account, so an account revocation that is newer than the token
+		// covers it even if the account row is gone.
+		reason = tessalyv1.InvalidReason_INVALID_REASON_REVOKED
+	case !facts.Account.Exists:
+		reason = tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED
+	case facts.Account.Disabled:
+		reason = tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DISABLED
+	default:
+		return tessalyv1.CheckResult_CHECK_RESULT_VALID, reason
+	}
+	return tessalyv1.CheckResult_CHECK_RESULT_INVALID, reason
+}
+
+// ComputeEffectiveScopes returns the scopes that a valid token grants: those of the account that the
+// token names or, if it names none, all but the reserved ones. The arguments are sorted. The result may
+// alias either, so the common cases allocate nothing.
+func ComputeEffectiveScopes(accountScopes, tokenScopes []string) []string {
+	scopes, isExcluded := accountScopes, IsReservedScope
+	if len(tokenScopes) > 0 {
+		scopes = tokenScopes
+		isExcluded = func(scope string) bool {
+			_, found := slices.BinarySearch(accountScopes, scope)
+			return !found
+		}
+	}
+	if !slices.ContainsFunc(scopes, isExcluded) {
+		return scopes
+	}
+	return slices.DeleteFunc(slices.Clone(scopes), isExcluded)
+}
