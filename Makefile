@@ -1,0 +1,49 @@
+GO ?= go
+LINT := $(GO) tool -modfile=tools/lint/go.mod golangci-lint
+BUF := $(GO) tool -modfile=tools/generate/go.mod buf
+RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
+
+.PHONY: build test test-race simulate integration lint generate verify release
+
+# Builds bin/tessaly.
+build:
+	$(GO) build -o bin/tessaly ./cmd/tessaly
+
+# Runs every test that needs only Go, including those on clusters of real processes.
+test:
+	$(GO) test ./...
+
+test-race:
+	$(GO) test -race -timeout 20m ./...
+
+# Runs the freshness simulation. `make simulate SEED=n` replays one seed.
+simulate:
+	TESSALY_SEED=$(SEED) $(GO) test -count=1 ./internal/freshness/...
+
+# Runs the packages that have tests with the build tag `integration`. These need other programs.
+integration:
+	@packages=$$(grep -rl --include='*_test.go' '^//go:build.*integration' . | sed 's|/[^/]*$$||' | sort -u); \
+	if [ -n "$$packages" ]; then set -x; $(GO) test -tags integration $$packages; fi
+
+lint:
+	$(GO) vet -tags integration ./...
+	$(LINT) run --allow-parallel-runners ./...
+
+# Regenerates the protobuf code.
+generate:
+	$(BUF) generate
+
+# Fails if the lint rules are violated, or if go.mod or the generated code is out of date.
+verify: lint generate
+	$(BUF) lint
+	$(GO) mod tidy -diff
+	git diff --exit-code -- '*.pb.go'
+
+# Writes one static binary per platform, and their checksums, to dist/.
+release:
+	rm -rf dist
+	for platform in $(RELEASE_PLATFORMS); do \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
+			$(GO) build -trimpath -o dist/tessaly-$${platform%/*}-$${platform#*/} ./cmd/tessaly || exit 1; \
+	done
+	cd dist && shasum -a 256 tessaly-* > SHA256SUMS
