@@ -1,0 +1,136 @@
+// Package keyring holds the vault's encryption and signing keys as Tink keysets.
+package keyring
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tink-crypto/tink-go/v2/aead"
+	"github.com/tink-crypto/tink-go/v2/insecurecleartextkeyset"
+	"github.com/tink-crypto/tink-go/v2/keyset"
+	tinkpb "github.com/tink-crypto/tink-go/v2/proto/tink_go_proto"
+	"github.com/tink-crypto/tink-go/v2/signature"
+	"github.com/tink-crypto/tink-go/v2/tink"
+)
+
+const formatVersion = 1
+
+// Keyring encrypts and signs with its primary keys, and decrypts and verifies with every key that it has
+// ever had. It is immutable and safe for concurrent use.
+type Keyring struct {
+	tink.AEAD
+	tink.Signer
+	tink.Verifier
+	encryption, signing *keyset.Handle
+}
+
+// keyFile is the JSON form of a Keyring. Both keysets are in Tink's cleartext JSON format.
+type keyFile struct {
+	Version    int             `json:"version"`
+	Encryption json.RawMessage `json:"encryption"`
+	Signing    json.RawMessage `json:"signing"`
+}
+
+// Generate returns a keyring with one AES-256-GCM key and one Ed25519 key.
+func Generate() (*Keyring, error) { return addPrimaryKeys(keyset.NewManager(), keyset.NewManager()) }
+
+// Rotate returns a keyring with the keys of k and new primary keys.
+func (k *Keyring) Rotate() (*Keyring, error) {
+	return addPrimaryKeys(keyset.NewManagerFromHandle(k.encryption), keyset.NewManagerFromHandle(k.signing))
+}
+
+// GetPrimaryKeyIDs returns the IDs of the keys that protect new objects.
+func (k *Keyring) GetPrimaryKeyIDs() (encryption, signing uint32) {
+	return k.encryption.KeysetInfo().GetPrimaryKeyId(), k.signing.KeysetInfo().GetPrimaryKeyId()
+}
+
+func addPrimaryKeys(encryptionManager, signingManager *keyset.Manager) (*Keyring, error) {
+	encryption, encryptionErr := addPrimaryKey(encryptionManager, aead.AES256GCMKeyTemplate())
+	signing, signingErr := addPrimaryKey(signingManager, signature.ED25519KeyTemplate())
+	if err := errors.Join(encryptionErr, signingErr); err != nil {
+		return nil, fmt.Errorf("generate keys: %w", err)
+	}
+	return newKeyring(encryption, signing)
+}
+
+func addPrimaryKey(manager *keyset.Manager, template *tinkpb.KeyTemplate) (*keyset.Handle, error) {
+	id, err := manager.Add(template)
+	if err != nil {
+		return nil, err
+	}
+	if err := manager.SetPrimary(id); err != nil {
+		return nil, err
+	}
+	return manager.Handle()
+}
+
+func newKeyring(encryption, signing *keyset.Handle) (*Keyring, error) {
+	public, err := signing.Public()
+	if err != nil {
+		return nil, fmt.Errorf("load signing keyset: %w", err)
+	}
+	cipher, cipherErr := aead.New(encryption)
+	signer, signerErr := signature.NewSigner(signing)
+	verifier, verifierErr := signature.NewVerifier(public)
+	if err := errors.Join(cipherErr, signerErr, verifierErr); err != nil {
+		return nil, fmt.Errorf("load keysets: %w", err)
+	}
+	return &Keyring{AEAD: cipher, Signer: signer, Verifier: verifier, encryption: encryption, signing: signing}, nil
+}
+
+// Load reads a file that Create or Replace wrote.
+func Load(path string) (*Keyring, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("load keys: %w", err)
+	}
+	// Parser errors can quote key material, so they are not wrapped.
+	var file keyFile
+	if json.Unmarshal(encoded, &file) != nil || file.Version != formatVersion {
+		return nil, fmt.Errorf("load keys: path=%s is not a key file of version %d", path, formatVersion)
+	}
+	encryption, encryptionErr := insecurecleartextkeyset.Read(keyset.NewJSONReader(bytes.NewReader(file.Encryption)))
+	signing, signingErr := insecurecleartextkeyset.Read(keyset.NewJSONReader(bytes.NewReader(file.Signing)))
+	if encryptionErr != nil || signingErr != nil {
+		return nil, fmt.Errorf("load keys: path=%s has an invalid keyset", path)
+	}
+	return newKeyring(encryption, signing)
+}
+
+// Create durably writes the secret keys to a new file that only its owner can read.
+func (k *Keyring) Create(path string) error { return k.writeFile(path, os.Link) }
+
+// Replace is like Create, but atomically replaces an existing file.
+func (k *Keyring) Replace(path string) error { return k.writeFile(path, os.Rename) }
+
+func (k *Keyring) writeFile(path string, install func(temporaryPath, path string) error) error {
+	var encryption, signing bytes.Buffer
+	if err := errors.Join(
+		insecurecleartextkeyset.Write(k.encryption, keyset.NewJSONWriter(&encryption)),
+		insecurecleartextkeyset.Write(k.signing, keyset.NewJSONWriter(&signing)),
+	); err != nil {
+		return fmt.Errorf("encode keys: %w", err)
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("write keys: %w", err)
+	}
+	defer func() { _ = directory.Close() }()
+	file, err := os.CreateTemp(directory.Name(), ".keys-*")
+	if err != nil {
+		return fmt.Errorf("write keys: %w", err)
+	}
+	defer func() { _ = os.Remove(file.Name()) }()
+	err = json.NewEncoder(file).Encode(keyFile{Version: formatVersion, Encryption: encryption.Bytes(), Signing: signing.Bytes()})
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = errors.Join(install(file.Name(), path), directory.Sync())
+	}
+	if err != nil {
+		return fmt.Errorf("write keys: path=%s: %w", path, err)
+	}
+	return nil
+}

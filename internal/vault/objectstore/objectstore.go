@@ -1,0 +1,56 @@
+// Package objectstore stores the vault's immutable objects. No operation changes an object or shortens
+// its lock.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrExists is returned by Create if the name already has a version.
+	ErrExists = errors.New("object exists")
+	// ErrNotFound is returned by ReadAt and Stat if the object does not exist.
+	ErrNotFound = errors.New("object not found")
+	// ErrTruncated is returned by ReadAt if the object ends before the requested range does.
+	ErrTruncated = errors.New("object is shorter than the requested range")
+	// ErrLocked is returned by DeleteExpired while the back end still enforces the object's lock.
+	ErrLocked = errors.New("object is locked")
+)
+
+// Object identifies one version of a name. Names are slash-separated relative paths.
+type Object struct {
+	Name string
+	// Version is the value that Create returned. Empty selects the name's oldest version, so that later
+	// overwrites and delete markers never hide the original.
+	Version string
+}
+
+// Source is a complete, synced local file that the caller never modifies again. The caller may remove it
+// after Create returns.
+type Source struct {
+	FS   vfs.FS
+	Path string
+	Size int64
+}
+
+// Store is safe for concurrent use.
+type Store interface {
+	// Create durably stores source under a new name, locked until retainUntil, and returns its version.
+	// A crash leaves the whole object or nothing.
+	Create(ctx context.Context, name string, source Source, retainUntil time.Time) (version string, err error)
+	// ReadAt fills buffer with the object's bytes from offset on.
+	ReadAt(ctx context.Context, object Object, buffer []byte, offset int64) error
+	// Stat returns the object with its version resolved, and its size in bytes.
+	Stat(ctx context.Context, object Object) (resolved Object, size int64, err error)
+	// List visits, in bytewise order and once each, the names that start with prefix, are above after and
+	// have a version, until visit returns false.
+	List(ctx context.Context, prefix, after string, visit func(name string) (more bool)) error
+	// ExtendLock locks the object until at least retainUntil. An earlier time changes nothing.
+	ExtendLock(ctx context.Context, object Object, retainUntil time.Time) error
+	// DeleteExpired removes an object whose retention has ended. An absent object is not an error.
+	DeleteExpired(ctx context.Context, object Object) error
+}
