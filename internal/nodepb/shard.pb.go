@@ -1092,10 +1092,12 @@ func (x *LeaseReturn) GetHolderId() uint64 {
 
 // FollowResponse is processed in field order. The store sends one at least every 100 ms.
 type FollowResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leaderships   []*Leadership          `protobuf:"bytes,1,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
-	Updates       []*ShardUpdate         `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Leaderships []*Leadership          `protobuf:"bytes,1,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	Updates     []*ShardUpdate         `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
+	Grants      []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The store's wall clock, in Unix nanoseconds. Gateways take the majority's time from it.
+	WallTime      int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1151,13 @@ func (x *FollowResponse) GetGrants() []*Grant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *FollowResponse) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
 }
 
 // Leadership is sent for each led shard when the stream opens, when the store has applied the
@@ -1528,11 +1537,12 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x0flease_requested\x18\x04 \x01(\bR\x0eleaseRequested\"@\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xb7\x01\n" +
+	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xd4\x01\n" +
 	"\x0eFollowResponse\x12=\n" +
 	"\vleaderships\x18\x01 \x03(\v2\x1b.tessaly.node.v1.LeadershipR\vleaderships\x126\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1c.tessaly.node.v1.ShardUpdateR\aupdates\x12.\n" +
-	"\x06grants\x18\x03 \x03(\v2\x16.tessaly.node.v1.GrantR\x06grants\"P\n" +
+	"\x06grants\x18\x03 \x03(\v2\x16.tessaly.node.v1.GrantR\x06grants\x12\x1b\n" +
+	"\twall_time\x18\x04 \x01(\x03R\bwallTime\"P\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +

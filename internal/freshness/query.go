@@ -1,0 +1,119 @@
+package freshness
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// QueryTimeout is the longest time that a query waits. It outlasts an election and an assumed lease.
+	QueryTimeout = 2 * time.Second
+	// maxWaiters bounds the queries that wait for one shard. Further ones are refused.
+	maxWaiters = 1 << 15
+)
+
+// Dependencies lists the keys that a query read, those of absent rows included.
+type Dependencies [3]Key
+
+// Query is a read that must not return stale state. Its methods must not block or call the Holder.
+type Query interface {
+	// Read reads the table and keeps the result, replacing any earlier one.
+	Read() Dependencies
+	// Answer says that the last result is current. Everything released before the query's arrival is
+	// at or below floor.
+	Answer(floor uint64)
+	// Refuse says that freshness could not be proven.
+	Refuse()
+}
+
+type waiter struct {
+	query Query
+	floor uint64
+	// firstRequest is the number of the first grant request that is sent after the query's arrival.
+	firstRequest uint64
+	// blockedOn is a sequence that must be released before the query is read again.
+	blockedOn uint64
+	deadline  time.Duration
+}
+
+// TryLease reads the query and reports whether the lease proves the result current. It calls neither
+// Answer nor Refuse. now is read after the query's arrival; sendTime is the caller's, or zero.
+func (h *Holder[Change]) TryLease(now Instant, sendTime int64, query Query) bool {
+	attempt := waiter{query: query, floor: h.computeLeaseFloor(now, sendTime)}
+	return h.tryRead(&attempt)
+}
+
+// Submit calls the query's Answer or Refuse exactly once, now or from a later call.
+//
+// A query that waits for a release under a lease also asks for a grant. If a dead lease holder stalls
+// the release, the grant lowers the floor below the pending change, and the query need not wait.
+func (h *Holder[Change]) Submit(now Instant, sendTime int64, query Query) {
+	if h.enqueue(now, waiter{query: query, floor: h.computeLeaseFloor(now, sendTime), firstRequest: h.lastRequest.number + 1}) {
+		h.isRequestNeeded = true
+	}
+}
+
+// AwaitRelease is like Submit, but answers once sequence is released. A result that was read elsewhere
+// at that sequence may then be revealed (rule 3).
+func (h *Holder[Change]) AwaitRelease(now Instant, sequence uint64, query Query) {
+	h.enqueue(now, waiter{query: query, firstRequest: noFloor, blockedOn: sequence})
+}
+
+// enqueue answers, refuses or queues a query, and reports whether it was queued.
+func (h *Holder[Change]) enqueue(now Instant, candidate waiter) bool {
+	switch {
+	case !h.isClosed && h.tryRead(&candidate):
+		candidate.query.Answer(candidate.floor)
+		return false
+	case h.isClosed || h.IsCutOff(now) || len(h.waiters) >= maxWaiters:
+		candidate.query.Refuse()
+		return false
+	}
+	candidate.deadline = now.Monotonic + QueryTimeout
+	h.waiters = append(h.waiters, candidate)
+	return true
+}
+
+// tryRead reads the query if its floor allows an answer, and reports whether the result is current.
+func (h *Holder[Change]) tryRead(candidate *waiter) bool {
+	// Rule 1: the floor is fixed before the table is read. Rule 6: the snapshot is pending as a whole.
+	if candidate.floor > h.received || h.released < max(candidate.blockedOn, h.snapshotSequence) {
+		return false
+	}
+	// Rule 2: the result is that at the floor only if none of the keys changes between the two.
+	candidate.blockedOn = h.changes.findBlockingSequence(candidate.query.Read(), candidate.floor)
+	return candidate.blockedOn == 0
+}
+
+func (h *Holder[Change]) answerWaiters() {
+	remaining := h.waiters[:0]
+	for index := range h.waiters {
+		if candidate := &h.waiters[index]; h.tryRead(candidate) {
+			candidate.query.Answer(candidate.floor)
+		} else {
+			remaining = append(remaining, *candidate)
+		}
+	}
+	clear(h.waiters[len(remaining):])
+	h.waiters = remaining
+}
+
+// Tick refuses the queries that have timed out, or all of them if the holder is cut off.
+func (h *Holder[Change]) Tick(now Instant) {
+	if h.IsCutOff(now) {
+		h.refuseWaiters(Never)
+	} else {
+		h.refuseWaiters(now.Monotonic)
+	}
+}
+
+// refuseWaiters refuses the queries whose deadline is at or before limit.
+func (h *Holder[Change]) refuseWaiters(limit time.Duration) {
+	h.waiters = slices.DeleteFunc(h.waiters, func(candidate waiter) bool {
+		if candidate.deadline > limit {
+			return false
+		}
+		candidate.query.Refuse()
+		return true
+	})
+}

@@ -1,0 +1,173 @@
+package index
+
+import (
+	"bytes"
+	"hash/maphash"
+	"iter"
+)
+
+const (
+	// inlineNameSize makes an accountEntry 128 bytes long.
+	inlineNameSize  = 72
+	chunkLength     = 1024
+	minBucketLength = 1024
+	// nameOnlyUID marks the entry that keeps a name's revocations while it has no account or token.
+	nameOnlyUID = 0
+)
+
+// accountReference is the index of an accountEntry. Zero is no entry.
+type accountReference uint32
+
+// accountEntry describes one UID of one name. It stays while the account row or a token refers to it.
+// Every entry of a name carries the name's revocations, so that a check reads only one.
+type accountEntry struct {
+	uid                   uint64
+	nameHash              uint64
+	createdSequence       uint64
+	accountRevokedThrough uint64
+	tokensRevokedThrough  uint64
+	profile               profileReference
+	tokenCount            uint32
+	// next links the entries of one bucket, or the free entries.
+	next       accountReference
+	nameLength uint16
+	exists     bool
+	disabled   bool
+	inlineName [inlineNameSize]byte
+}
+
+// accountTable is a chained hash table by name whose entries never move.
+type accountTable struct {
+	seed    maphash.Seed
+	chunks  [][]accountEntry
+	buckets []accountReference
+	// longNames holds the names that exceed inlineNameSize.
+	longNames     map[accountReference][]byte
+	lastReference accountReference
+	firstFree     accountReference
+	count         int
+}
+
+func (t *accountTable) hashName(name []byte) uint64 { return maphash.Bytes(t.seed, name) }
+
+func (t *accountTable) getEntry(reference accountReference) *accountEntry {
+	return &t.chunks[reference/chunkLength][reference%chunkLength]
+}
+
+func (t *accountTable) getName(reference accountReference) []byte {
+	if entry := t.getEntry(reference); entry.nameLength <= inlineNameSize {
+		return entry.inlineName[:entry.nameLength]
+	}
+	return t.longNames[reference]
+}
+
+func (t *accountTable) selectBucket(nameHash uint64) *accountReference {
+	return &t.buckets[nameHash&uint64(len(t.buckets)-1)]
+}
+
+// iterateName yields every entry of a name. The loop body may remove the entry that it was given.
+func (t *accountTable) iterateName(name []byte) iter.Seq2[accountReference, *accountEntry] {
+	return func(yield func(accountReference, *accountEntry) bool) {
+		if t.count == 0 {
+			return
+		}
+		nameHash := t.hashName(name)
+		for reference := *t.selectBucket(nameHash); reference != 0; {
+			entry := t.getEntry(reference)
+			next := entry.next
+			if entry.nameHash == nameHash && bytes.Equal(t.getName(reference), name) && !yield(reference, entry) {
+				return
+			}
+			reference = next
+		}
+	}
+}
+
+// findOrAdd returns the entry for a name and UID. A new one inherits the name's revocations.
+func (t *accountTable) findOrAdd(name []byte, uid uint64) (accountReference, *accountEntry) {
+	added := accountEntry{uid: uid, nameLength: uint16(len(name))}
+	for reference, entry := range t.iterateName(name) {
+		if entry.uid == uid {
+			return reference, entry
+		}
+		added.accountRevokedThrough, added.tokensRevokedThrough = entry.accountRevokedThrough, entry.tokensRevokedThrough
+	}
+	if t.count >= len(t.buckets) {
+		t.growBuckets()
+	}
+	reference := t.allocateEntry()
+	if copy(added.inlineName[:], name) < len(name) {
+		t.longNames[reference] = bytes.Clone(name)
+	}
+	added.nameHash = t.hashName(name)
+	entry := t.getEntry(reference)
+	*entry = added
+	t.link(reference, entry)
+	t.count++
+	return reference, entry
+}
+
+func (t *accountTable) link(reference accountReference, entry *accountEntry) {
+	bucket := t.selectBucket(entry.nameHash)
+	entry.next, *bucket = *bucket, reference
+}
+
+func (t *accountTable) allocateEntry() accountReference {
+	if reference := t.firstFree; reference != 0 {
+		t.firstFree = t.getEntry(reference).next
+		return reference
+	}
+	t.lastReference++
+	if int(t.lastReference/chunkLength) == len(t.chunks) {
+		t.chunks = append(t.chunks, mapArray[accountEntry](chunkLength))
+	}
+	return t.lastReference
+}
+
+// growBuckets doubles the bucket array. It reads the entries in memory order, not through their chains.
+func (t *accountTable) growBuckets() {
+	previous := t.buckets
+	t.buckets = mapArray[accountReference](max(2*len(previous), minBucketLength))
+	unmapArray(previous)
+	for reference := accountReference(1); reference <= t.lastReference; reference++ {
+		if entry := t.getEntry(reference); entry.nameLength > 0 {
+			t.link(reference, entry)
+		}
+	}
+}
+
+// removeIfUnused frees an entry that has neither an account row nor a token.
+func (t *accountTable) removeIfUnused(reference accountReference) {
+	entry := t.getEntry(reference)
+	if entry.exists || entry.tokenCount > 0 || entry.uid == nameOnlyUID {
+		return
+	}
+	link := t.selectBucket(entry.nameHash)
+	for *link != reference {
+		link = &t.getEntry(*link).next
+	}
+	*link = entry.next
+	*entry = accountEntry{next: t.firstFree}
+	t.firstFree = reference
+	delete(t.longNames, reference)
+	t.count--
+}
+
+func (t *accountTable) computeSize() int {
+	size := sizeOf(t.buckets)
+	for _, chunk := range t.chunks {
+		size += sizeOf(chunk)
+	}
+	for _, name := range t.longNames {
+		size += cap(name)
+	}
+	return size
+}
+
+func (t *accountTable) free() {
+	unmapArray(t.buckets)
+	for _, chunk := range t.chunks {
+		unmapArray(chunk)
+	}
+	*t = accountTable{}
+}

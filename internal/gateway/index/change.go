@@ -1,0 +1,76 @@
+package index
+
+import (
+	"fmt"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// Change is a decoded put or delete of a validity row. It aliases the bytes that it was decoded from.
+type Change struct {
+	key      logentry.Key
+	isDelete bool
+
+	// The row's fields, as far as its kind has them.
+	uid                  uint64
+	scopes               []string
+	audiences            []string
+	revocationsPerMinute uint32
+	disabled             bool
+	// sequence is the created sequence of a record, or the sequence of a revocation.
+	sequence  uint64
+	watermark token.Expiry
+}
+
+// DecodeMutation decodes a mutation of the validity stream.
+func (c *Change) DecodeMutation(mutation *logentry.Mutation) error {
+	switch mutation.GetType() {
+	case logentry.MutationType_MUTATION_TYPE_PUT:
+		return c.DecodeRow(mutation.GetKey(), mutation.GetValue())
+	case logentry.MutationType_MUTATION_TYPE_DELETE:
+		key, err := logentry.ParseKey(mutation.GetKey())
+		*c = Change{key: key, isDelete: true}
+		if err == nil && key.Kind != logentry.KindAccount && key.Kind != logentry.KindToken && key.Kind != logentry.KindTokenRevocation {
+			return fmt.Errorf("decode validity change: rows of kind=%#x are never deleted", key.Kind)
+		}
+		return err
+	default:
+		return fmt.Errorf("decode validity change: unsupported type=%v", mutation.GetType())
+	}
+}
+
+// DecodeRow decodes a put. It reuses the slices of the Change's previous value.
+func (c *Change) DecodeRow(encodedKey, value []byte) error {
+	key, err := logentry.ParseKey(encodedKey)
+	if err != nil {
+		return err
+	}
+	*c = Change{key: key, scopes: c.scopes[:0], audiences: c.audiences[:0]}
+	switch key.Kind {
+	case logentry.KindToken:
+		row := logentry.TokenRow{Scopes: c.scopes, Audiences: c.audiences}
+		err = row.UnmarshalVTUnsafe(value)
+		c.scopes, c.audiences = row.GetScopes(), row.GetAudiences()
+		c.revocationsPerMinute, c.sequence = row.GetRevocationsPerMinute(), row.GetCreatedSequence()
+	case logentry.KindAccount:
+		row := logentry.AccountRow{Scopes: c.scopes}
+		err = row.UnmarshalVTUnsafe(value)
+		c.uid, c.scopes, c.disabled, c.sequence = row.GetUid(), row.GetScopes(), row.GetDisabled(), row.GetCreatedSequence()
+	case logentry.KindTokenRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation, logentry.KindPrefixRevocation:
+		var row logentry.RevocationRow
+		err = row.UnmarshalVTUnsafe(value)
+		c.sequence = row.GetSequence()
+	case logentry.KindWatermark:
+		var row logentry.WatermarkRow
+		err = row.UnmarshalVTUnsafe(value)
+		c.watermark = token.Expiry(row.GetExpiry())
+	default:
+		// Ignoring a kind that a newer release added could report a revoked token as valid.
+		return fmt.Errorf("decode validity row: unknown kind=%#x", key.Kind)
+	}
+	if err != nil {
+		return fmt.Errorf("decode validity row: kind=%#x: %w", key.Kind, err)
+	}
+	return nil
+}

@@ -1,0 +1,223 @@
+// Package index holds one shard's validity rows in memory, in tables that contain no pointers. A
+// look-up allocates nothing and reads one token entry and one account entry.
+package index
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+const (
+	// totalPartitionCount is the number of token partitions over all shards. At 30 million tokens, one
+	// resize moves about 7,000 entries.
+	totalPartitionCount = 4096
+	// shardKey stands for the rows that every check reads: the watermark and the prefix revocations.
+	shardKey freshness.Key = 1
+)
+
+// Index is the validity state of one shard. It implements freshness.Table. Lookup and ComputeStatistics
+// may run concurrently with each other, but not with the other methods.
+type Index struct {
+	tokens   tokenTable
+	accounts accountTable
+	profiles profileTable
+
+	watermark         token.Expiry
+	prefixRevocations map[string]uint64
+	// prefixLengths is the sorted set of the lengths of the revoked prefixes.
+	prefixLengths []int
+
+	tokenCount   int
+	accountCount int
+}
+
+// New returns an empty index for one of shardCount shards. The caller applies a snapshot's rows, calls
+// FinishLoading, and finally calls Free.
+func New(shardCount uint32) *Index {
+	return &Index{
+		tokens: tokenTable{
+			seed:             maphash.MakeSeed(),
+			partitions:       make([]tokenPartition, max(totalPartitionCount/shardCount, 1)),
+			grownLoadPercent: loadingLoadPercent,
+		},
+		accounts:          accountTable{seed: maphash.MakeSeed(), longNames: make(map[accountReference][]byte)},
+		profiles:          newProfileTable(),
+		prefixRevocations: make(map[string]uint64),
+	}
+}
+
+// FinishLoading returns the spare memory that made loading fast.
+func (x *Index) FinishLoading() { x.tokens.compact() }
+
+// Free returns the index's memory. The index must not be used afterwards.
+func (x *Index) Free() {
+	x.tokens.free()
+	x.accounts.free()
+}
+
+// Record is the result of a look-up. The fields after Facts are set if Facts.Exists is true.
+type Record struct {
+	Facts registry.TokenFacts
+	// AccountName is valid until the index next changes. The other slices are immutable.
+	AccountName          []byte
+	AccountUID           uint64
+	AccountScopes        []string
+	TokenScopes          []string
+	Audiences            []string
+	RevocationsPerMinute uint32
+}
+
+// Lookup fills record with everything that decides the token's validity, and returns the keys it read.
+func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
+	hash := x.tokens.hashID(*id)
+	dependencies := freshness.Dependencies{shardKey, freshness.Key(hash)}
+	*record = Record{Facts: registry.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark}}
+	entry := x.tokens.find(id, hash)
+	if entry == nil {
+		return dependencies
+	}
+	facts := &record.Facts
+	facts.Exists, facts.Revoked = entry.flags&flagExists != 0, entry.flags&flagRevoked != 0
+	if !facts.Exists {
+		return dependencies
+	}
+	account, tokenProfile := x.accounts.getEntry(entry.account), &x.profiles.profiles[entry.profile]
+	record.AccountName, record.AccountUID = x.accounts.getName(entry.account), account.uid
+	record.AccountScopes = x.profiles.profiles[account.profile].scopes
+	record.TokenScopes, record.Audiences = tokenProfile.scopes, tokenProfile.audiences
+	record.RevocationsPerMinute = tokenProfile.revocationsPerMinute
+	facts.CreatedSequence = entry.createdSequence()
+	facts.RevokedThrough = max(account.tokensRevokedThrough, x.findPrefixRevocation(record.AccountName))
+	facts.Account = registry.AccountFacts{
+		Exists:          account.exists,
+		Disabled:        account.disabled,
+		CreatedSequence: account.createdSequence,
+		RevokedThrough:  account.accountRevokedThrough,
+	}
+	dependencies[2] = freshness.Key(account.nameHash)
+	return dependencies
+}
+
+// findPrefixRevocation returns the highest sequence among the revoked prefixes of name, or zero.
+func (x *Index) findPrefixRevocation(name []byte) uint64 {
+	var sequence uint64
+	for _, length := range x.prefixLengths {
+		if length > len(name) {
+			break
+		}
+		sequence = max(sequence, x.prefixRevocations[string(name[:length])])
+	}
+	return sequence
+}
+
+// KeyOf returns the key that Lookup reports for every token that the change can affect.
+func (x *Index) KeyOf(change *Change) freshness.Key {
+	switch change.key.Kind {
+	case logentry.KindToken, logentry.KindTokenRevocation:
+		return freshness.Key(x.tokens.hashID(change.key.TokenID))
+	case logentry.KindAccount, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation:
+		return freshness.Key(x.accounts.hashName(change.key.Name))
+	default:
+		return shardKey
+	}
+}
+
+// Apply applies a change. It keeps no reference to it.
+func (x *Index) Apply(change *Change) {
+	switch change.key.Kind {
+	case logentry.KindToken:
+		x.applyToken(change)
+	case logentry.KindTokenRevocation:
+		if change.isDelete {
+			x.tokens.clearFlag(change.key.TokenID, flagRevoked)
+		} else {
+			x.tokens.setFlag(change.key.TokenID, flagRevoked)
+		}
+	case logentry.KindAccount:
+		x.applyAccount(change)
+	case logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation:
+		x.applyNameRevocation(change)
+	case logentry.KindPrefixRevocation:
+		x.prefixRevocations[string(change.key.Name)] = change.sequence
+		if index, found := slices.BinarySearch(x.prefixLengths, len(change.key.Name)); !found {
+			x.prefixLengths = slices.Insert(x.prefixLengths, index, len(change.key.Name))
+		}
+	default:
+		x.watermark = change.watermark
+	}
+}
+
+func (x *Index) applyToken(change *Change) {
+	var previous tokenEntry
+	var existed bool
+	if change.isDelete {
+		previous, existed = x.tokens.clearFlag(change.key.TokenID, flagExists)
+	} else {
+		var entry *tokenEntry
+		entry, existed = x.tokens.setFlag(change.key.TokenID, flagExists)
+		previous = *entry
+		var account *accountEntry
+		entry.account, account = x.accounts.findOrAdd(change.key.Name, change.key.UID)
+		entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.revocationsPerMinute)
+		entry.setCreatedSequence(change.sequence)
+		account.tokenCount++
+		x.tokenCount++
+	}
+	if existed {
+		x.profiles.release(previous.profile)
+		x.accounts.getEntry(previous.account).tokenCount--
+		x.accounts.removeIfUnused(previous.account)
+		x.tokenCount--
+	}
+}
+
+// applyAccount replaces the name's account row, which may have had another UID.
+func (x *Index) applyAccount(change *Change) {
+	for reference, entry := range x.accounts.iterateName(change.key.Name) {
+		if entry.exists {
+			x.profiles.release(entry.profile)
+			entry.exists, entry.disabled, entry.createdSequence, entry.profile = false, false, 0, 0
+			x.accounts.removeIfUnused(reference)
+			x.accountCount--
+			break
+		}
+	}
+	if !change.isDelete {
+		_, entry := x.accounts.findOrAdd(change.key.Name, change.uid)
+		entry.exists, entry.disabled, entry.createdSequence = true, change.disabled, change.sequence
+		entry.profile = x.profiles.acquire(change.scopes, nil, 0)
+		x.accountCount++
+	}
+}
+
+func (x *Index) applyNameRevocation(change *Change) {
+	x.accounts.findOrAdd(change.key.Name, nameOnlyUID)
+	for _, entry := range x.accounts.iterateName(change.key.Name) {
+		if change.key.Kind == logentry.KindAccountRevocation {
+			entry.accountRevokedThrough = change.sequence
+		} else {
+			entry.tokensRevokedThrough = change.sequence
+		}
+	}
+}
+
+// Statistics describes the size of an index.
+type Statistics struct {
+	TokenCount   int
+	AccountCount int
+	Bytes        int
+}
+
+// ComputeStatistics returns the current size.
+func (x *Index) ComputeStatistics() Statistics {
+	return Statistics{
+		TokenCount:   x.tokenCount,
+		AccountCount: x.accountCount,
+		Bytes:        x.tokens.computeSize() + x.accounts.computeSize() + x.profiles.computeSize(),
+	}
+}

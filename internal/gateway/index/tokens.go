@@ -1,0 +1,191 @@
+package index
+
+import (
+	"fmt"
+	"hash/maphash"
+
+	"github.com/tessaly/registry/internal/token"
+)
+
+const (
+	// A partition grows when its load would pass maxLoadPercent, to grownLoadPercent. The small step keeps
+	// a token below 50 bytes at every size.
+	maxLoadPercent   = 86
+	grownLoadPercent = 74
+	// A snapshot is loaded with larger steps, which move each entry less often, and is then compacted.
+	loadingLoadPercent   = 43
+	compactedLoadPercent = 78
+	// A partition shrinks when its load falls below minLoadPercent.
+	minLoadPercent = 60
+	// minCapacity fills one 4 KiB page.
+	minCapacity = 113
+
+	flagExists   = 1 << 15
+	flagRevoked  = 1 << 14
+	flagMask     = flagExists | flagRevoked
+	sequenceBits = 32 + 14
+)
+
+// tokenEntry holds the token row and the revocation of one ID in 36 bytes. It is free if it has neither.
+type tokenEntry struct {
+	id token.ID
+	// flags holds flagExists, flagRevoked and the high bits of the created sequence.
+	flags       uint16
+	sequenceLow uint32
+	account     accountReference
+	profile     profileReference
+}
+
+func (e *tokenEntry) isFree() bool { return e.flags&flagMask == 0 }
+
+func (e *tokenEntry) createdSequence() uint64 {
+	return uint64(e.flags&^flagMask)<<32 | uint64(e.sequenceLow)
+}
+
+func (e *tokenEntry) setCreatedSequence(sequence uint64) {
+	if sequence>>sequenceBits != 0 {
+		panic(fmt.Sprintf("created_sequence=%d exceeds %d bits", sequence, sequenceBits))
+	}
+	e.flags, e.sequenceLow = e.flags&flagMask|uint16(sequence>>32), uint32(sequence)
+}
+
+// tokenTable is a hash table with linear probing. It is split into partitions that are resized one at a
+// time, so that no resize blocks checks for long or doubles the memory in use.
+type tokenTable struct {
+	seed       maphash.Seed
+	partitions []tokenPartition
+	// grownLoadPercent is the load of a partition after it has grown.
+	grownLoadPercent int
+}
+
+type tokenPartition struct {
+	entries []tokenEntry
+	count   int
+}
+
+func (t *tokenTable) hashID(id token.ID) uint64 { return maphash.Comparable(t.seed, id) }
+
+func (t *tokenTable) selectPartition(hash uint64) *tokenPartition {
+	return &t.partitions[uint64(uint32(hash))*uint64(len(t.partitions))>>32]
+}
+
+// computeHomeIndex is monotonic in the hash, so a resize reads and writes almost sequentially.
+func (p *tokenPartition) computeHomeIndex(hash uint64) int {
+	return int(hash >> 32 * uint64(len(p.entries)) >> 32)
+}
+
+func (p *tokenPartition) nextIndex(index int) int {
+	if index++; index < len(p.entries) {
+		return index
+	}
+	return 0
+}
+
+// probe returns the index of the entry for id, or of the free entry where it belongs.
+func (p *tokenPartition) probe(id *token.ID, hash uint64) int {
+	index := p.computeHomeIndex(hash)
+	for !p.entries[index].isFree() && p.entries[index].id != *id {
+		index = p.nextIndex(index)
+	}
+	return index
+}
+
+// find returns the entry for id, or nil.
+func (t *tokenTable) find(id *token.ID, hash uint64) *tokenEntry {
+	partition := t.selectPartition(hash)
+	if partition.count == 0 {
+		return nil
+	}
+	if entry := &partition.entries[partition.probe(id, hash)]; !entry.isFree() {
+		return entry
+	}
+	return nil
+}
+
+// setFlag sets one flag of the entry for id, which it creates if necessary, and reports whether the
+// flag was already set. The entry is valid until the table's next change.
+func (t *tokenTable) setFlag(id token.ID, flag uint16) (entry *tokenEntry, wasSet bool) {
+	hash := t.hashID(id)
+	partition := t.selectPartition(hash)
+	if (partition.count+1)*100 > len(partition.entries)*maxLoadPercent {
+		t.resize(partition, t.grownLoadPercent)
+	}
+	entry = &partition.entries[partition.probe(&id, hash)]
+	if entry.isFree() {
+		entry.id = id
+		partition.count++
+	}
+	wasSet = entry.flags&flag != 0
+	entry.flags |= flag
+	return entry, wasSet
+}
+
+// clearFlag clears one flag of the entry for id and removes an entry that has none left. It returns the
+// entry's previous value and whether the flag was set.
+func (t *tokenTable) clearFlag(id token.ID, flag uint16) (previous tokenEntry, wasSet bool) {
+	hash := t.hashID(id)
+	entry := t.find(&id, hash)
+	if entry == nil || entry.flags&flag == 0 {
+		return tokenEntry{}, false
+	}
+	previous = *entry
+	if entry.flags&flagMask != flag {
+		entry.flags &^= flag
+		return previous, true
+	}
+	partition := t.selectPartition(hash)
+	t.removeAt(partition, partition.probe(&id, hash))
+	if len(partition.entries) > minCapacity && partition.count*100 < len(partition.entries)*minLoadPercent {
+		t.resize(partition, grownLoadPercent)
+	}
+	return previous, true
+}
+
+// removeAt frees an entry and moves later entries of its probe run back, so no tombstone is needed.
+func (t *tokenTable) removeAt(partition *tokenPartition, hole int) {
+	capacity := len(partition.entries)
+	for index := partition.nextIndex(hole); !partition.entries[index].isFree(); index = partition.nextIndex(index) {
+		home := partition.computeHomeIndex(t.hashID(partition.entries[index].id))
+		if (index-home+capacity)%capacity >= (index-hole+capacity)%capacity {
+			partition.entries[hole], hole = partition.entries[index], index
+		}
+	}
+	partition.entries[hole] = tokenEntry{}
+	partition.count--
+}
+
+func (t *tokenTable) resize(partition *tokenPartition, loadPercent int) {
+	previous := partition.entries
+	partition.entries = mapArray[tokenEntry](max((partition.count+1)*100/loadPercent, minCapacity))
+	for index := range previous {
+		if entry := &previous[index]; !entry.isFree() {
+			partition.entries[partition.probe(&entry.id, t.hashID(entry.id))] = *entry
+		}
+	}
+	unmapArray(previous)
+}
+
+// compact ends the loading phase.
+func (t *tokenTable) compact() {
+	t.grownLoadPercent = grownLoadPercent
+	for index := range t.partitions {
+		if partition := &t.partitions[index]; len(partition.entries) > minCapacity {
+			t.resize(partition, compactedLoadPercent)
+		}
+	}
+}
+
+func (t *tokenTable) computeSize() int {
+	size := sizeOf(t.partitions)
+	for index := range t.partitions {
+		size += sizeOf(t.partitions[index].entries)
+	}
+	return size
+}
+
+func (t *tokenTable) free() {
+	for index := range t.partitions {
+		unmapArray(t.partitions[index].entries)
+	}
+	clear(t.partitions)
+}
