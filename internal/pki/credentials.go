@@ -1,0 +1,145 @@
+package pki
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+)
+
+// reloadInterval is how often Watch reads the files.
+const reloadInterval = time.Second
+
+// ErrNoCertificate means that the peer presented no certificate, as a caller with a token may.
+var ErrNoCertificate = errors.New("no client certificate")
+
+// Credentials are one process's certificate, trusted CAs and deny list. The TLS configurations that
+// it returns follow every reload. It is safe for concurrent use.
+type Credentials struct {
+	files       Files
+	current     atomic.Pointer[trust]
+	reloadMutex sync.Mutex
+	// reloadFailed reports whether the last Reload kept the previous files.
+	reloadFailed atomic.Bool
+	// connections is the set of open *trackedConnection values.
+	connections sync.Map
+}
+
+// Load reads and parses the files.
+func Load(files Files) (*Credentials, error) {
+	c := &Credentials{files: files}
+	if _, err := c.Reload(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Identity returns the process's own identity, which no reload changes. It is zero without a
+// certificate.
+func (c *Credentials) Identity() Identity { return c.current.Load().identity }
+
+// VerifyOwnCertificate reports why a peer with the same CAs and deny list would reject this process.
+func (c *Credentials) VerifyOwnCertificate() error {
+	return c.current.Load().verifyOwnCertificate()
+}
+
+func (t *trust) verifyOwnCertificate() error {
+	var chain []*x509.Certificate
+	for _, encoded := range t.certificate.Certificate {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return fmt.Errorf("parse own certificate chain: %w", err)
+		}
+		chain = append(chain, certificate)
+	}
+	_, err := t.identify(chain, time.Now())
+	return err
+}
+
+// Reload reads the files and reports whether they changed. After an error the previous version of
+// every file stays in effect.
+func (c *Credentials) Reload() (changed bool, err error) {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	defer func() { c.reloadFailed.Store(err != nil) }()
+
+	contents, err := c.files.read()
+	if err != nil {
+		return false, fmt.Errorf("load TLS files: %w", err)
+	}
+	previous := c.current.Load()
+	if previous != nil && previous.contents == contents {
+		return false, nil
+	}
+	next, err := parseTrust(c.files, contents)
+	if err != nil {
+		return false, fmt.Errorf("load TLS files: %w", err)
+	}
+	if previous != nil && previous.contents.certificate != contents.certificate {
+		if err := checkReplacement(previous, next); err != nil {
+			return false, fmt.Errorf("load %s: %w", c.files.CertificateFile, err)
+		}
+	}
+	c.current.Store(next)
+	return true, nil
+}
+
+// checkReplacement keeps a running process from adopting a certificate that would disconnect it.
+func checkReplacement(previous, next *trust) error {
+	before, after := previous.identity, next.identity
+	if before.ClusterID != after.ClusterID || before.Role != after.Role || before.Name != after.Name {
+		return fmt.Errorf("identity=%s cluster_id=%q, expected %s and %q", after, after.ClusterID, before, before.ClusterID)
+	}
+	return next.verifyOwnCertificate()
+}
+
+// Watch reloads the files every second until ctx ends. It also closes each gRPC connection whose
+// peer's certificate has been denied, has expired or has lost its CA.
+func (c *Credentials) Watch(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	var loggedError string
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		changed, err := c.Reload()
+		switch {
+		case err == nil:
+			loggedError = ""
+		case err.Error() != loggedError:
+			loggedError = err.Error()
+			logger.Error("keeping the previous TLS files", "error", err)
+		}
+		if changed {
+			logger.Info("reloaded TLS files")
+		}
+		c.closeRejectedConnections(logger)
+	}
+}
+
+// Identify returns the identity of the peer that presented chain in a completed TLS handshake. It
+// applies the current CAs, deny list and time, and is cheap enough to call for every request. An
+// empty chain gives ErrNoCertificate. The result's Scopes are shared and must not be modified.
+func (c *Credentials) Identify(chain []*x509.Certificate) (Identity, error) {
+	return c.current.Load().identify(chain, time.Now())
+}
+
+// IdentifyCaller is Identify for the caller of a gRPC method.
+func (c *Credentials) IdentifyCaller(ctx context.Context) (Identity, error) {
+	caller, found := peer.FromContext(ctx)
+	if !found {
+		return Identity{}, ErrNoCertificate
+	}
+	info, _ := caller.AuthInfo.(credentials.TLSInfo)
+	return c.Identify(info.State.PeerCertificates)
+}

@@ -1,0 +1,27 @@
+package pki
+
+import "time"
+
+// Status describes the loaded files, for metrics.
+type Status struct {
+	// Expiries holds the expiry of the own certificate under "certificate", and the earliest expiry of
+	// each CA file under "live_ca" and "vault_ca".
+	Expiries map[string]time.Time
+	// ReloadFailed reports that the files on disk are not the ones in effect.
+	ReloadFailed bool
+}
+
+// Status returns the state of the last reload.
+func (c *Credentials) Status() Status {
+	current := c.current.Load()
+	status := Status{Expiries: map[string]time.Time{}, ReloadFailed: c.reloadFailed.Load()}
+	if leaf := current.certificate.Leaf; leaf != nil {
+		status.Expiries["certificate"] = leaf.NotAfter
+	}
+	for domain, authorities := range current.authorities {
+		if len(authorities) > 0 {
+			status.Expiries[string(domain)+"_ca"] = findEarliestExpiry(authorities)
+		}
+	}
+	return status
+}

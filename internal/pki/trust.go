@@ -1,0 +1,180 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxVerifiedCertificates bounds the cache of verification results.
+const maxVerifiedCertificates = 1 << 16
+
+// Files names the PEM files of one process. A CA file may hold several certificates, as it does
+// during a rotation. An empty name means that the process has no such file.
+type Files struct {
+	// CertificateFile and KeyFile are empty only for a client that authenticates with a token.
+	CertificateFile string
+	KeyFile         string
+	LiveCAFile      string
+	VaultCAFile     string
+	// DenyListFile lists the certificates to reject, one per line.
+	DenyListFile string
+}
+
+// fileContents holds the content of each of the Files.
+type fileContents struct {
+	certificate, key, liveCA, vaultCA, denyList string
+}
+
+func (f Files) read() (fileContents, error) {
+	var errs []error
+	readFile := func(path string) string {
+		if path == "" {
+			return ""
+		}
+		data, err := os.ReadFile(path)
+		errs = append(errs, err)
+		return string(data)
+	}
+	contents := fileContents{readFile(f.CertificateFile), readFile(f.KeyFile), readFile(f.LiveCAFile), readFile(f.VaultCAFile), readFile(f.DenyListFile)}
+	return contents, errors.Join(errs...)
+}
+
+// trust is the parsed form of one version of the Files.
+type trust struct {
+	contents fileContents
+	// certificate is empty, and identity zero, without a CertificateFile.
+	certificate tls.Certificate
+	identity    Identity
+	authorities map[Domain][]*x509.Certificate
+	denied      denyList
+
+	verifiedMutex sync.RWMutex
+	// verified is keyed by the DER encoding of a leaf certificate.
+	verified map[string]verification
+}
+
+type verification struct {
+	identity Identity
+	expiry   time.Time
+}
+
+func parseTrust(files Files, contents fileContents) (*trust, error) {
+	t := &trust{contents: contents, authorities: map[Domain][]*x509.Certificate{}, verified: map[string]verification{}}
+	var err error
+	if t.authorities[DomainLive], err = parseAuthorities(files.LiveCAFile, contents.liveCA); err != nil {
+		return nil, err
+	}
+	if t.authorities[DomainVault], err = parseAuthorities(files.VaultCAFile, contents.vaultCA); err != nil {
+		return nil, err
+	}
+	for _, authority := range t.authorities[DomainVault] {
+		if slices.ContainsFunc(t.authorities[DomainLive], authority.Equal) {
+			return nil, fmt.Errorf("%s and %s both contain CA %q, expected separate live and vault CAs",
+				files.LiveCAFile, files.VaultCAFile, authority.Subject.CommonName)
+		}
+	}
+	if t.denied, err = parseDenyList([]byte(contents.denyList)); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", files.DenyListFile, err)
+	}
+	if files.CertificateFile == "" && files.KeyFile == "" {
+		return t, nil
+	}
+	if t.certificate, err = tls.X509KeyPair([]byte(contents.certificate), []byte(contents.key)); err != nil {
+		return nil, fmt.Errorf("parse certificate_file=%q and key_file=%q: %w", files.CertificateFile, files.KeyFile, err)
+	}
+	if t.identity, err = parseIdentity(t.certificate.Leaf); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", files.CertificateFile, err)
+	}
+	return t, nil
+}
+
+// parseAuthorities rejects trailing data, so that a partly written bundle drops no CA.
+func parseAuthorities(path, content string) ([]*x509.Certificate, error) {
+	if path == "" {
+		return nil, nil
+	}
+	var authorities []*x509.Certificate
+	block, rest := pem.Decode([]byte(content))
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("parse %s: certificate %d: %w", path, len(authorities)+1, err)
+		}
+		authorities = append(authorities, authority)
+	}
+	if len(authorities) == 0 || len(bytes.TrimSpace(rest)) > 0 {
+		return nil, fmt.Errorf("parse %s: certificate_count=%d with %d unparsed bytes, expected only PEM certificates", path, len(authorities), len(rest))
+	}
+	return authorities, nil
+}
+
+// identify verifies a peer's chain, leaf first. It allocates nothing for a leaf that it has accepted.
+func (t *trust) identify(chain []*x509.Certificate, now time.Time) (Identity, error) {
+	if len(chain) == 0 {
+		return Identity{}, ErrNoCertificate
+	}
+	leaf := chain[0]
+	t.verifiedMutex.RLock()
+	result, found := t.verified[string(leaf.Raw)]
+	t.verifiedMutex.RUnlock()
+	if found && !now.After(result.expiry) {
+		return result.identity, nil
+	}
+
+	result, err := t.verify(chain, now)
+	if err != nil {
+		return Identity{}, fmt.Errorf("reject certificate %q (%s): %w", leaf.Subject.CommonName, FormatSerial(leaf), err)
+	}
+	t.verifiedMutex.Lock()
+	defer t.verifiedMutex.Unlock()
+	if len(t.verified) >= maxVerifiedCertificates {
+		clear(t.verified)
+	}
+	t.verified[string(leaf.Raw)] = result
+	return result.identity, nil
+}
+
+func (t *trust) verify(chain []*x509.Certificate, now time.Time) (verification, error) {
+	identity, err := parseIdentity(chain[0])
+	if err != nil {
+		return verification{}, err
+	}
+	domain := identity.Role.Domain()
+	verifiedChains, err := chain[0].Verify(x509.VerifyOptions{
+		Roots:         newPool(t.authorities[domain]),
+		Intermediates: newPool(chain[1:]),
+		CurrentTime:   now,
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	if err != nil {
+		return verification{}, fmt.Errorf("verify role=%q against the %s CA: %w", identity.Role, domain, err)
+	}
+	if expected := t.identity.ClusterID; expected != "" && identity.ClusterID != expected {
+		return verification{}, fmt.Errorf("cluster_id=%q, expected %q", identity.ClusterID, expected)
+	}
+	if slices.ContainsFunc(verifiedChains[0], t.denied.contains) {
+		return verification{}, errors.New("the certificate is on the deny list")
+	}
+	return verification{identity: identity, expiry: findEarliestExpiry(verifiedChains[0])}, nil
+}
+
+// newPool never returns nil, which x509 would take to mean the system's roots.
+func newPool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
+}
+
+func findEarliestExpiry(certificates []*x509.Certificate) time.Time {
+	return slices.MinFunc(certificates, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}

@@ -1,0 +1,124 @@
+// Package topology holds a node's newest copy of the cluster membership.
+package topology
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// Cache holds the highest topology version that a node has seen. It is safe for concurrent use, and
+// reads take no lock. The messages that it returns are shared and must not be modified.
+type Cache struct {
+	// path is empty for a cache that is not persisted.
+	path string
+	// updateMutex serializes Update.
+	updateMutex sync.Mutex
+	current     atomic.Pointer[snapshot]
+}
+
+// snapshot is one immutable topology version with its look-up tables.
+type snapshot struct {
+	topology  *nodepb.Topology
+	byName    map[string]*nodepb.Node
+	byStoreID map[uint64]*nodepb.Node
+	replaced  chan struct{}
+}
+
+func newSnapshot(topology *nodepb.Topology) *snapshot {
+	s := &snapshot{
+		topology:  topology,
+		byName:    make(map[string]*nodepb.Node),
+		byStoreID: make(map[uint64]*nodepb.Node),
+		replaced:  make(chan struct{}),
+	}
+	for _, node := range topology.GetNodes() {
+		s.byName[node.Name] = node
+		if node.StoreId != 0 {
+			s.byStoreID[node.StoreId] = node
+		}
+	}
+	return s
+}
+
+// NewCache returns an empty cache that is held in memory only.
+func NewCache() *Cache {
+	cache := &Cache{}
+	cache.current.Store(newSnapshot(nil))
+	return cache
+}
+
+// OpenCache returns a cache that is persisted at path. It is empty if the file does not exist.
+func OpenCache(path string) (*Cache, error) {
+	topology, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	cache := &Cache{path: path}
+	cache.current.Store(newSnapshot(topology))
+	return cache, nil
+}
+
+// Get returns the current topology, or nil if the node has not seen one.
+func (c *Cache) Get() *nodepb.Topology { return c.current.Load().topology }
+
+// Watch returns the current topology, which may be nil, and a channel that is closed when a newer
+// version replaces it.
+func (c *Cache) Watch() (*nodepb.Topology, <-chan struct{}) {
+	current := c.current.Load()
+	return current.topology, current.replaced
+}
+
+// Wait blocks until the cache holds a topology or ctx ends.
+func (c *Cache) Wait(ctx context.Context) (*nodepb.Topology, error) {
+	for {
+		topology, replaced := c.Watch()
+		if topology != nil {
+			return topology, nil
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// NodeByName returns the node with the given name.
+func (c *Cache) NodeByName(name string) (*nodepb.Node, bool) {
+	node, found := c.current.Load().byName[name]
+	return node, found
+}
+
+// NodeByStoreID returns the node whose data directory has the given store ID.
+func (c *Cache) NodeByStoreID(storeID uint64) (*nodepb.Node, bool) {
+	node, found := c.current.Load().byStoreID[storeID]
+	return node, found
+}
+
+// Update persists and publishes topology if its version exceeds the current one, and ignores it
+// otherwise. It rejects a topology of another cluster. The cache takes ownership of the message.
+func (c *Cache) Update(topology *nodepb.Topology) error {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+
+	previous := c.current.Load()
+	if topology.GetVersion() <= previous.topology.GetVersion() {
+		return nil
+	}
+	if old := previous.topology; old != nil && (old.ClusterId != topology.ClusterId || old.ShardCount != topology.ShardCount) {
+		return fmt.Errorf("update topology: cluster_id=%q shard_count=%d, expected %q and %d",
+			topology.ClusterId, topology.ShardCount, old.ClusterId, old.ShardCount)
+	}
+	if c.path != "" {
+		if err := writeFile(c.path, topology); err != nil {
+			return err
+		}
+	}
+	c.current.Store(newSnapshot(topology))
+	close(previous.replaced)
+	return nil
+}

@@ -1,0 +1,69 @@
+// Package codec is a gRPC codec that uses the generated vtprotobuf methods instead of reflection.
+// Importing it registers nothing: pass Codec to grpc.ForceCodecV2 or grpc.ForceServerCodecV2.
+package codec
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// Codec implements encoding.CodecV2 with the standard protobuf wire format. Messages without
+// vtprotobuf methods, such as those of the health and reflection services, go through package proto.
+// A decoded message never refers to gRPC's pooled buffers. Strings are not validated as UTF-8.
+type Codec struct{}
+
+type vtMessage interface {
+	Reset()
+	SizeVT() int
+	MarshalToSizedBufferVT(data []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Name returns the content subtype of standard gRPC.
+func (Codec) Name() string { return "proto" }
+
+// Marshal encodes value.
+func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	switch message := value.(type) {
+	case vtMessage:
+		return marshalVT(message)
+	case proto.Message:
+		data, err := proto.Marshal(message)
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	default:
+		return nil, fmt.Errorf("marshal: type=%T, expected a protobuf message", value)
+	}
+}
+
+func marshalVT(message vtMessage) (mem.BufferSlice, error) {
+	size := message.SizeVT()
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		data := make([]byte, size)
+		_, err := message.MarshalToSizedBufferVT(data)
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	}
+	pool := mem.DefaultBufferPool()
+	data := pool.Get(size)
+	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
+		pool.Put(data)
+		return nil, err
+	}
+	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
+}
+
+// Unmarshal resets value and decodes data into it.
+func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	switch message := value.(type) {
+	case vtMessage:
+		message.Reset()
+		return message.UnmarshalVT(buffer.ReadOnlyData())
+	case proto.Message:
+		return proto.Unmarshal(buffer.ReadOnlyData(), message)
+	default:
+		return fmt.Errorf("unmarshal: type=%T, expected a protobuf message", value)
+	}
+}
