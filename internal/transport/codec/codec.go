@@ -14,6 +14,18 @@ import (
 // A decoded message never refers to gRPC's pooled buffers. Strings are not validated as UTF-8.
 type Codec struct{}
 
+// pool has a tier for each power of two. gRPC's default pool has none between 32 KiB and 1 MiB, and
+// zeroes a buffer's whole capacity on each use.
+var pool = newBufferPool()
+
+func newBufferPool() mem.BufferPool {
+	tiered, err := mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
+	if err != nil {
+		panic(fmt.Sprintf("create buffer pool: %v", err))
+	}
+	return tiered
+}
+
 type vtMessage interface {
 	Reset()
 	SizeVT() int
@@ -44,7 +56,6 @@ func marshalVT(message vtMessage) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(data)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	pool := mem.DefaultBufferPool()
 	data := pool.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
 		pool.Put(data)
@@ -55,7 +66,7 @@ func marshalVT(message vtMessage) (mem.BufferSlice, error) {
 
 // Unmarshal resets value and decodes data into it.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(pool)
 	defer buffer.Free()
 	switch message := value.(type) {
 	case vtMessage:

@@ -1,0 +1,95 @@
+// Package config reads and writes the TOML files of nodes and client profiles.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tessaly/registry/internal/atomicfile"
+)
+
+// Document is a pointer to the struct of one kind of file. String fields tagged `config:"path"`, in
+// nested structs too, are file system paths.
+type Document interface {
+	// Validate reports the first invalid value by its TOML key.
+	Validate() error
+}
+
+// Load decodes the file at path over the defaults that document holds, resolves relative paths
+// against the file's directory, and validates the result. An unknown key is an error.
+func Load(path string, document Document) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(document); err != nil {
+		return describeDecodeError(path, err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	resolvePaths(reflect.ValueOf(document), directory)
+	if err := document.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Write validates document and atomically writes it to path. Paths are written as they are.
+func Write(path string, document Document) error {
+	if err := document.Validate(); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	data, err := toml.Marshal(document)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return atomicfile.Write(path, data, 0o644)
+}
+
+func describeDecodeError(path string, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var errs []error
+		for _, missing := range unknown.Errors {
+			line, _ := missing.Position()
+			errs = append(errs, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(missing.Key(), ".")))
+		}
+		return errors.Join(errs...)
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		if key := strings.Join(malformed.Key(), "."); key != "" {
+			return fmt.Errorf("%s:%d: key %q: %w", path, line, key, err)
+		}
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func resolvePaths(value reflect.Value, directory string) {
+	value = reflect.Indirect(value)
+	if value.Kind() == reflect.Slice {
+		for index := range value.Len() {
+			resolvePaths(value.Index(index), directory)
+		}
+	}
+	if value.Kind() != reflect.Struct {
+		return
+	}
+	for field, fieldValue := range value.Fields() {
+		if field.Tag.Get("config") != "path" {
+			resolvePaths(fieldValue, directory)
+		} else if path := fieldValue.String(); path != "" && !filepath.IsAbs(path) {
+			fieldValue.SetString(filepath.Join(directory, path))
+		}
+	}
+}

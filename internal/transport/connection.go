@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/transport/codec"
+)
+
+const (
+	// probeInterval is how long a peer may be silent before it is probed. gRPC's own keepalive cannot
+	// do this: a client's interval is at least 10 s.
+	probeInterval = 500 * time.Millisecond
+	// maxSilentIntervals of silence close the socket. Counting intervals instead of elapsed time keeps
+	// a process that resumes from a pause from closing all of its connections.
+	maxSilentIntervals = 6
+	// connectTimeout bounds one attempt, the TLS handshake included.
+	connectTimeout = 2 * time.Second
+)
+
+var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 200 * time.Millisecond}
+
+// Connection is one gRPC connection to a node listener. It connects on first use and reconnects by
+// itself. While the peer is unreachable, calls fail with UNAVAILABLE unless they wait for readiness.
+type Connection struct {
+	*grpc.ClientConn
+	socket      atomic.Pointer[observedSocket]
+	stopMonitor context.CancelFunc
+}
+
+// Dial returns a connection to the node with the given name; an empty name accepts any node of the
+// cluster. resolveAddress is called for each connection attempt.
+func Dial(credentials *pki.Credentials, name string, resolveAddress func() (string, error)) (*Connection, error) {
+	c := &Connection{}
+	var err error
+	c.ClientConn, err = grpc.NewClient("passthrough:///node."+name,
+		grpc.WithTransportCredentials(credentials.TransportCredentials(credentials.ClientConfig(pki.RoleNode, name))),
+		grpc.WithPerRPCCredentials(wireVersionSender{}),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.openSocket(ctx, resolveAddress) }),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),
+		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(nodeStreamWindow),
+		grpc.WithStaticConnWindowSize(connectionWindow),
+		grpc.WithReadBufferSize(nodeBufferSize),
+		grpc.WithWriteBufferSize(nodeBufferSize),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}),
+			grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)))
+	if err != nil {
+		return nil, fmt.Errorf("dial node %q: %w", name, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.stopMonitor = cancel
+	go c.monitorSocket(ctx)
+	return c, nil
+}
+
+// DialAddress is Dial with a fixed address.
+func DialAddress(credentials *pki.Credentials, name, address string) (*Connection, error) {
+	return Dial(credentials, name, func() (string, error) { return address, nil })
+}
+
+// Close ends the connection and its calls.
+func (c *Connection) Close() error {
+	c.stopMonitor()
+	return c.ClientConn.Close()
+}
+
+func (c *Connection) openSocket(ctx context.Context, resolveAddress func() (string, error)) (net.Conn, error) {
+	address, err := resolveAddress()
+	if err != nil {
+		return nil, err
+	}
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket := &observedSocket{Conn: raw}
+	c.socket.Store(socket)
+	return socket, nil
+}
+
+// monitorSocket detects a peer that stops answering without closing the socket, as in a partition.
+// Closing the socket fails the calls in progress, and the next call reconnects.
+func (c *Connection) monitorSocket(ctx context.Context) {
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		socket := c.socket.Load()
+		if socket == nil || c.GetState() != connectivity.Ready {
+			continue
+		}
+		switch silentIntervals := socket.silentIntervals.Add(1) - 1; {
+		case silentIntervals >= maxSilentIntervals:
+			_ = socket.Close()
+		case silentIntervals > 0:
+			c.sendProbe(ctx)
+		}
+	}
+}
+
+// sendProbe ignores the result: any bytes in reply show that the peer is reachable.
+func (c *Connection) sendProbe(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeInterval)
+	defer cancel()
+	_, _ = grpc_health_v1.NewHealthClient(c.ClientConn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+}
+
+// observedSocket resets silentIntervals whenever it receives data.
+type observedSocket struct {
+	net.Conn
+	silentIntervals atomic.Int32
+}
+
+func (s *observedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if count > 0 {
+		s.silentIntervals.Store(0)
+	}
+	return count, err
+}
+
+// wireVersionSender adds the wire version to every call.
+type wireVersionSender struct{}
+
+var wireVersionMetadata = map[string]string{wireVersionHeader: wireVersion}
+
+func (wireVersionSender) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return wireVersionMetadata, nil
+}
+
+func (wireVersionSender) RequireTransportSecurity() bool { return true }

@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/transport/codec"
+)
+
+const (
+	// MaxMessageSize bounds every gRPC message, in bytes.
+	MaxMessageSize = 32 << 20
+	// MaxPublicStreams bounds the concurrent calls on one connection to the public listener.
+	MaxPublicStreams = 4096
+
+	// Static windows turn off gRPC's bandwidth estimation, which sends a ping for most messages.
+	nodeStreamWindow   = 4 << 20
+	publicStreamWindow = 1 << 20
+	connectionWindow   = 16 << 20
+	// nodeBufferSize is the size of the read and write buffers of a connection between nodes.
+	nodeBufferSize = 128 << 10
+	// publicBufferSize is smaller because a gateway may have tens of thousands of connections.
+	publicBufferSize = 16 << 10
+	// streamWorkerCount goroutines are reused for calls, which saves growing a new stack for each.
+	streamWorkerCount = 256
+	handshakeTimeout  = 10 * time.Second
+
+	// wireVersion changes when nodes of two releases can no longer talk to each other.
+	wireVersion       = "1"
+	wireVersionHeader = "tessaly-wire-version"
+
+	nodeServicePrefix = "tessaly.node.v1."
+)
+
+// vaultServices are the services on the node listener that vault nodes, and only they, may call.
+var vaultServices = []string{nodeServicePrefix + "FeedService", nodeServicePrefix + "RestoreTargetService"}
+
+// NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing
+// services, and nodes only the other services of package tessaly.node.v1.
+func NewNodeServer(credentials *pki.Credentials) *grpc.Server {
+	options := append(newServerOptions(nodeStreamWindow, nodeBufferSize),
+		grpc.Creds(credentials.TransportCredentials(credentials.NodeServerConfig())),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Second, Timeout: 3 * time.Second}),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := authorizeNodeCall(ctx, credentials, info.FullMethod); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := authorizeNodeCall(stream.Context(), credentials, info.FullMethod); err != nil {
+				return err
+			}
+			return handler(service, stream)
+		}))
+	server := grpc.NewServer(options...)
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	return server
+}
+
+// NewPublicServer returns the server for the public listener. Its services authenticate callers.
+func NewPublicServer(credentials *pki.Credentials, options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(slices.Concat(newServerOptions(publicStreamWindow, publicBufferSize), []grpc.ServerOption{
+		grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())),
+		grpc.MaxConcurrentStreams(MaxPublicStreams),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),
+	}, options)...)
+}
+
+func newServerOptions(streamWindow int32, bufferSize int) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec.Codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.MaxSendMsgSize(MaxMessageSize),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connectionWindow),
+		grpc.ReadBufferSize(bufferSize),
+		grpc.WriteBufferSize(bufferSize),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	}
+}
+
+func authorizeNodeCall(ctx context.Context, credentials *pki.Credentials, fullMethod string) error {
+	identity, err := credentials.IdentifyCaller(ctx)
+	if err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	service, _, _ := strings.Cut(strings.TrimPrefix(fullMethod, "/"), "/")
+	if !isServiceAllowed(identity.Role, service) {
+		return status.Errorf(codes.PermissionDenied, "identity=%s may not call %s", identity, fullMethod)
+	}
+	if versions := metadata.ValueFromIncomingContext(ctx, wireVersionHeader); len(versions) != 1 || versions[0] != wireVersion {
+		return status.Errorf(codes.FailedPrecondition, "wire_version=%q, expected %q", strings.Join(versions, ","), wireVersion)
+	}
+	return nil
+}
+
+func isServiceAllowed(role pki.Role, service string) bool {
+	switch {
+	case service == grpc_health_v1.Health_ServiceDesc.ServiceName:
+		return true
+	case slices.Contains(vaultServices, service):
+		return role == pki.RoleVaultNode
+	default:
+		return role == pki.RoleNode && strings.HasPrefix(service, nodeServicePrefix)
+	}
+}
