@@ -1,0 +1,96 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// MaxProposalSize is the largest proposal or snapshot chunk, in bytes.
+	MaxProposalSize = 16 << 20
+	// MaxMessageSize is the receive limit that the node listener's gRPC server needs, in bytes.
+	MaxMessageSize = MaxProposalSize + 4<<20
+
+	// DefaultElectionTimeout is the default of Options.ElectionTimeout.
+	DefaultElectionTimeout = 200 * time.Millisecond
+	// DefaultRetainedLogBytes is the default of Options.RetainedLogBytes.
+	DefaultRetainedLogBytes = 512 << 20
+
+	minElectionTimeout = 10 * time.Millisecond
+)
+
+// Dialer returns the shared connection of one lane to a store. It must not block.
+type Dialer interface {
+	DialStore(storeID uint64, lane transport.Lane) (grpc.ClientConnInterface, error)
+}
+
+// Options configures a Host. The fields through OpenStateMachine are required.
+type Options struct {
+	// StoreID is this store's Raft ID in every group.
+	StoreID uint64
+	// Directory holds the Raft log and nothing else.
+	Directory string
+	Dialer    Dialer
+	// AuthorizeStore returns nil if the peer of the incoming call ctx is the store storeID.
+	AuthorizeStore func(ctx context.Context, storeID uint64) error
+	// OpenStateMachine opens or creates the state of replica.Group(). It is called by Open for each
+	// existing replica, by Bootstrap, and when a leader first contacts a new member. The state
+	// machine may keep replica, but must not call its other methods before this function returns.
+	OpenStateMachine func(replica *Replica) (StateMachine, error)
+
+	// RuntimeDirectory holds the high-water mark that proves, within one boot, that Directory is not
+	// an older copy. It must be outside the data directory and its backups, ideally on tmpfs. If it
+	// is empty, every restart needs replies from all other voters.
+	RuntimeDirectory string
+	// BootID identifies the current boot. The default is the kernel's boot ID.
+	BootID string
+	// ElectionTimeout is the lower bound of the randomized timeout; the upper bound is twice that.
+	ElectionTimeout time.Duration
+	// ValidateVoters can veto the voter set of a configuration change. It must not call the host.
+	ValidateVoters func(group uint32, voters []uint64) error
+	// CanLead is polled several times per election timeout and must not block. While it returns
+	// false the store refuses proposals, hands over its leaderships and leaves elections to others.
+	CanLead func() bool
+	// RetainedLogBytes is the amount of newest log, over all groups, that is kept even if the state
+	// machines allow truncation, so that a restarted follower needs no snapshot.
+	RetainedLogBytes int64
+	// SegmentSize is the size of one log file. The default is raftlog.DefaultSegmentSize.
+	SegmentSize int64
+	// FS holds Directory and RuntimeDirectory. The default is vfs.Default.
+	FS      vfs.FS
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// normalize validates the options and fills in defaults.
+func (o *Options) normalize() error {
+	if o.StoreID == 0 || o.Directory == "" || o.Dialer == nil || o.AuthorizeStore == nil || o.OpenStateMachine == nil {
+		return errors.New("StoreID, Directory, Dialer, AuthorizeStore and OpenStateMachine are required")
+	}
+	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, DefaultElectionTimeout)
+	if o.ElectionTimeout < minElectionTimeout {
+		return fmt.Errorf("election_timeout=%s, expected at least %s", o.ElectionTimeout, minElectionTimeout)
+	}
+	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, DefaultRetainedLogBytes)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.CanLead == nil {
+		o.CanLead = func() bool { return true }
+	}
+	if o.ValidateVoters == nil {
+		o.ValidateVoters = func(uint32, []uint64) error { return nil }
+	}
+	return nil
+}
