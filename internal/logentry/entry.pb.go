@@ -26,7 +26,7 @@ type MutationType int32
 const (
 	MutationType_MUTATION_TYPE_PUT    MutationType = 0
 	MutationType_MUTATION_TYPE_DELETE MutationType = 1
-	// Deletes the keys in [key, value). Only request rows are deleted this way.
+	// Deletes the keys in [key, value). Only request and quota rows are deleted this way.
 	MutationType_MUTATION_TYPE_DELETE_RANGE MutationType = 2
 )
 
@@ -879,6 +879,325 @@ func (x *RosterRow) GetLeaseBound() int64 {
 	return 0
 }
 
+// RequestRow holds the results of a request that had a request ID.
+type RequestRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint   uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	CommitTime    int64                  `protobuf:"varint,2,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	Results       []*RequestResult       `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestRow) Reset() {
+	*x = RequestRow{}
+	mi := &file_internal_logentry_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestRow) ProtoMessage() {}
+
+func (x *RequestRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_logentry_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
+func (*RequestRow) Descriptor() ([]byte, []int) {
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RequestRow) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *RequestRow) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *RequestRow) GetResults() []*RequestResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// RequestResult is the result of one operation.
+type RequestResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Revision   uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	AccountUid uint64                 `protobuf:"fixed64,2,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
+	// Set only if the server generated the token. Otherwise the repeated request has the ID.
+	TokenId string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// A tessaly.v1.ErrorReason, or zero if the operation was committed.
+	ErrorReason   int32  `protobuf:"varint,4,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestResult) Reset() {
+	*x = RequestResult{}
+	mi := &file_internal_logentry_entry_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestResult) ProtoMessage() {}
+
+func (x *RequestResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_logentry_entry_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
+func (*RequestResult) Descriptor() ([]byte, []int) {
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RequestResult) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RequestResult) GetAccountUid() uint64 {
+	if x != nil {
+		return x.AccountUid
+	}
+	return 0
+}
+
+func (x *RequestResult) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *RequestResult) GetErrorReason() int32 {
+	if x != nil {
+		return x.ErrorReason
+	}
+	return 0
+}
+
+func (x *RequestResult) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
+// QuotaRow counts a principal's revocations of never-issued IDs in one time bucket.
+type QuotaRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaRow) Reset() {
+	*x = QuotaRow{}
+	mi := &file_internal_logentry_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaRow) ProtoMessage() {}
+
+func (x *QuotaRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_logentry_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
+func (*QuotaRow) Descriptor() ([]byte, []int) {
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *QuotaRow) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// PrefixLengthsRow lists the lengths of the revoked prefixes, so that finding those of a name takes one
+// read for each length in use, not one for each byte of the name.
+type PrefixLengthsRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted, without duplicates.
+	Lengths       []uint32 `protobuf:"varint,1,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixLengthsRow) Reset() {
+	*x = PrefixLengthsRow{}
+	mi := &file_internal_logentry_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixLengthsRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixLengthsRow) ProtoMessage() {}
+
+func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_logentry_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixLengthsRow.ProtoReflect.Descriptor instead.
+func (*PrefixLengthsRow) Descriptor() ([]byte, []int) {
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PrefixLengthsRow) GetLengths() []uint32 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
+// SweepCursorRow says where each scan of the sweep continues, so that none reads deleted keys again.
+type SweepCursorRow struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	MarkerKey         []byte                 `protobuf:"bytes,1,opt,name=marker_key,json=markerKey,proto3" json:"marker_key,omitempty"`
+	RevocationKey     []byte                 `protobuf:"bytes,2,opt,name=revocation_key,json=revocationKey,proto3" json:"revocation_key,omitempty"`
+	DeletedAccountKey []byte                 `protobuf:"bytes,3,opt,name=deleted_account_key,json=deletedAccountKey,proto3" json:"deleted_account_key,omitempty"`
+	// The next token of the account that deleted_account_key names, if its removal has begun.
+	TokenKey []byte `protobuf:"bytes,4,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	// The oldest buckets that have not been deleted.
+	RequestBucket uint32 `protobuf:"varint,5,opt,name=request_bucket,json=requestBucket,proto3" json:"request_bucket,omitempty"`
+	QuotaBucket   uint32 `protobuf:"varint,6,opt,name=quota_bucket,json=quotaBucket,proto3" json:"quota_bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepCursorRow) Reset() {
+	*x = SweepCursorRow{}
+	mi := &file_internal_logentry_entry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepCursorRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepCursorRow) ProtoMessage() {}
+
+func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_logentry_entry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepCursorRow.ProtoReflect.Descriptor instead.
+func (*SweepCursorRow) Descriptor() ([]byte, []int) {
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SweepCursorRow) GetMarkerKey() []byte {
+	if x != nil {
+		return x.MarkerKey
+	}
+	return nil
+}
+
+func (x *SweepCursorRow) GetRevocationKey() []byte {
+	if x != nil {
+		return x.RevocationKey
+	}
+	return nil
+}
+
+func (x *SweepCursorRow) GetDeletedAccountKey() []byte {
+	if x != nil {
+		return x.DeletedAccountKey
+	}
+	return nil
+}
+
+func (x *SweepCursorRow) GetTokenKey() []byte {
+	if x != nil {
+		return x.TokenKey
+	}
+	return nil
+}
+
+func (x *SweepCursorRow) GetRequestBucket() uint32 {
+	if x != nil {
+		return x.RequestBucket
+	}
+	return 0
+}
+
+func (x *SweepCursorRow) GetQuotaBucket() uint32 {
+	if x != nil {
+		return x.QuotaBucket
+	}
+	return 0
+}
+
 var File_internal_logentry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_logentry_entry_proto_rawDesc = "" +
@@ -944,7 +1263,32 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +
 	"\vlease_bound\x18\x02 \x01(\x03R\n" +
-	"leaseBound*_\n" +
+	"leaseBound\"\x8d\x01\n" +
+	"\n" +
+	"RequestRow\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1f\n" +
+	"\vcommit_time\x18\x02 \x01(\x03R\n" +
+	"commitTime\x12<\n" +
+	"\aresults\x18\x03 \x03(\v2\".tessaly.logentry.v1.RequestResultR\aresults\"\xaf\x01\n" +
+	"\rRequestResult\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
+	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
+	"accountUid\x12\x19\n" +
+	"\btoken_id\x18\x03 \x01(\tR\atokenId\x12!\n" +
+	"\ferror_reason\x18\x04 \x01(\x05R\verrorReason\x12#\n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\" \n" +
+	"\bQuotaRow\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\",\n" +
+	"\x10PrefixLengthsRow\x12\x18\n" +
+	"\alengths\x18\x01 \x03(\rR\alengths\"\xed\x01\n" +
+	"\x0eSweepCursorRow\x12\x1d\n" +
+	"\n" +
+	"marker_key\x18\x01 \x01(\fR\tmarkerKey\x12%\n" +
+	"\x0erevocation_key\x18\x02 \x01(\fR\rrevocationKey\x12.\n" +
+	"\x13deleted_account_key\x18\x03 \x01(\fR\x11deletedAccountKey\x12\x1b\n" +
+	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\x12%\n" +
+	"\x0erequest_bucket\x18\x05 \x01(\rR\rrequestBucket\x12!\n" +
+	"\fquota_bucket\x18\x06 \x01(\rR\vquotaBucket*_\n" +
 	"\fMutationType\x12\x15\n" +
 	"\x11MUTATION_TYPE_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_TYPE_DELETE\x10\x01\x12\x1e\n" +
@@ -979,32 +1323,38 @@ func file_internal_logentry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_logentry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_logentry_entry_proto_goTypes = []any{
-	(MutationType)(0),       // 0: tessaly.logentry.v1.MutationType
-	(OperationType)(0),      // 1: tessaly.logentry.v1.OperationType
-	(*Entry)(nil),           // 2: tessaly.logentry.v1.Entry
-	(*Mutation)(nil),        // 3: tessaly.logentry.v1.Mutation
-	(*OperationRecord)(nil), // 4: tessaly.logentry.v1.OperationRecord
-	(*Position)(nil),        // 5: tessaly.logentry.v1.Position
-	(*Row)(nil),             // 6: tessaly.logentry.v1.Row
-	(*AccountRow)(nil),      // 7: tessaly.logentry.v1.AccountRow
-	(*TokenRow)(nil),        // 8: tessaly.logentry.v1.TokenRow
-	(*TokenMarkerRow)(nil),  // 9: tessaly.logentry.v1.TokenMarkerRow
-	(*RevocationRow)(nil),   // 10: tessaly.logentry.v1.RevocationRow
-	(*WatermarkRow)(nil),    // 11: tessaly.logentry.v1.WatermarkRow
-	(*RosterRow)(nil),       // 12: tessaly.logentry.v1.RosterRow
+	(MutationType)(0),        // 0: tessaly.logentry.v1.MutationType
+	(OperationType)(0),       // 1: tessaly.logentry.v1.OperationType
+	(*Entry)(nil),            // 2: tessaly.logentry.v1.Entry
+	(*Mutation)(nil),         // 3: tessaly.logentry.v1.Mutation
+	(*OperationRecord)(nil),  // 4: tessaly.logentry.v1.OperationRecord
+	(*Position)(nil),         // 5: tessaly.logentry.v1.Position
+	(*Row)(nil),              // 6: tessaly.logentry.v1.Row
+	(*AccountRow)(nil),       // 7: tessaly.logentry.v1.AccountRow
+	(*TokenRow)(nil),         // 8: tessaly.logentry.v1.TokenRow
+	(*TokenMarkerRow)(nil),   // 9: tessaly.logentry.v1.TokenMarkerRow
+	(*RevocationRow)(nil),    // 10: tessaly.logentry.v1.RevocationRow
+	(*WatermarkRow)(nil),     // 11: tessaly.logentry.v1.WatermarkRow
+	(*RosterRow)(nil),        // 12: tessaly.logentry.v1.RosterRow
+	(*RequestRow)(nil),       // 13: tessaly.logentry.v1.RequestRow
+	(*RequestResult)(nil),    // 14: tessaly.logentry.v1.RequestResult
+	(*QuotaRow)(nil),         // 15: tessaly.logentry.v1.QuotaRow
+	(*PrefixLengthsRow)(nil), // 16: tessaly.logentry.v1.PrefixLengthsRow
+	(*SweepCursorRow)(nil),   // 17: tessaly.logentry.v1.SweepCursorRow
 }
 var file_internal_logentry_entry_proto_depIdxs = []int32{
-	3, // 0: tessaly.logentry.v1.Entry.mutations:type_name -> tessaly.logentry.v1.Mutation
-	4, // 1: tessaly.logentry.v1.Entry.operations:type_name -> tessaly.logentry.v1.OperationRecord
-	0, // 2: tessaly.logentry.v1.Mutation.type:type_name -> tessaly.logentry.v1.MutationType
-	1, // 3: tessaly.logentry.v1.OperationRecord.type:type_name -> tessaly.logentry.v1.OperationType
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3,  // 0: tessaly.logentry.v1.Entry.mutations:type_name -> tessaly.logentry.v1.Mutation
+	4,  // 1: tessaly.logentry.v1.Entry.operations:type_name -> tessaly.logentry.v1.OperationRecord
+	0,  // 2: tessaly.logentry.v1.Mutation.type:type_name -> tessaly.logentry.v1.MutationType
+	1,  // 3: tessaly.logentry.v1.OperationRecord.type:type_name -> tessaly.logentry.v1.OperationType
+	14, // 4: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_logentry_entry_proto_init() }
@@ -1018,7 +1368,7 @@ func file_internal_logentry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_logentry_entry_proto_rawDesc), len(file_internal_logentry_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

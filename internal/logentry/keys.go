@@ -35,17 +35,22 @@ const (
 	KindTokenDocument Kind = 0x11
 
 	// KindTokenMarker is keyed by token ID and holds a TokenMarkerRow. It locates the token's rows, and
-	// stays until the watermark passes it, so that an ID is issued at most once.
+	// stays until the watermark passes it, so that an ID is issued at most once. The marker of an ID
+	// that was revoked before issuance names no account.
 	KindTokenMarker Kind = 0x20
 	// KindDeletedAccount is keyed by the 8-byte deletion time and owner, and is empty. It schedules the
 	// sweep of the account's remaining rows.
 	KindDeletedAccount Kind = 0x21
-	// KindRequest holds the result of a request that had a request ID. Package registry defines it.
+	// KindRequest is keyed by time bucket and a digest of principal and request ID, and holds a RequestRow.
 	KindRequest Kind = 0x22
-	// KindQuota counts a principal's revocations of never-issued IDs. Package registry defines it.
+	// KindQuota is keyed by time bucket and a digest of the principal, and holds a QuotaRow.
 	KindQuota Kind = 0x23
 	// KindRoster has no further key bytes and holds a RosterRow.
 	KindRoster Kind = 0x24
+	// KindPrefixLengths has no further key bytes and holds a PrefixLengthsRow.
+	KindPrefixLengths Kind = 0x25
+	// KindSweepCursor has no further key bytes and holds a SweepCursorRow.
+	KindSweepCursor Kind = 0x26
 )
 
 // FirstNonValidityKind bounds the kinds that a check reads: they are exactly those below it.
@@ -100,6 +105,12 @@ func DeletedAccountKey(deleteTime int64, name string, uid uint64) []byte {
 	return appendOwner(binary.BigEndian.AppendUint64(SingletonKey(KindDeletedAccount), uint64(deleteTime)), name, uid)
 }
 
+// BucketKey returns the key of a KindRequest or KindQuota row or, without a digest, the first key of
+// its time bucket.
+func BucketKey(kind Kind, bucket uint32, digest []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(make([]byte, 0, 5+len(digest)), byte(kind)), bucket), digest...)
+}
+
 func appendOwner(key []byte, name string, uid uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(append(key, name...), 0), uid)
 }
@@ -114,7 +125,7 @@ func PrefixEnd(prefix []byte) []byte {
 	return nil
 }
 
-// ParseKey decodes a key. For kinds whose layout this package does not define, it sets only Kind.
+// ParseKey decodes a key. For kinds without a name or a token ID, it sets only Kind.
 func ParseKey(encoded []byte) (Key, error) {
 	if len(encoded) == 0 {
 		return Key{}, fmt.Errorf("parse row key: length=0")

@@ -1,0 +1,92 @@
+package registry
+
+import (
+	"crypto/sha256"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// Request and quota rows are keyed by time bucket first, so that one range delete expires a bucket.
+const (
+	// requestBucketWidth is twice the retention, so half of the look-ups read one bucket and half two.
+	requestBucketWidth = 2 * RequestRetention
+	quotaBucketWidth   = 24 * time.Hour
+	keyDigestSize      = 16
+)
+
+func computeBucket(commitTime int64, width time.Duration) uint32 {
+	return uint32(max(commitTime, 0) / int64(width))
+}
+
+// computeOldestRequestBucket returns the oldest bucket that an entry at or after commitTime reads.
+func computeOldestRequestBucket(commitTime int64) uint32 {
+	return computeBucket(commitTime-int64(RequestRetention), requestBucketWidth)
+}
+
+// computeKeyDigest is collision resistant, so that no principal can reach the rows of another.
+func computeKeyDigest(principalName, requestID string) [keyDigestSize]byte {
+	digest := sha256.Sum256(append(append(append(make([]byte, 0, 256), principalName...), 0), requestID...))
+	return [keyDigestSize]byte(digest[:])
+}
+
+// evaluateOnce returns the stored results of a repeated request, or evaluates it and stores them.
+// Rejections are stored too: otherwise a delayed first attempt could commit after the caller was told
+// that its retry was rejected.
+func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
+	digest := computeKeyDigest(request.GetPrincipal().GetName(), request.GetRequestId())
+	var key []byte
+	for bucket := computeOldestRequestBucket(e.CommitTime); bucket <= computeBucket(e.CommitTime, requestBucketWidth); bucket++ {
+		key = logentry.BucketKey(logentry.KindRequest, bucket, digest[:])
+		if value, found := e.getValue(key); found {
+			var row logentry.RequestRow
+			e.decodeRow(key, value, &row)
+			return Outcome{Results: replayResults(&row, request)}
+		}
+	}
+	outcome := e.evaluateOperations(request.GetOperations())
+	e.putRow(key, buildRequestRow(request, outcome.Results, e.CommitTime))
+	return outcome
+}
+
+func buildRequestRow(request *nodepb.WriteRequest, results []*tessalyv1.WriteResult, commitTime int64) *logentry.RequestRow {
+	row := &logentry.RequestRow{Fingerprint: request.GetFingerprint(), CommitTime: commitTime, Results: make([]*logentry.RequestResult, len(results))}
+	block := make([]logentry.RequestResult, len(results))
+	for index, result := range results {
+		stored := &block[index]
+		stored.Revision, stored.AccountUid = result.GetRevision(), result.GetAccountUid()
+		stored.ErrorReason, stored.ErrorMessage = int32(result.GetError().GetReason()), result.GetError().GetMessage()
+		if _, isServerGenerated := getNewTokenID(request.GetOperations()[index]); isServerGenerated {
+			stored.TokenId = result.GetTokenId()
+		}
+		row.Results[index] = stored
+	}
+	return row
+}
+
+func replayResults(row *logentry.RequestRow, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
+	results := allocateResults(len(request.GetOperations()))
+	if row.GetFingerprint() != request.GetFingerprint() || len(row.GetResults()) != len(results) {
+		rejection := apierror.ToProto(apierror.New(reasonRequestIDReused, "request_id=%q was already used for a different request", request.GetRequestId()))
+		for _, result := range results {
+			result.Error = rejection
+		}
+		return results
+	}
+	commitTime := convertTime(row.GetCommitTime())
+	for index, stored := range row.GetResults() {
+		result := results[index]
+		if stored.GetErrorReason() != 0 {
+			result.Error = &tessalyv1.Error{Reason: tessalyv1.ErrorReason(stored.GetErrorReason()), Message: stored.GetErrorMessage()}
+			continue
+		}
+		result.CommitTime, result.Revision, result.AccountUid = commitTime, stored.GetRevision(), stored.GetAccountUid()
+		if result.TokenId = stored.GetTokenId(); result.GetTokenId() == "" {
+			result.TokenId, _ = getNewTokenID(request.GetOperations()[index])
+		}
+	}
+	return results
+}
