@@ -115,9 +115,12 @@ type Node struct {
 	Gateway bool                   `protobuf:"varint,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// The random ID of the node's data directory, and its Raft ID in every group. Zero if the node is
 	// not a store.
-	StoreId       uint64 `protobuf:"fixed64,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	NodeAddress   string `protobuf:"bytes,5,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
-	GrpcAddress   string `protobuf:"bytes,6,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	StoreId     uint64 `protobuf:"fixed64,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	NodeAddress string `protobuf:"bytes,5,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	GrpcAddress string `protobuf:"bytes,6,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	HttpAddress string `protobuf:"bytes,7,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// The store receives no replicas, and its replicas move to other stores of its zone.
+	Draining      bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +197,20 @@ func (x *Node) GetGrpcAddress() string {
 	return ""
 }
 
+func (x *Node) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+func (x *Node) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // GroupPlacement lists the stores that should hold a replica. The group's own Raft configuration
 // decides which of them vote.
 type GroupPlacement struct {
@@ -253,14 +270,16 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"shardCount\x12+\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.tessaly.node.v1.NodeR\x05nodes\x127\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1f.tessaly.node.v1.GroupPlacementR\x06shards\x12;\n" +
-	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\"\xa9\x01\n" +
+	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\"\xe8\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\bR\agateway\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12!\n" +
 	"\fnode_address\x18\x05 \x01(\tR\vnodeAddress\x12!\n" +
-	"\fgrpc_address\x18\x06 \x01(\tR\vgrpcAddress\"-\n" +
+	"\fgrpc_address\x18\x06 \x01(\tR\vgrpcAddress\x12!\n" +
+	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x1a\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\"-\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIdsB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 

@@ -1,0 +1,233 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/pki"
+)
+
+// The roles of a node. One process may have both.
+const (
+	RoleGateway = "gateway"
+	RoleStore   = "store"
+)
+
+// minElectionTimeout leaves room for a heartbeat interval above the resolution of timers.
+const minElectionTimeout = 50 * time.Millisecond
+
+// Node configures one gateway or store process. docs/configuration.md describes every key.
+type Node struct {
+	Name          string   `toml:"name"`
+	Zone          string   `toml:"zone"`
+	Roles         []string `toml:"roles"`
+	DataDirectory string   `toml:"data_directory" config:"path"`
+	// RuntimeDirectory holds the evidence that DataDirectory is not an older copy. Without it, a
+	// restarted store needs replies from all other voters.
+	RuntimeDirectory string `toml:"runtime_directory,omitempty" config:"path"`
+
+	Listen Addresses `toml:"listen"`
+	// Advertise defaults to Listen, field by field.
+	Advertise Addresses `toml:"advertise,omitempty"`
+	TLS       TLS       `toml:"tls"`
+	// Peers maps node names to node addresses. The node asks them for the topology, and dials them at
+	// these addresses instead of the advertised ones. A bootstrap includes every one of them.
+	Peers map[string]string `toml:"peers,omitempty"`
+
+	Raft      Raft      `toml:"raft"`
+	Lease     Lease     `toml:"lease"`
+	Store     Store     `toml:"store"`
+	Vault     Vault     `toml:"vault"`
+	Gateway   Gateway   `toml:"gateway"`
+	Placement Placement `toml:"placement"`
+	Testing   Testing   `toml:"testing,omitempty"`
+}
+
+// Addresses holds a HOST:PORT for each of a node's listeners.
+type Addresses struct {
+	NodeAddress string `toml:"node_address,omitempty"`
+	GRPCAddress string `toml:"grpc_address,omitempty"`
+	HTTPAddress string `toml:"http_address,omitempty"`
+}
+
+// TLS names a node's PEM files and deny list, which it reloads while it runs.
+type TLS struct {
+	CertificateFile string `toml:"certificate_file" config:"path"`
+	KeyFile         string `toml:"key_file" config:"path"`
+	CAFile          string `toml:"ca_file" config:"path"`
+	VaultCAFile     string `toml:"vault_ca_file,omitempty" config:"path"`
+	DenyListFile    string `toml:"deny_list_file,omitempty" config:"path"`
+}
+
+// Raft configures a store's Raft groups and their shared log.
+type Raft struct {
+	// ElectionTimeout is the lower bound of the randomized timeout; the upper bound is twice that.
+	ElectionTimeout Duration `toml:"election_timeout"`
+	// RetainedLogSize is the newest log that is kept so that a restarted follower needs no snapshot.
+	RetainedLogSize ByteSize `toml:"retained_log_size"`
+	SegmentSize     ByteSize `toml:"segment_size"`
+}
+
+// Lease configures the leases that a store grants.
+type Lease struct {
+	// Duration zero grants no leases, so every check takes the barrier path.
+	Duration Duration `toml:"duration"`
+	// Margin is how much longer than the holder the leader counts a lease.
+	Margin Duration `toml:"margin"`
+	// MaxHolders bounds the gateways that hold a lease on one shard.
+	MaxHolders int `toml:"max_holders"`
+}
+
+// Store configures a store's state database and limits.
+type Store struct {
+	BlockCacheSize   ByteSize `toml:"block_cache_size"`
+	MemtableSize     ByteSize `toml:"memtable_size"`
+	MaxTokenLifetime Duration `toml:"max_token_lifetime"`
+}
+
+// Vault configures how a store keeps its log for the vault.
+type Vault struct {
+	// Expected makes the store keep entries until the vault has archived them.
+	Expected bool `toml:"expected"`
+	// BacklogBudget bounds the log that is kept for that reason.
+	BacklogBudget ByteSize `toml:"backlog_budget"`
+}
+
+// Gateway holds the switches of gateway.Options, which documents each of them.
+type Gateway struct {
+	DisableLeases        bool `toml:"disable_leases"`
+	TrustSameHostCallers bool `toml:"trust_same_host_callers"`
+	TrustOwnClock        bool `toml:"trust_own_clock"`
+}
+
+// Placement configures the placement controller, which runs on the metadata group's leader.
+type Placement struct {
+	// ReplaceStoreAfter is how long a store must be unreachable before its replicas move to other
+	// stores of its zone. Zero never moves them.
+	ReplaceStoreAfter Duration `toml:"replace_store_after"`
+}
+
+// Testing must stay empty in production.
+type Testing struct {
+	// FaultInjection serves TestingService to operators, and /debug/pprof/ to every HTTP caller.
+	FaultInjection bool `toml:"fault_injection,omitempty"`
+}
+
+// DefaultNode returns the values of the keys that a file may omit.
+func DefaultNode() Node {
+	return Node{
+		Roles: []string{RoleGateway, RoleStore},
+		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB},
+		Lease: Lease{Duration: Duration{750 * time.Millisecond}, Margin: Duration{250 * time.Millisecond}, MaxHolders: 16},
+		Store: Store{BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MaxTokenLifetime: Duration{90 * 24 * time.Hour}},
+		Vault: Vault{BacklogBudget: 32 * GiB},
+
+		Placement: Placement{ReplaceStoreAfter: Duration{5 * time.Minute}},
+	}
+}
+
+// LoadNode reads a node's configuration.
+func LoadNode(path string) (*Node, error) {
+	node := DefaultNode()
+	if err := Load(path, &node); err != nil {
+		return nil, err
+	}
+	return &node, nil
+}
+
+// HasRole reports whether the node has RoleGateway or RoleStore.
+func (n *Node) HasRole(role string) bool { return slices.Contains(n.Roles, role) }
+
+// AdvertisedAddresses returns the addresses that other processes connect to.
+func (n *Node) AdvertisedAddresses() Addresses {
+	return Addresses{
+		NodeAddress: cmp.Or(n.Advertise.NodeAddress, n.Listen.NodeAddress),
+		GRPCAddress: cmp.Or(n.Advertise.GRPCAddress, n.Listen.GRPCAddress),
+		HTTPAddress: cmp.Or(n.Advertise.HTTPAddress, n.Listen.HTTPAddress),
+	}
+}
+
+// Files returns the argument for pki.Load.
+func (t TLS) Files() pki.Files {
+	return pki.Files{
+		CertificateFile: t.CertificateFile, KeyFile: t.KeyFile,
+		LiveCAFile: t.CAFile, VaultCAFile: t.VaultCAFile, DenyListFile: t.DenyListFile,
+	}
+}
+
+// Validate implements Document.
+func (n *Node) Validate() error {
+	return cmp.Or(
+		pki.ValidateName("name", n.Name),
+		pki.ValidateName("zone", n.Zone),
+		n.validateRoles(),
+		n.validateDirectories(),
+		n.validateAddresses(),
+		requireValue("tls.certificate_file", n.TLS.CertificateFile),
+		requireValue("tls.key_file", n.TLS.KeyFile),
+		requireValue("tls.ca_file", n.TLS.CAFile),
+		n.validateLimits(),
+	)
+}
+
+func (n *Node) validateRoles() error {
+	isUnknown := func(role string) bool { return role != RoleGateway && role != RoleStore }
+	if len(n.Roles) == 0 || slices.ContainsFunc(n.Roles, isUnknown) {
+		return fmt.Errorf("roles=%q, expected %q, %q or both", n.Roles, RoleGateway, RoleStore)
+	}
+	return nil
+}
+
+func (n *Node) validateDirectories() error {
+	if relative, err := filepath.Rel(n.DataDirectory, n.RuntimeDirectory); err == nil &&
+		n.DataDirectory != "" && n.RuntimeDirectory != "" && filepath.IsLocal(relative) {
+		return fmt.Errorf("runtime_directory=%q, expected a directory outside data_directory=%q", n.RuntimeDirectory, n.DataDirectory)
+	}
+	return requireValue("data_directory", n.DataDirectory)
+}
+
+func (n *Node) validateAddresses() error {
+	advertised := n.AdvertisedAddresses()
+	err := cmp.Or(
+		ValidateListenAddress("listen.node_address", n.Listen.NodeAddress),
+		ValidateListenAddress("listen.grpc_address", n.Listen.GRPCAddress),
+		ValidateListenAddress("listen.http_address", n.Listen.HTTPAddress),
+		ValidateDialAddress("advertise.node_address", advertised.NodeAddress),
+		ValidateDialAddress("advertise.grpc_address", advertised.GRPCAddress),
+		ValidateDialAddress("advertise.http_address", advertised.HTTPAddress),
+	)
+	for _, name := range slices.Sorted(maps.Keys(n.Peers)) {
+		err = cmp.Or(err, pki.ValidateName("peer name", name), ValidateDialAddress("peers."+name, n.Peers[name]))
+	}
+	return err
+}
+
+func (n *Node) validateLimits() error {
+	switch {
+	case n.Raft.ElectionTimeout.Duration < minElectionTimeout:
+		return fmt.Errorf("raft.election_timeout=%s, expected at least %s", n.Raft.ElectionTimeout, minElectionTimeout)
+	case n.Raft.RetainedLogSize <= 0:
+		return fmt.Errorf("raft.retained_log_size=%s, expected a positive size", n.Raft.RetainedLogSize)
+	case n.Raft.SegmentSize < 64*KiB || n.Raft.SegmentSize > GiB:
+		return fmt.Errorf("raft.segment_size=%s, expected 64KiB to 1GiB", n.Raft.SegmentSize)
+	case n.Lease.Margin.Duration <= clock.MaxSkew:
+		return fmt.Errorf("lease.margin=%s, expected more than the tolerated clock skew of %s", n.Lease.Margin, clock.MaxSkew)
+	case n.Lease.MaxHolders < 1:
+		return fmt.Errorf("lease.max_holders=%d, expected at least 1", n.Lease.MaxHolders)
+	case n.Store.BlockCacheSize < MiB:
+		return fmt.Errorf("store.block_cache_size=%s, expected at least 1MiB", n.Store.BlockCacheSize)
+	case n.Store.MemtableSize < 256*KiB || n.Store.MemtableSize > GiB:
+		return fmt.Errorf("store.memtable_size=%s, expected 256KiB to 1GiB", n.Store.MemtableSize)
+	case n.Store.MaxTokenLifetime.Duration < time.Second:
+		return fmt.Errorf("store.max_token_lifetime=%s, expected at least 1s", n.Store.MaxTokenLifetime)
+	case n.Vault.Expected && n.HasRole(RoleStore) && n.TLS.VaultCAFile == "":
+		return errors.New("vault.expected=true requires tls.vault_ca_file")
+	}
+	return nil
+}

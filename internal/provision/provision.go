@@ -1,0 +1,196 @@
+// Package provision writes the certificates and configuration files of a live cluster.
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tessaly/registry/internal/atomicfile"
+	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/pki"
+)
+
+const (
+	caFileName       = "ca.crt"
+	vaultCAFileName  = "vault-ca.crt"
+	denyListFileName = "deny-list.txt"
+	denyListHeader   = "# Certificates to reject, one per line: serial:HEX or key-sha256:HEX.\n"
+	operatorName     = "operator"
+)
+
+// Directory is the output directory of InitializeCluster. Its methods return the paths in it.
+type Directory string
+
+// CAFile is the certificate of the live CA.
+func (d Directory) CAFile() string { return filepath.Join(string(d), caFileName) }
+
+// CAKeyFile is the key of the live CA. No node needs it.
+func (d Directory) CAKeyFile() string { return filepath.Join(string(d), "ca.key") }
+
+// OperatorCertificateFile is the first operator's certificate.
+func (d Directory) OperatorCertificateFile() string {
+	return filepath.Join(string(d), operatorName+".crt")
+}
+
+// OperatorKeyFile is the first operator's key.
+func (d Directory) OperatorKeyFile() string { return filepath.Join(string(d), operatorName+".key") }
+
+// ProfileFile is the first operator's client profile.
+func (d Directory) ProfileFile() string { return filepath.Join(string(d), "client.toml") }
+
+// NodeDirectory holds everything that the named node's machine needs.
+func (d Directory) NodeDirectory(name string) string { return filepath.Join(string(d), "nodes", name) }
+
+// NodeConfigFile is the named node's configuration.
+func (d Directory) NodeConfigFile(name string) string {
+	return filepath.Join(d.NodeDirectory(name), "node.toml")
+}
+
+// LoadAuthority reads the live CA.
+func (d Directory) LoadAuthority() (*pki.Authority, error) {
+	return pki.LoadAuthority(d.CAFile(), d.CAKeyFile())
+}
+
+// Cluster describes a new cluster.
+type Cluster struct {
+	// ID defaults to a random one.
+	ID string
+	// Nodes start from config.DefaultNode. InitializeCluster sets the certificate, key, CA and deny list
+	// files, and Peers if it is nil. Relative paths are relative to the node's directory.
+	Nodes []config.Node
+	// Hosts are further names and addresses for every node's certificate, such as a load balancer's.
+	Hosts []string
+	// VaultCAFile, if set, is copied to each store, which then expects a vault.
+	VaultCAFile string
+}
+
+// InitializeCluster writes a new CA, a directory for each node, and an operator's certificate and
+// profile. It writes nothing if the description is invalid or the directory already holds a CA.
+func InitializeCluster(directory Directory, cluster Cluster) (*pki.Authority, error) {
+	nodes, err := completeNodes(cluster)
+	if err != nil {
+		return nil, err
+	}
+	var vaultCA []byte
+	if cluster.VaultCAFile != "" {
+		if vaultCA, err = readCAFile(cluster.VaultCAFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, path := range []string{directory.CAFile(), directory.CAKeyFile()} {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("initialize cluster: %s: %w", path, cmp.Or(err, fs.ErrExist))
+		}
+	}
+	authority, err := pki.NewAuthority(cmp.Or(cluster.ID, pki.NewClusterID()), pki.DomainLive)
+	if err != nil {
+		return nil, err
+	}
+	for index := range nodes {
+		if err := writeNode(directory, authority, &nodes[index], cluster.Hosts, vaultCA); err != nil {
+			return nil, err
+		}
+	}
+	if err := writeOperator(directory, authority, nodes); err != nil {
+		return nil, err
+	}
+	// The CA is written last, so an interrupted run can be repeated.
+	return authority, authority.WriteFiles(directory.CAFile(), directory.CAKeyFile())
+}
+
+func readCAFile(path string) ([]byte, error) {
+	if _, err := pki.Load(pki.Files{VaultCAFile: path}); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
+// completeNodes returns validated copies of the nodes with their TLS files and peers set.
+func completeNodes(cluster Cluster) ([]config.Node, error) {
+	addresses := map[string]string{}
+	for _, node := range cluster.Nodes {
+		if _, found := addresses[node.Name]; found {
+			return nil, fmt.Errorf("node name=%q appears twice", node.Name)
+		}
+		addresses[node.Name] = node.AdvertisedAddresses().NodeAddress
+	}
+	nodes := slices.Clone(cluster.Nodes)
+	for index := range nodes {
+		node := &nodes[index]
+		node.TLS.CertificateFile, node.TLS.KeyFile = "node.crt", "node.key"
+		node.TLS.CAFile, node.TLS.DenyListFile = caFileName, denyListFileName
+		if cluster.VaultCAFile != "" && node.HasRole(config.RoleStore) {
+			node.TLS.VaultCAFile, node.Vault.Expected = vaultCAFileName, true
+		}
+		if node.Peers == nil {
+			node.Peers = addresses
+		}
+		if err := node.Validate(); err != nil {
+			return nil, fmt.Errorf("node %q: %w", node.Name, err)
+		}
+	}
+	if !slices.ContainsFunc(nodes, func(node config.Node) bool { return node.HasRole(config.RoleGateway) }) {
+		return nil, fmt.Errorf("none of the %d nodes has the role %q", len(nodes), config.RoleGateway)
+	}
+	return nodes, nil
+}
+
+func writeNode(directory Directory, authority *pki.Authority, node *config.Node, extraHosts []string, vaultCA []byte) error {
+	advertised := node.AdvertisedAddresses()
+	hosts := append([]string{"localhost", "127.0.0.1"}, extraHosts...)
+	for _, address := range []string{advertised.NodeAddress, advertised.GRPCAddress, advertised.HTTPAddress} {
+		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	pair, err := authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleNode, Name: node.Name}, Hosts: hosts})
+	if err != nil {
+		return err
+	}
+	locate := func(name string) string { return filepath.Join(directory.NodeDirectory(node.Name), name) }
+	if err := pair.WriteFiles(locate(node.TLS.CertificateFile), locate(node.TLS.KeyFile)); err != nil {
+		return err
+	}
+	if node.TLS.VaultCAFile == vaultCAFileName && vaultCA != nil {
+		if err := atomicfile.Write(locate(vaultCAFileName), vaultCA, 0o644); err != nil {
+			return err
+		}
+	}
+	return errors.Join(
+		authority.WriteCertificate(locate(caFileName)),
+		atomicfile.Write(locate(denyListFileName), []byte(denyListHeader), 0o644),
+		config.Write(directory.NodeConfigFile(node.Name), node),
+	)
+}
+
+func writeOperator(directory Directory, authority *pki.Authority, nodes []config.Node) error {
+	pair, err := authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleOperator, Name: operatorName}})
+	if err != nil {
+		return err
+	}
+	if err := pair.WriteFiles(directory.OperatorCertificateFile(), directory.OperatorKeyFile()); err != nil {
+		return err
+	}
+	return WriteOperatorProfile(directory, nodes)
+}
+
+// WriteOperatorProfile writes the first operator's profile with the gateways among nodes.
+func WriteOperatorProfile(directory Directory, nodes []config.Node) error {
+	profile := config.Profile{
+		CAFile:          caFileName,
+		CertificateFile: filepath.Base(directory.OperatorCertificateFile()),
+		KeyFile:         filepath.Base(directory.OperatorKeyFile()),
+	}
+	for _, node := range nodes {
+		if node.HasRole(config.RoleGateway) {
+			profile.Endpoints = append(profile.Endpoints, config.Endpoint{Address: node.AdvertisedAddresses().GRPCAddress, Zone: node.Zone})
+		}
+	}
+	return config.Write(directory.ProfileFile(), &profile)
+}
