@@ -1,0 +1,192 @@
+package client
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// scanInterval is the resolution of check timeouts, hedging and retry delays.
+	scanInterval = 10 * time.Millisecond
+	// slowAnswerFactor multiplies the hedge delay for a check whose stream still delivers other
+	// answers. Such a gateway is usually busy, and hedging early would add to the load.
+	slowAnswerFactor = 5
+	// maxBackoffExponent bounds the doubling of hedge and retry delays with each resend.
+	maxBackoffExponent = 4
+)
+
+// retryQueue holds checks that wait before their next attempt because no untried gateway is healthy.
+type retryQueue struct {
+	mutex    sync.Mutex
+	entries  []retryEntry
+	isClosed bool
+}
+
+type retryEntry struct {
+	check        pendingCheck
+	failedStream *checkStream
+	retryTime    time.Duration
+}
+
+// add reports false if the queue has been closed.
+func (q *retryQueue) add(entry retryEntry) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isClosed {
+		q.entries = append(q.entries, entry)
+	}
+	return !q.isClosed
+}
+
+func (q *retryQueue) takeDue(now time.Duration) []retryEntry {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var due, waiting []retryEntry
+	for _, entry := range q.entries {
+		if entry.retryTime <= now {
+			due = append(due, entry)
+		} else {
+			waiting = append(waiting, entry)
+		}
+	}
+	q.entries = waiting
+	return due
+}
+
+func (q *retryQueue) closeAndTakeAll() []retryEntry {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	entries := q.entries
+	q.entries, q.isClosed = nil, true
+	return entries
+}
+
+// retryCheck takes ownership of a check that failedStream will not answer. The check goes at once to
+// a healthy gateway that it has not tried, and otherwise to the retry queue.
+func (c *Client) retryCheck(check *pendingCheck, failedStream *checkStream, now time.Duration) {
+	if check.isSuperseded || check.isObsolete() {
+		return
+	}
+	if c.lifetime.Err() != nil {
+		c.failCheck(check, newClosedError())
+		return
+	}
+	check.triedGateways |= failedStream.gateway.bit
+	next := c.selectNextGateway(check, failedStream.gateway)
+	if now < check.deadline && check.triedGateways&next.bit == 0 && next.loadHealth() == healthy {
+		c.resendCheck(check, next, now)
+		return
+	}
+	retryTime := min(now+scanInterval<<check.resendCount, check.deadline)
+	if !c.retries.add(retryEntry{check: *check, failedStream: failedStream, retryTime: retryTime}) {
+		c.failCheck(check, newClosedError())
+	}
+}
+
+// selectNextGateway prefers a gateway that the check has not tried, then any but the previous one.
+func (c *Client) selectNextGateway(check *pendingCheck, previous *gateway) *gateway {
+	return c.routing.Load().selectGateway(func(g *gateway) int {
+		switch {
+		case g == previous:
+			return 2 * rankPenalty
+		case check.triedGateways&g.bit != 0:
+			return rankPenalty + g.computeRank()
+		default:
+			return g.computeRank()
+		}
+	})
+}
+
+func (c *Client) resendCheck(check *pendingCheck, g *gateway, now time.Duration) {
+	check.resendCount = min(check.resendCount+1, maxBackoffExponent)
+	g.streams[c.streamCursor.Load()%uint32(len(g.streams))].enqueue(check, now)
+}
+
+// runScanner applies timeouts, hedges and delayed retries until the client closes. One periodic scan
+// replaces a timer per check.
+func (c *Client) runScanner() {
+	wasPostponed := false
+	for previousTime := c.readElapsed(); sleep(c.lifetime, scanInterval); previousTime = c.readElapsed() {
+		now := c.readElapsed()
+		// After a stall of this process, answers may be unread in the sockets and every gateway looks
+		// silent. One more interval lets the receivers run first.
+		if wasPostponed = !wasPostponed && now-previousTime > 2*scanInterval; wasPostponed {
+			continue
+		}
+		for _, g := range c.routing.Load().gateways {
+			for _, stream := range g.streams {
+				c.scanStream(stream, now)
+			}
+		}
+		for _, entry := range c.retries.takeDue(now) {
+			switch check := &entry.check; {
+			case check.isObsolete():
+			case now >= check.deadline:
+				c.failCheck(check, entry.failedStream.newTimeoutError())
+			default:
+				c.resendCheck(check, c.selectNextGateway(check, entry.failedStream.gateway), now)
+			}
+		}
+	}
+	for _, entry := range c.retries.closeAndTakeAll() {
+		c.failCheck(&entry.check, newClosedError())
+	}
+}
+
+func (c *Client) scanStream(stream *checkStream, now time.Duration) {
+	expired, hedges := stream.takeOverdueChecks(now)
+	for index := range expired {
+		c.failCheck(&expired[index], stream.newTimeoutError())
+	}
+	if len(hedges) > 0 {
+		stream.gateway.markUnhealthy(degraded)
+	}
+	for index := range hedges {
+		check := &hedges[index]
+		c.resendCheck(check, c.selectNextGateway(check, stream.gateway), now)
+	}
+}
+
+// takeOverdueChecks removes the checks that are past their deadline or complete, and returns copies
+// of those that are due for another gateway. The originals stay, and the first answer wins.
+func (s *checkStream) takeOverdueChecks(now time.Duration) (expired, hedges []pendingCheck) {
+	canHedge, hedgeDelay := s.client.hasFailover(), s.client.options.HedgeDelay
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now-s.lastReceiveTime < hedgeDelay {
+		hedgeDelay *= slowAnswerFactor
+	}
+	for _, batch := range s.batches {
+		age := now - batch.createTime
+		if age < scanInterval {
+			continue
+		}
+		for index := 0; index < len(batch.checks); index++ {
+			switch check := &batch.checks[index]; {
+			case check.handler == nil:
+			case check.isObsolete():
+				s.removeCheck(batch, index)
+			case now >= check.deadline:
+				expired = append(expired, s.removeCheck(batch, index))
+			case canHedge && !check.isSuperseded && age >= hedgeDelay<<check.resendCount:
+				if check.isComplete == nil {
+					check.isComplete = new(atomic.Bool)
+				}
+				check.triedGateways |= s.gateway.bit
+				hedges = append(hedges, *check)
+				check.isSuperseded = true
+			}
+		}
+	}
+	return expired, hedges
+}
+
+func (s *checkStream) newTimeoutError() *Error {
+	message := fmt.Sprintf("no answer within timeout=%s, last gateway=%s", s.client.options.CheckTimeout, s.gateway.endpoint.Address)
+	if lastError := s.lastError.Load(); lastError != nil {
+		message += ", whose last failure was: " + lastError.Message
+	}
+	return &Error{Reason: ReasonUnavailable, Message: message}
+}

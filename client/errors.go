@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+)
+
+// ErrorReason classifies an Error.
+type ErrorReason = tessalyv1.ErrorReason
+
+// The reasons of an Error. registry.proto defines them.
+const (
+	ReasonInvalidArgument    = tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT
+	ReasonUnauthenticated    = tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED
+	ReasonPermissionDenied   = tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED
+	ReasonNotFound           = tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND
+	ReasonAlreadyExists      = tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS
+	ReasonRevisionMismatch   = tessalyv1.ErrorReason_ERROR_REASON_REVISION_MISMATCH
+	ReasonFailedPrecondition = tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION
+	ReasonRequestIDReused    = tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED
+	ReasonLimitExceeded      = tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED
+	ReasonOverloaded         = tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED
+	// ReasonUnavailable means that there is no answer. The outcome of a write is unknown.
+	ReasonUnavailable = tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+
+	reasonUnspecified = tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED
+)
+
+// Error is the type of every error that a check, write or read returns.
+type Error struct {
+	Reason  ErrorReason
+	Message string
+	// RequestID is set for a write that was attempted. Passing it to WithRequestID repeats the write.
+	RequestID string
+
+	// cause is the error of the caller's context, if that ended the call.
+	cause error
+}
+
+func (e *Error) Error() string {
+	if e.RequestID != "" && e.Reason == ReasonUnavailable {
+		return fmt.Sprintf("outcome unknown (request_id=%s): %s", e.RequestID, e.Message)
+	}
+	return e.Message
+}
+
+// Unwrap returns context.Canceled or context.DeadlineExceeded if a context ended the call.
+func (e *Error) Unwrap() error { return e.cause }
+
+// ReasonOf returns the reason of an Error, or of a gRPC status from a gateway. It is zero for nil and
+// for any other error.
+func ReasonOf(err error) ErrorReason {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Reason
+	}
+	if _, isStatus := status.FromError(err); err == nil || !isStatus {
+		return reasonUnspecified
+	}
+	return convertError(err).Reason
+}
+
+// Outcome is what is known about a write.
+type Outcome int
+
+const (
+	// OutcomeUnknown means that the write may have committed, or may still commit.
+	OutcomeUnknown Outcome = iota
+	// OutcomeCommitted means that the write is durable and visible to every later check and read.
+	OutcomeCommitted
+	// OutcomeRejected means that the call changed nothing.
+	OutcomeRejected
+)
+
+func (o Outcome) String() string {
+	switch o {
+	case OutcomeCommitted:
+		return "committed"
+	case OutcomeRejected:
+		return "rejected"
+	default:
+		return "unknown"
+	}
+}
+
+// OutcomeOf returns the outcome of the write that returned err.
+func OutcomeOf(err error) Outcome {
+	if err == nil {
+		return OutcomeCommitted
+	}
+	if reason := ReasonOf(err); reason == ReasonUnavailable || reason == reasonUnspecified {
+		return OutcomeUnknown
+	}
+	return OutcomeRejected
+}
+
+func newError(reason ErrorReason, format string, args ...any) *Error {
+	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+func newClosedError() *Error { return newError(ReasonUnavailable, "the client is closed") }
+
+func newInterruptedError(contextErr error) *Error {
+	return &Error{Reason: ReasonUnavailable, Message: "no answer: " + contextErr.Error(), cause: contextErr}
+}
+
+// convertError converts the error of one gRPC call.
+func convertError(err error) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
+	}
+	callStatus := status.Convert(err)
+	failure := &Error{Reason: apierror.ReasonOf(err), Message: callStatus.Message()}
+	switch {
+	case isCertificateRejected(callStatus):
+		failure.Reason = ReasonUnauthenticated
+	case failure.Reason == reasonUnspecified:
+		failure.Reason = ReasonUnavailable
+	}
+	return failure
+}
+
+// isCertificateRejected reports whether a gateway refused the client certificate. gRPC reports the
+// TLS alert as UNAVAILABLE and keeps only its text.
+func isCertificateRejected(callStatus *status.Status) bool {
+	_, alert, isAlert := strings.Cut(callStatus.Message(), "remote error: tls: ")
+	return callStatus.Code() == codes.Unavailable && len(callStatus.Details()) == 0 && isAlert && strings.Contains(alert, "certificate")
+}
+
+// isRetryable reports whether another attempt may succeed.
+func (e *Error) isRetryable() bool {
+	return e.Reason == ReasonUnavailable || e.Reason == ReasonOverloaded
+}
+
+// withContextError returns a copy of e that also reports why ctx ended, if it has.
+func (e *Error) withContextError(ctx context.Context) *Error {
+	failure := *e
+	failure.cause = ctx.Err()
+	return &failure
+}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+)
+
+// The values that zero fields of Options select.
+const (
+	DefaultCheckTimeout         = 2 * time.Second
+	DefaultRequestTimeout       = 10 * time.Second
+	DefaultHedgeDelay           = 40 * time.Millisecond
+	DefaultStreamsPerGateway    = 1
+	DefaultMaxOutstandingChecks = 1 << 18
+)
+
+// Endpoint is the public gRPC listener of one gateway.
+type Endpoint struct {
+	// Address has the form host:port.
+	Address string
+	// Zone is the gateway's zone, if known.
+	Zone string
+}
+
+// Options configures a Client. Endpoints and TLS are required.
+type Options struct {
+	// Endpoints lists the gateways. With one endpoint and no discovery there is no failover.
+	Endpoints []Endpoint
+	// DiscoverEndpoints makes the client follow the cluster's membership, in addition to Endpoints.
+	DiscoverEndpoints bool
+	// Zone is the caller's zone. Gateways of other zones are used only while no gateway of this zone
+	// is healthy. If it is empty, load is spread over all gateways.
+	Zone string
+
+	// TLS holds the cluster's CA and, unless AdminToken is set, the client certificate.
+	TLS *tls.Config
+	// AdminToken is a token with reserved scopes that authenticates the caller.
+	AdminToken string
+
+	// CheckTimeout limits one check, including failover.
+	CheckTimeout time.Duration
+	// RequestTimeout limits one write, read or page of a listing, including retries.
+	RequestTimeout time.Duration
+	// HedgeDelay is how long a gateway may be silent before its checks are also sent to another.
+	HedgeDelay time.Duration
+	// StreamsPerGateway is the number of check streams to each gateway, each on its own connection.
+	// Fewer streams form larger batches and cost less CPU.
+	StreamsPerGateway int
+	// MaxOutstandingChecks bounds unanswered checks. Further ones fail with ReasonOverloaded.
+	MaxOutstandingChecks int
+	// OmitSendTime keeps gateways from answering under their leases, so that every check waits for a
+	// quorum round and correctness depends on no clock. It costs up to two round trips between zones
+	// per check. Set it if the caller's wall clock may stop together with a gateway's.
+	OmitSendTime bool
+}
+
+// resolve validates the options and returns them with defaults applied.
+func (o Options) resolve() (Options, error) {
+	if len(o.Endpoints) == 0 {
+		return o, errors.New("option Endpoints is empty, expected at least one gateway")
+	}
+	for _, endpoint := range o.Endpoints {
+		if _, port, err := net.SplitHostPort(endpoint.Address); err != nil || port == "" {
+			return o, fmt.Errorf("endpoint address=%q, expected host:port", endpoint.Address)
+		}
+	}
+	if o.TLS == nil {
+		return o, errors.New("option TLS is nil, expected a configuration that trusts the cluster's CA")
+	}
+	if strings.ContainsFunc(o.AdminToken, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return o, errors.New("option AdminToken contains whitespace or a character outside printable ASCII")
+	}
+	err := errors.Join(
+		applyDefault("CheckTimeout", &o.CheckTimeout, DefaultCheckTimeout),
+		applyDefault("RequestTimeout", &o.RequestTimeout, DefaultRequestTimeout),
+		applyDefault("HedgeDelay", &o.HedgeDelay, DefaultHedgeDelay),
+		applyDefault("StreamsPerGateway", &o.StreamsPerGateway, DefaultStreamsPerGateway),
+		applyDefault("MaxOutstandingChecks", &o.MaxOutstandingChecks, DefaultMaxOutstandingChecks),
+	)
+	return o, err
+}
+
+func applyDefault[T int | time.Duration](name string, value *T, defaultValue T) error {
+	if *value < 0 {
+		return fmt.Errorf("option %s=%v, expected zero or a positive value", name, *value)
+	}
+	*value = cmp.Or(*value, defaultValue)
+	return nil
+}

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+)
+
+const (
+	// firstAttemptTimeout bounds the wait for one gateway while there are others. It exceeds the
+	// write stall after a node's failure, and doubles each time that it expires.
+	firstAttemptTimeout = 2 * time.Second
+	minRetryDelay       = 10 * time.Millisecond
+	maxRetryDelay       = 250 * time.Millisecond
+	// A gateway is avoided for failureAvoidance times the duration of an attempt that it failed, and
+	// for at least minAvoidance, so that retesting a silent gateway takes a small share of the time.
+	failureAvoidance = 5
+	minAvoidance     = time.Second
+)
+
+// attempt is one try of a request on one gateway. It implements grpc.ClientConnInterface.
+type attempt struct {
+	*grpc.ClientConn
+	peer peer.Peer
+}
+
+// Invoke makes a unary call and records whether it reached a connection.
+func (a *attempt) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	return a.ClientConn.Invoke(ctx, method, request, response, append([]grpc.CallOption{grpc.Peer(&a.peer)}, options...)...)
+}
+
+// mayHaveArrived is false if the call failed before gRPC had an established connection for it.
+func (a *attempt) mayHaveArrived() bool { return a.peer.Addr != nil }
+
+// runWithRetries calls send on one gateway after another until it succeeds, fails with an error that
+// is not retryable, or runs out of time. It returns the last attempt's error.
+func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, *attempt) error) *Error {
+	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
+	defer cancel()
+	attemptTimeout, retryDelay := firstAttemptTimeout, minRetryDelay
+	var failure *Error
+	var triedGateways uint64
+	for c.lifetime.Err() == nil {
+		g := c.selectRequestGateway(triedGateways)
+		if triedGateways&g.bit != 0 {
+			triedGateways = 0
+		}
+		triedGateways |= g.bit
+		if !c.hasFailover() {
+			attemptTimeout = c.options.RequestTimeout
+		}
+		startTime := c.readElapsed()
+		err := g.runAttempt(ctx, attemptTimeout, send)
+		if err == nil {
+			return nil
+		}
+		latest := convertError(err)
+		if !latest.isRetryable() {
+			return latest
+		}
+		// An attempt that was cut short says less about the cause than the one before it.
+		if failure == nil || ctx.Err() == nil {
+			failure = newError(latest.Reason, "gateway=%s: %s", g.endpoint.Address, latest.Message)
+		}
+		now := c.readElapsed()
+		if latest.Reason == ReasonUnavailable && ctx.Err() != context.Canceled { //nolint:errorlint // Err is never wrapped.
+			g.avoidRequestsUntil.Store(int64(now + max(minAvoidance, failureAvoidance*(now-startTime))))
+		}
+		if now-startTime >= attemptTimeout {
+			attemptTimeout *= 2
+		}
+		if !sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
+			return failure.withContextError(ctx)
+		}
+		retryDelay = min(2*retryDelay, maxRetryDelay)
+	}
+	return newClosedError()
+}
+
+func (g *gateway) runAttempt(ctx context.Context, timeout time.Duration, send func(context.Context, *attempt) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return send(ctx, &attempt{ClientConn: g.requestConnection})
+}
+
+// selectRequestGateway prefers a gateway that this request has not tried, then one that has not
+// failed a request recently, then by the rank that checks use.
+func (c *Client) selectRequestGateway(triedGateways uint64) *gateway {
+	now := int64(c.readElapsed())
+	return c.routing.Load().selectGateway(func(g *gateway) int {
+		rank := g.computeRank()
+		if now < g.avoidRequestsUntil.Load() {
+			rank += rankPenalty
+		}
+		if triedGateways&g.bit != 0 {
+			rank += 2 * rankPenalty
+		}
+		return rank
+	})
+}
+
+// Connection returns a connection for the generated clients of other services on the gateways. Unary
+// calls are retried across gateways as reads are, so they must be idempotent, and they fail with an
+// *Error. A streaming call goes to the best gateway and is not retried.
+func (c *Client) Connection() grpc.ClientConnInterface { return failoverConnection{client: c} }
+
+type failoverConnection struct {
+	client *Client
+}
+
+func (f failoverConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	failure := f.client.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
+		return connection.Invoke(ctx, method, request, response, options...)
+	})
+	if failure != nil {
+		return failure
+	}
+	return nil
+}
+
+func (f failoverConnection) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	return f.client.selectRequestGateway(0).requestConnection.NewStream(ctx, description, method, options...)
+}

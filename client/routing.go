@@ -1,0 +1,104 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// routing is an immutable view of the gateways, replaced when membership or health changes.
+type routing struct {
+	gateways []*gateway
+	// preferredStreams are the streams of the gateways with the best rank. It is never empty.
+	preferredStreams []*checkStream
+}
+
+func buildRouting(gateways []*gateway) *routing {
+	next := &routing{gateways: gateways}
+	bestRank := 0
+	for index, g := range gateways {
+		switch rank := g.computeRank(); {
+		case index == 0 || rank < bestRank:
+			bestRank, next.preferredStreams = rank, slices.Clone(g.streams)
+		case rank == bestRank:
+			next.preferredStreams = append(next.preferredStreams, g.streams...)
+		}
+	}
+	return next
+}
+
+// computeRank orders gateways by health and then by zone. Lower is better.
+func (g *gateway) computeRank() int {
+	rank := 2 * int(g.loadHealth())
+	if !g.isLocal {
+		rank++
+	}
+	return rank
+}
+
+// rankPenalty exceeds every result of computeRank.
+const rankPenalty = 2 * (int(disconnected) + 1)
+
+// selectGateway returns a random one of the gateways for which computeRank is lowest.
+func (r *routing) selectGateway(computeRank func(*gateway) int) *gateway {
+	var best *gateway
+	var bestRank, tieCount int
+	for _, g := range r.gateways {
+		switch rank := computeRank(g); {
+		case best == nil || rank < bestRank:
+			best, bestRank, tieCount = g, rank, 1
+		case rank == bestRank:
+			if tieCount++; rand.IntN(tieCount) == 0 {
+				best = g
+			}
+		}
+	}
+	return best
+}
+
+// hasFailover reports whether there is more than one gateway.
+func (c *Client) hasFailover() bool { return len(c.routing.Load().gateways) > 1 }
+
+func (c *Client) setHealth(g *gateway, level health) {
+	c.routingMutex.Lock()
+	defer c.routingMutex.Unlock()
+	if g.health.Swap(int32(level)) != int32(level) {
+		c.routing.Store(buildRouting(c.routing.Load().gateways))
+	}
+}
+
+// setEndpoints makes endpoints, which must not be empty, the client's gateways. Of several with one
+// address the first counts. The checks of a removed gateway move to the others.
+func (c *Client) setEndpoints(endpoints []Endpoint) error {
+	c.routingMutex.Lock()
+	defer c.routingMutex.Unlock()
+	if c.lifetime.Err() != nil {
+		return nil
+	}
+	removed := make(map[Endpoint]*gateway)
+	for _, g := range c.routing.Load().gateways {
+		removed[g.endpoint] = g
+	}
+	var gateways []*gateway
+	seenAddresses := make(map[string]bool)
+	for _, endpoint := range endpoints {
+		if seenAddresses[endpoint.Address] {
+			continue
+		}
+		seenAddresses[endpoint.Address] = true
+		g := removed[endpoint]
+		if g == nil {
+			var err error
+			if g, err = c.startGateway(endpoint, c.startedGatewayCount); err != nil {
+				return err
+			}
+			c.startedGatewayCount++
+		}
+		delete(removed, endpoint)
+		gateways = append(gateways, g)
+	}
+	c.routing.Store(buildRouting(gateways))
+	for _, g := range removed {
+		g.endLifetime()
+	}
+	return nil
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// WriteResult describes a committed write.
+type WriteResult struct {
+	CommitTime time.Time
+	// Revision is that of the record that was created or updated.
+	Revision   uint64
+	AccountUID uint64
+	// TokenID names the token that was issued, and Token is its secret if the client generated it.
+	// Both are also set when the outcome is unknown, so that the caller can check or revoke the token.
+	TokenID string
+	Token   string
+}
+
+// BatchResult is the result of one operation of a batch. OutcomeOf(Err) is its outcome.
+type BatchResult struct {
+	WriteResult
+	Err error
+}
+
+// WriteOption adjusts one write.
+type WriteOption func(*writeSettings)
+
+type writeSettings struct {
+	requestID string
+}
+
+// WithRequestID replaces the random request ID, so that a write can be repeated by a later call: if
+// the first call committed, the repetition returns its result. The operations must be identical,
+// which for an issue or rotation requires a token from GenerateToken. An empty ID has no effect.
+func WithRequestID(requestID string) WriteOption {
+	return func(settings *writeSettings) { settings.requestID = requestID }
+}
+
+func selectRequestID(options []WriteOption) string {
+	var settings writeSettings
+	for _, option := range options {
+		option(&settings)
+	}
+	return cmp.Or(settings.requestID, rand.Text())
+}
+
+// Write runs one operation. It retries across gateways until the end of ctx or of
+// Options.RequestTimeout. OutcomeOf classifies the error.
+func (c *Client) Write(ctx context.Context, operation Operation, options ...WriteOption) (WriteResult, error) {
+	prepared, err := operation.prepare()
+	if err != nil {
+		return WriteResult{}, err
+	}
+	requestID := selectRequestID(options)
+	state := writeState{prepared: prepared}
+	failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
+		result, err := sendOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), prepared.message, requestID)
+		if err != nil {
+			state.recordFailure(convertError(err), connection.mayHaveArrived())
+			return err
+		}
+		state.committed = result
+		return nil
+	})
+	return state.buildResult(requestID, failure)
+}
+
+// WriteBatch runs up to 10,000 independent operations, of at most 8 MiB in total. Those of one
+// account run in order. The batch is not atomic, so there is always one result per operation. The
+// error is nil if every operation committed, and otherwise that of the first one that did not.
+func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options ...WriteOption) ([]BatchResult, error) {
+	results := make([]BatchResult, len(operations))
+	states := make([]writeState, len(operations))
+	request := &tessalyv1.BatchWriteRequest{RequestId: selectRequestID(options)}
+	for index, operation := range operations {
+		prepared, err := operation.prepare()
+		if err != nil {
+			failure := newError(ReasonInvalidArgument, "operations[%d]: %v", index, err)
+			for index := range results {
+				results[index].Err = failure
+			}
+			return results, failure
+		}
+		states[index].prepared = prepared
+		request.Operations = append(request.Operations, prepared.message)
+	}
+	if len(operations) == 0 {
+		return results, nil
+	}
+	failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
+		return sendBatch(ctx, connection, request, states)
+	})
+	var firstErr error
+	for index := range results {
+		result := &results[index]
+		result.WriteResult, result.Err = states[index].buildResult(request.RequestId, failure)
+		if firstErr == nil && result.Err != nil {
+			firstErr = fmt.Errorf("operations[%d]: %w", index, result.Err)
+		}
+	}
+	return results, firstErr
+}
+
+// sendBatch makes one attempt and returns a retryable error if any operation needs another. Every
+// attempt sends the whole batch, because each shard recognizes a repetition by its content.
+func sendBatch(ctx context.Context, connection *attempt, request *tessalyv1.BatchWriteRequest, states []writeState) error {
+	response, err := tessalyv1.NewRegistryServiceClient(connection).BatchWrite(ctx, request)
+	if err == nil && len(response.Results) != len(states) {
+		err = newError(ReasonUnavailable, "batch response has result_count=%d, expected %d", len(response.Results), len(states))
+	}
+	if err != nil {
+		failure := convertError(err)
+		for index := range states {
+			states[index].recordFailure(failure, connection.mayHaveArrived())
+		}
+		return failure
+	}
+	var retryableErr error
+	for index, result := range response.Results {
+		switch state := &states[index]; {
+		case state.committed != nil:
+		case result.Error == nil:
+			state.committed = result
+		default:
+			failure := &Error{Reason: cmp.Or(result.Error.Reason, ReasonUnavailable), Message: result.Error.Message}
+			state.recordFailure(failure, true)
+			if failure.isRetryable() {
+				retryableErr = failure
+			}
+		}
+	}
+	return retryableErr
+}
+
+// writeState accumulates what the attempts have shown about one operation.
+type writeState struct {
+	prepared  preparedOperation
+	committed *tessalyv1.WriteResult
+	// rejection is the latest failure that a retry would not change.
+	rejection *Error
+	// hasUnknownAttempt is set once an attempt may have reached a gateway without an answer.
+	hasUnknownAttempt bool
+}
+
+func (s *writeState) recordFailure(failure *Error, mayHaveArrived bool) {
+	if failure.Reason == ReasonUnavailable {
+		s.hasUnknownAttempt = s.hasUnknownAttempt || mayHaveArrived
+	} else if !failure.isRetryable() {
+		s.rejection = failure
+	}
+}
+
+// buildResult decides the outcome, given the error of the last attempt. A rejection does not settle
+// an earlier attempt without an answer: that attempt may have committed before the caller lost its
+// permission, or may still be on its way. So the outcome then stays unknown.
+func (s *writeState) buildResult(requestID string, lastFailure *Error) (WriteResult, error) {
+	result := WriteResult{TokenID: s.prepared.tokenID, Token: s.prepared.secret}
+	if s.committed != nil {
+		result.CommitTime, result.Revision, result.AccountUID = convertTime(s.committed.CommitTime), s.committed.Revision, s.committed.AccountUid
+		return result, nil
+	}
+	failure := *cmp.Or(s.rejection, lastFailure)
+	failure.RequestID = requestID
+	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable {
+		failure.Reason, failure.Message = ReasonUnavailable, "an attempt got no answer, and another was rejected: "+failure.Message
+	}
+	if failure.Reason != ReasonUnavailable {
+		result = WriteResult{}
+	}
+	return result, &failure
+}
+
+// sendOperation calls the RPC that corresponds to operation.
+func sendOperation(
+	ctx context.Context, service tessalyv1.RegistryServiceClient, operation *tessalyv1.Operation, requestID string,
+) (*tessalyv1.WriteResult, error) {
+	switch kind := operation.Kind.(type) {
+	case *tessalyv1.Operation_CreateAccount:
+		kind.CreateAccount.RequestId = requestID
+		return service.CreateAccount(ctx, kind.CreateAccount)
+	case *tessalyv1.Operation_UpdateAccount:
+		kind.UpdateAccount.RequestId = requestID
+		return service.UpdateAccount(ctx, kind.UpdateAccount)
+	case *tessalyv1.Operation_DeleteAccount:
+		kind.DeleteAccount.RequestId = requestID
+		return service.DeleteAccount(ctx, kind.DeleteAccount)
+	case *tessalyv1.Operation_RevokeAccount:
+		kind.RevokeAccount.RequestId = requestID
+		return service.RevokeAccount(ctx, kind.RevokeAccount)
+	case *tessalyv1.Operation_IssueToken:
+		kind.IssueToken.RequestId = requestID
+		return service.IssueToken(ctx, kind.IssueToken)
+	case *tessalyv1.Operation_RotateToken:
+		kind.RotateToken.RequestId = requestID
+		return service.RotateToken(ctx, kind.RotateToken)
+	case *tessalyv1.Operation_UpdateToken:
+		kind.UpdateToken.RequestId = requestID
+		return service.UpdateToken(ctx, kind.UpdateToken)
+	case *tessalyv1.Operation_DeleteToken:
+		kind.DeleteToken.RequestId = requestID
+		return service.DeleteToken(ctx, kind.DeleteToken)
+	case *tessalyv1.Operation_RevokeToken:
+		kind.RevokeToken.RequestId = requestID
+		return service.RevokeToken(ctx, kind.RevokeToken)
+	case *tessalyv1.Operation_RevokeAccountTokens:
+		kind.RevokeAccountTokens.RequestId = requestID
+		return service.RevokeAccountTokens(ctx, kind.RevokeAccountTokens)
+	case *tessalyv1.Operation_RevokePrefix:
+		kind.RevokePrefix.RequestId = requestID
+		return service.RevokePrefix(ctx, kind.RevokePrefix)
+	default:
+		return nil, newError(ReasonInvalidArgument, "operation kind=%T has no RPC", kind)
+	}
+}
+
+// convertTime returns the zero time for an absent timestamp.
+func convertTime(timestamp *timestamppb.Timestamp) time.Time {
+	if timestamp == nil {
+		return time.Time{}
+	}
+	return timestamp.AsTime()
+}
