@@ -1,0 +1,192 @@
+// Package history keeps the archived history of the shards that one vault node owns.
+//
+// The object store holds the truth: segments with the entries in arrival order, images, and one chain of
+// signed manifests per shard. A Pebble index, derived from those, orders every version of every row by name
+// and sequence. The state at sequence S consists of each row's newest version in [B, S], where B is the
+// newest image at or before S, so a read costs the same whatever the age of S.
+//
+// Commit times and receipt times are Unix nanoseconds.
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/vault/keyring"
+	"github.com/tessaly/registry/internal/vault/objectstore"
+	"github.com/tessaly/registry/internal/vault/retention"
+)
+
+// maxParallelShards bounds the shards that are replayed or verified at once. Each holds a segment in memory.
+const maxParallelShards = 4
+
+// ErrDiskFull reports that the data directory has less free space than Options.MinimumFreeBytes.
+var ErrDiskFull = errors.New("vault disk is full")
+
+// Options configures an Archive.
+type Options struct {
+	// Copy is the name of the copy. Manifests of another copy are rejected.
+	Copy  string
+	Store objectstore.Store
+	Keys  *keyring.Keyring
+	// Directory, on FS, holds the index, the segments that are still open, and a checkpoint of each chain.
+	FS        vfs.FS
+	Directory string
+	Clock     retention.Clock
+	Logger    *slog.Logger
+	// OwnsShard selects the shards of this node. Nil selects all.
+	OwnsShard func(shard uint32) bool
+	// MinimumFreeBytes is the free space below which ingest stops, so that reads and expiry keep working.
+	MinimumFreeBytes uint64
+}
+
+// Archive is the history of one node's shards. It is safe for concurrent use.
+type Archive struct {
+	options      Options
+	index        *index
+	storageBytes atomic.Int64
+
+	mutex         sync.Mutex
+	shards        []*Shard
+	lastSegmentID atomic.Uint64
+}
+
+// Open recovers the shards that the object store has, and brings the index up to date or rebuilds it. A new
+// archive has no shards before Initialize.
+func Open(ctx context.Context, options Options) (*Archive, error) {
+	for _, directory := range []string{stagingDirectory, checkpointDirectory, indexDirectory} {
+		if err := objectstore.CreateDirectory(options.FS, path.Join(options.Directory, directory)); err != nil {
+			return nil, fmt.Errorf("open archive: %w", err)
+		}
+	}
+	index, err := openIndex(options)
+	if err != nil {
+		return nil, err
+	}
+	archive := &Archive{options: options, index: index}
+	if err := archive.openShards(ctx); err != nil {
+		return nil, errors.Join(err, index.close())
+	}
+	return archive, nil
+}
+
+func (a *Archive) openShards(ctx context.Context) error {
+	numbers, err := listShards(ctx, a.options)
+	if err != nil {
+		return err
+	}
+	shards := make([]*Shard, len(numbers))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShards)
+	for index, number := range numbers {
+		group.Go(func() (err error) {
+			shards[index], err = a.openShard(groupCtx, number)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	a.shards = shards
+	return nil
+}
+
+// Initialize pins the archive to a cluster and creates the owned shards that do not exist yet.
+func (a *Archive) Initialize(ctx context.Context, clusterID string, shardCount uint32) error {
+	if clusterID == "" || shardCount == 0 || shardCount > token.MaxShardCount {
+		return fmt.Errorf("initialize archive: cluster_id=%q shard_count=%d, expected an ID and 1 to %d shards", clusterID, shardCount, token.MaxShardCount)
+	}
+	if pinnedID, pinnedCount := a.GetIdentity(); pinnedID != "" && (pinnedID != clusterID || pinnedCount != shardCount) {
+		return fmt.Errorf("initialize archive: cluster_id=%s shard_count=%d, expected %s and %d", clusterID, shardCount, pinnedID, pinnedCount)
+	}
+	for number := range shardCount {
+		if _, err := a.GetShard(number); err == nil || !a.options.ownsShard(number) {
+			continue
+		}
+		shard, err := a.createShard(ctx, number, clusterID, shardCount)
+		if err != nil {
+			return err
+		}
+		a.mutex.Lock()
+		a.shards = append(slices.Clone(a.shards), shard)
+		slices.SortFunc(a.shards, func(left, right *Shard) int { return int(left.number) - int(right.number) })
+		a.mutex.Unlock()
+	}
+	return nil
+}
+
+// GetIdentity returns the pinned cluster, or zero values before Initialize.
+func (a *Archive) GetIdentity() (clusterID string, shardCount uint32) {
+	shards := a.ListShards()
+	if len(shards) == 0 {
+		return "", 0
+	}
+	state := shards[0].GetState()
+	return state.GetClusterId(), state.GetShardCount()
+}
+
+// ListShards returns this node's shards in ascending order. The caller must not modify the slice.
+func (a *Archive) ListShards() []*Shard {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.shards
+}
+
+// GetShard returns one of this node's shards.
+func (a *Archive) GetShard(number uint32) (*Shard, error) {
+	for _, shard := range a.ListShards() {
+		if shard.number == number {
+			return shard, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: this vault node has no history of shard=%d", ErrNotCovered, number)
+}
+
+// CountBytesRead returns the bytes that have been read from segments, and the bytes of the index records
+// that queries have visited, since Open.
+func (a *Archive) CountBytesRead() (storageBytes, indexBytes int64) {
+	return a.storageBytes.Load(), a.index.bytesRead.Load()
+}
+
+// Close flushes the index. No other call may be in progress. The next Open recovers any open segment.
+func (a *Archive) Close() error {
+	for _, shard := range a.ListShards() {
+		if shard.head != nil {
+			shard.head.closeFile()
+		}
+	}
+	return a.index.close()
+}
+
+func (o *Options) ownsShard(shard uint32) bool { return o.OwnsShard == nil || o.OwnsShard(shard) }
+
+// checkFreeSpace accepts a file system that cannot report its usage; its writes fail when it is full.
+func (a *Archive) checkFreeSpace() error {
+	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
+	if err == nil && usage.AvailBytes < a.options.MinimumFreeBytes {
+		return fmt.Errorf("%w: free_bytes=%d, minimum %d", ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes)
+	}
+	return nil
+}
+
+// allocateSegmentID returns an ID that no segment or image of this archive has had: the system time in
+// nanoseconds, made strictly increasing within the process.
+func (a *Archive) allocateSegmentID() uint64 {
+	for {
+		last := a.lastSegmentID.Load()
+		if id := max(last+1, uint64(time.Now().UnixNano())); a.lastSegmentID.CompareAndSwap(last, id) {
+			return id
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/objectstore"
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// unboundedOffset makes scanFrames read until the content ends or is torn.
+const unboundedOffset = math.MaxUint32
+
+// Damage is an object that is missing or fails verification.
+type Damage struct {
+	Manifest uint64
+	Object   string
+	Err      error
+}
+
+// auditor walks a manifest chain and derives what its intact segments cover.
+type auditor struct {
+	options *Options
+	shard   uint32
+	// state says which segments are needed.
+	state        *vaultpb.ShardState
+	checkSegment func(*vaultpb.Segment) error
+
+	damage        []Damage
+	extents       []*vaultpb.Extent
+	imageSegments map[uint64]uint32
+	segmentCount  int64
+	segmentBytes  int64
+}
+
+// run checks the manifests in [first, last]. It fails only if storage is unavailable.
+func (a *auditor) run(ctx context.Context, first, last uint64) error {
+	a.imageSegments = map[uint64]uint32{}
+	var previous *signedManifest
+	for number := first; number <= last && ctx.Err() == nil; number++ {
+		if isManifestLost(a.state, number) {
+			continue
+		}
+		object := formatManifestName(a.shard, number)
+		manifest, err := a.options.readManifest(ctx, a.shard, number)
+		if err == nil && previous != nil && manifest.GetPreviousNumber() == previous.GetNumber() && !bytes.Equal(manifest.GetPreviousHash(), previous.computeHash()) {
+			err = fmt.Errorf("%w: manifest does not extend manifest=%d", segment.ErrCorrupt, previous.GetNumber())
+		}
+		if previous = manifest; err == nil && isSegmentNeeded(a.state, manifest.GetSegment()) {
+			object, err = locateSegmentObject(manifest.GetSegment()).Name, a.addSegment(manifest.GetSegment())
+		}
+		if isDamage(err) {
+			a.damage = append(a.damage, Damage{Manifest: number, Object: object, Err: err})
+		} else if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (a *auditor) addSegment(descriptor *vaultpb.Segment) error {
+	if err := a.checkSegment(descriptor); err != nil {
+		return err
+	}
+	a.segmentCount, a.segmentBytes = a.segmentCount+1, a.segmentBytes+descriptor.GetSize()
+	if descriptor.GetImageId() != 0 {
+		a.imageSegments[descriptor.GetImageId()]++
+	} else {
+		a.extents = addExtent(a.extents, descriptor.GetHeader().GetAfter(), descriptor.GetLast())
+	}
+	return nil
+}
+
+// removeDamage reduces state, which may be newer than the audited one, to what a run over the whole chain
+// found intact. The floor and the head stay, as empty extents if need be, so every loss is an exact gap.
+func (a *auditor) removeDamage(state *vaultpb.ShardState) {
+	floor, head := getFloor(a.state), getHead(a.state)
+	state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool {
+		return hasImage(a.state, image.GetId()) && a.imageSegments[image.GetId()] < image.GetSegmentCount()
+	})
+	extents := addExtent(clipExtents(a.extents, floor), floor, floor)
+	for _, newer := range clipExtents(state.GetExtents(), head) {
+		extents = addExtent(extents, newer.GetAfter(), newer.GetLast())
+	}
+	for _, image := range state.GetImages() {
+		extents = addExtent(extents, image.GetPosition(), image.GetPosition())
+	}
+	for _, gap := range listGaps(a.state) {
+		extents = addExtent(addExtent(extents, gap.After, gap.After), gap.Last, gap.Last)
+	}
+	state.Extents = extents
+	for _, damage := range a.damage {
+		if lost := state.GetLostManifests(); len(lost) > 0 && lost[len(lost)-1].GetLast()+1 == damage.Manifest {
+			lost[len(lost)-1].Last++
+		} else {
+			state.LostManifests = append(lost, &vaultpb.NumberRange{First: damage.Manifest, Last: damage.Manifest})
+		}
+	}
+}
+
+func (s *Shard) recordDamage(ctx context.Context, audit *auditor) error {
+	for _, damage := range audit.damage {
+		s.logger.Error("damaged object", "object", damage.Object, "error", damage.Err)
+	}
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		audit.removeDamage(state)
+		return nil
+	})
+}
+
+func isManifestLost(state *vaultpb.ShardState, number uint64) bool {
+	return slices.ContainsFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool {
+		return lost.GetFirst() <= number && number <= lost.GetLast()
+	})
+}
+
+func hasImage(state *vaultpb.ShardState, id uint64) bool {
+	return slices.ContainsFunc(state.GetImages(), func(image *vaultpb.Image) bool { return image.GetId() == id })
+}
+
+// isSegmentNeeded is false for no segment, expired entries, and parts of an image that is not complete.
+func isSegmentNeeded(state *vaultpb.ShardState, descriptor *vaultpb.Segment) bool {
+	if descriptor.GetImageId() != 0 {
+		return hasImage(state, descriptor.GetImageId())
+	}
+	return descriptor.GetLast().GetSequence() > getFloor(state).GetSequence()
+}
+
+func readVerifiedSegment(ctx context.Context, store objectstore.Store, descriptor *vaultpb.Segment) ([]byte, error) {
+	content, err := readObject(ctx, store, locateSegmentObject(descriptor), descriptor.GetSize())
+	if err != nil {
+		return nil, err
+	}
+	if hash := sha256.Sum256(content); !bytes.Equal(hash[:], descriptor.GetSha256()) {
+		return nil, fmt.Errorf("%w: segment has size=%d sha256=%x, expected %d and %x", segment.ErrCorrupt, len(content), hash, descriptor.GetSize(), descriptor.GetSha256())
+	}
+	return content, nil
+}
+
+// scanSegment checks a stored segment's hash, encryption and entry chain, and visits its frames.
+func (o *Options) scanSegment(ctx context.Context, descriptor *vaultpb.Segment, visit func(decodedFrame) error) error {
+	content, err := readVerifiedSegment(ctx, o.Store, descriptor)
+	if err != nil {
+		return err
+	}
+	reached := descriptor.GetHeader().GetAfter()
+	err = o.scanFrames(ctx, descriptor.GetHeader(), content, descriptor.GetEndOffset(), descriptor.GetImageId() == 0, func(frame decodedFrame, last *logentry.Position) error {
+		reached = last
+		return visit(frame)
+	})
+	if err == nil && checkSamePosition(reached, descriptor.GetLast()) != nil {
+		return fmt.Errorf("%w: segment ends at sequence=%d, expected %d", segment.ErrCorrupt, reached.GetSequence(), descriptor.GetLast().GetSequence())
+	}
+	return err
+}
+
+func (o *Options) scanFrames(ctx context.Context, header *vaultpb.SegmentHeader, content []byte, endOffset uint32, hasEntries bool,
+	visit func(frame decodedFrame, last *logentry.Position) error,
+) error {
+	reader, err := segment.NewReader(o.Keys, header, segment.ReadFromMemory(content))
+	if err != nil {
+		return err
+	}
+	position := header.GetAfter()
+	for offset := uint32(0); offset < endOffset; {
+		var frame decodedFrame
+		if frame.Frame, err = reader.ReadFrame(ctx, offset); err != nil {
+			return err
+		}
+		if hasEntries {
+			encodedEntries := make([][]byte, len(frame.Items))
+			for index, item := range frame.Items {
+				encodedEntries[index] = item.Data
+			}
+			if frame.entries, position, err = decodeChain(position, encodedEntries); err != nil {
+				return fmt.Errorf("%w: %w", segment.ErrCorrupt, err)
+			}
+		}
+		if err := visit(frame, position); err != nil {
+			return err
+		}
+		offset = frame.EndOffset
+	}
+	return nil
+}

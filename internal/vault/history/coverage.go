@@ -1,0 +1,178 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+var (
+	// ErrNotCovered reports a time or sequence that has expired, lies in a gap, or is not archived yet.
+	ErrNotCovered = errors.New("history does not cover the requested position")
+	// ErrFork reports data that contradicts the archived hash chain.
+	ErrFork = errors.New("history has forked")
+)
+
+// Interval is a span of history in which the state at every time and sequence is known. Bounds are inclusive.
+type Interval struct {
+	FirstSequence, LastSequence uint64
+	FirstTime, LastTime         int64
+}
+
+// Gap is a run of entries that the vault lacks: those in (After, Last]. The state at both ends may be known.
+type Gap struct {
+	After, Last *logentry.Position
+	// Permanent is set once no store and no other copy has the entries.
+	Permanent     bool
+	EpochBoundary bool
+}
+
+// GetHead returns the newest archived position.
+func (s *Shard) GetHead() *logentry.Position { return getHead(s.GetState()) }
+
+// ListIntervals returns the restorable intervals in ascending order.
+func (s *Shard) ListIntervals() []Interval { return listIntervals(s.GetState()) }
+
+// ListGaps returns the gaps below the head in ascending order.
+func (s *Shard) ListGaps() []Gap { return listGaps(s.GetState()) }
+
+// ListUnbasedExtents returns the archived runs of entries that no image precedes, which happens only after
+// damage. The state is unknown from each one's After to just before its Last.
+func (s *Shard) ListUnbasedExtents() []*vaultpb.Extent {
+	state := s.GetState()
+	var unbased []*vaultpb.Extent
+	for _, extent := range state.GetExtents() {
+		if image := findFirstImage(state, extent); image == nil {
+			unbased = append(unbased, extent)
+		} else if image.GetPosition().GetSequence() > extent.GetAfter().GetSequence() {
+			unbased = append(unbased, &vaultpb.Extent{After: extent.GetAfter(), Last: image.GetPosition()})
+		}
+	}
+	return unbased
+}
+
+// IsRestorable reports whether the state at sequence is known.
+func (s *Shard) IsRestorable(sequence uint64) bool {
+	_, err := findBase(s.GetState(), sequence)
+	return err == nil
+}
+
+func getHead(state *vaultpb.ShardState) *logentry.Position {
+	return state.GetExtents()[len(state.GetExtents())-1].GetLast()
+}
+
+// getFloor returns the position below which history has expired.
+func getFloor(state *vaultpb.ShardState) *logentry.Position { return state.GetExtents()[0].GetAfter() }
+
+func containsSequence(extent *vaultpb.Extent, sequence uint64) bool {
+	return extent.GetAfter().GetSequence() <= sequence && sequence <= extent.GetLast().GetSequence()
+}
+
+// findExtent returns the extent that includes the position at sequence, or nil.
+func findExtent(state *vaultpb.ShardState, sequence uint64) *vaultpb.Extent {
+	for _, extent := range state.GetExtents() {
+		if containsSequence(extent, sequence) {
+			return extent
+		}
+	}
+	return nil
+}
+
+func findFirstImage(state *vaultpb.ShardState, extent *vaultpb.Extent) *vaultpb.Image {
+	for _, image := range state.GetImages() {
+		if containsSequence(extent, image.GetPosition().GetSequence()) {
+			return image
+		}
+	}
+	return nil
+}
+
+// findBase returns the sequence of the newest image from which entries lead to sequence.
+func findBase(state *vaultpb.ShardState, sequence uint64) (uint64, error) {
+	if extent := findExtent(state, sequence); extent != nil {
+		for _, image := range slices.Backward(state.GetImages()) {
+			if base := image.GetPosition().GetSequence(); base <= sequence && containsSequence(extent, base) {
+				return base, nil
+			}
+		}
+	}
+	return 0, fmt.Errorf("%w: sequence=%d", ErrNotCovered, sequence)
+}
+
+func listIntervals(state *vaultpb.ShardState) []Interval {
+	var intervals []Interval
+	for _, extent := range state.GetExtents() {
+		image, last := findFirstImage(state, extent), extent.GetLast()
+		if image == nil || last.GetSequence() == 0 {
+			continue
+		}
+		interval := Interval{
+			FirstSequence: image.GetPosition().GetSequence(), FirstTime: image.GetPosition().GetCommitTime(),
+			LastSequence: last.GetSequence(), LastTime: last.GetCommitTime(),
+		}
+		if interval.FirstSequence == 0 {
+			interval.FirstSequence, interval.FirstTime = 1, state.GetOriginTime()
+		}
+		intervals = append(intervals, interval)
+	}
+	return intervals
+}
+
+func listGaps(state *vaultpb.ShardState) []Gap {
+	var gaps []Gap
+	for index, extent := range state.GetExtents()[1:] {
+		gap := Gap{After: state.GetExtents()[index].GetLast(), Last: extent.GetAfter()}
+		for _, signed := range state.GetPermanentGaps() {
+			if signed.GetAfter().GetSequence() == gap.After.GetSequence() && signed.GetLast().GetSequence() == gap.Last.GetSequence() {
+				gap.Permanent, gap.EpochBoundary = true, signed.GetEpochBoundary()
+			}
+		}
+		gaps = append(gaps, gap)
+	}
+	return gaps
+}
+
+// addExtent returns the union of extents and (after, last]. It modifies neither argument.
+func addExtent(extents []*vaultpb.Extent, after, last *logentry.Position) []*vaultpb.Extent {
+	sorted := append(slices.Clone(extents), &vaultpb.Extent{After: after, Last: last})
+	slices.SortFunc(sorted, func(left, right *vaultpb.Extent) int {
+		return cmp.Compare(left.GetAfter().GetSequence(), right.GetAfter().GetSequence())
+	})
+	merged := sorted[:1]
+	for _, extent := range sorted[1:] {
+		previous := merged[len(merged)-1]
+		if extent.GetAfter().GetSequence() > previous.GetLast().GetSequence() {
+			merged = append(merged, extent)
+		} else if extent.GetLast().GetSequence() > previous.GetLast().GetSequence() {
+			merged[len(merged)-1] = &vaultpb.Extent{After: previous.GetAfter(), Last: extent.GetLast()}
+		}
+	}
+	return merged
+}
+
+// clipExtents returns the parts of extents at or after floor.
+func clipExtents(extents []*vaultpb.Extent, floor *logentry.Position) []*vaultpb.Extent {
+	var clipped []*vaultpb.Extent
+	for _, extent := range extents {
+		if containsSequence(extent, floor.GetSequence()) {
+			clipped = append(clipped, &vaultpb.Extent{After: floor, Last: extent.GetLast()})
+		} else if extent.GetAfter().GetSequence() > floor.GetSequence() {
+			clipped = append(clipped, extent)
+		}
+	}
+	return clipped
+}
+
+// checkSamePosition compares two positions that have the same sequence.
+func checkSamePosition(position, archived *logentry.Position) error {
+	if position.GetCommitTime() != archived.GetCommitTime() || !bytes.Equal(position.GetHash(), archived.GetHash()) {
+		return fmt.Errorf("%w: sequence=%d has commit_time=%d hash=%x, expected %d and %x", ErrFork, position.GetSequence(),
+			position.GetCommitTime(), position.GetHash(), archived.GetCommitTime(), archived.GetHash())
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const (
+	// maxStepsBeforeSeek is the number of Next calls that cost about as much as one seek.
+	maxStepsBeforeSeek = 8
+	// cancellationInterval is the number of rows between two checks of the context.
+	cancellationInterval = 1024
+)
+
+// errStopped ends a scan whose consumer has stopped.
+var errStopped = errors.New("scan stopped")
+
+// snapshot selects one state: the versions in [base, sequence].
+type snapshot struct{ base, sequence uint64 }
+
+// cursor moves forward over rows, and within a row from the newest version to the oldest.
+type cursor struct {
+	index    *index
+	iterator *pebble.Iterator
+	// row is the prefix of the current row's keys.
+	row       []byte
+	seekKey   []byte
+	bytesRead int64
+}
+
+// scanRows calls visit at the first version of each row in [start, end). The rows are those of one instant,
+// at which the states at sequences were all restorable.
+func (s *Shard) scanRows(ctx context.Context, start, end []byte, sequences []uint64, visit func(*cursor, []snapshot) error) error {
+	// The index runs ahead of the state when entries are added and behind it when they expire, so the state is
+	// read on both sides of the iterator's creation.
+	before := s.GetState()
+	iterator, err := s.archive.index.newIterator(start, end)
+	if err != nil {
+		return err
+	}
+	c := &cursor{index: s.archive.index, iterator: iterator}
+	defer func() {
+		c.index.bytesRead.Add(c.bytesRead)
+		_ = iterator.Close()
+	}()
+	snapshots, floor := make([]snapshot, len(sequences)), getFloor(s.GetState()).GetSequence()
+	for index, sequence := range sequences {
+		base, err := findBase(before, sequence)
+		if err != nil || base < floor {
+			return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
+		}
+		snapshots[index] = snapshot{base: base, sequence: sequence}
+	}
+	iterator.First()
+	for rowCount := 0; iterator.Valid(); rowCount++ {
+		key := iterator.Key()
+		if len(key) <= tablePrefixSize+stampSize {
+			return fmt.Errorf("%w: index key=%x is not a version", segment.ErrCorrupt, key)
+		}
+		if rowCount%cancellationInterval == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		c.row, c.bytesRead = append(c.row[:0], key[:len(key)-stampSize]...), c.bytesRead+int64(len(key))
+		if err := visit(c, snapshots); err != nil {
+			return err
+		}
+		// No version has this stamp, because no entry has sequence 0.
+		c.advanceTo(math.MaxUint64)
+	}
+	return iterator.Error()
+}
+
+// getStamp returns the stamp of the current version, or false if the cursor has left the row.
+func (c *cursor) getStamp() (stamp, bool) {
+	if !c.iterator.Valid() {
+		return 0, false
+	}
+	key := c.iterator.Key()
+	if len(key) != len(c.row)+stampSize || !bytes.HasPrefix(key, c.row) {
+		return 0, false
+	}
+	return stamp(binary.BigEndian.Uint64(key[len(c.row):])), true
+}
+
+func (c *cursor) step() {
+	c.bytesRead += int64(len(c.row) + stampSize)
+	c.iterator.Next()
+}
+
+// advanceTo skips the row's versions that are newer than target.
+func (c *cursor) advanceTo(target stamp) {
+	for stepCount := 0; ; stepCount++ {
+		if current, inRow := c.getStamp(); !inRow || current >= target {
+			return
+		}
+		if stepCount == maxStepsBeforeSeek {
+			c.seekKey = binary.BigEndian.AppendUint64(append(c.seekKey[:0], c.row...), uint64(target))
+			c.iterator.SeekGE(c.seekKey)
+			return
+		}
+		c.step()
+	}
+}
+
+// advanceToSnapshot reports whether the row has a version in the snapshot, and stops on it. Only the base
+// image counts: another one may be incomplete.
+func (c *cursor) advanceToSnapshot(at snapshot) bool {
+	for c.advanceTo(stampImage(at.sequence)); ; c.step() {
+		current, inRow := c.getStamp()
+		if !inRow || current > stampImage(at.base) {
+			return false
+		}
+		if !current.isImage() || current.getSequence() == at.base {
+			return true
+		}
+	}
+}
+
+// readSnapshot returns the row's value in the snapshot, or nil if the row is absent there.
+func (c *cursor) readSnapshot(at snapshot) (*Version, error) {
+	var version *Version
+	var err error
+	if c.advanceToSnapshot(at) {
+		if version, err = c.readVersion(); err != nil || version.Deleted {
+			version = nil
+		}
+	}
+	return version, errors.Join(err, c.iterator.Error())
+}
+
+func (c *cursor) readVersion() (*Version, error) {
+	var record vaultpb.VersionRecord
+	at, err := c.index.openRecord(c.iterator, &record)
+	if err != nil {
+		return nil, err
+	}
+	current, _ := c.getStamp()
+	version := &Version{
+		Sequence: current.getSequence(), FromImage: current.isImage(), Deleted: record.GetDeleted(),
+		CommitTime: record.GetCommitTime(), ReceiptTime: record.GetCommitTime() + record.GetReceiptDelay(),
+		Principal: record.GetPrincipal(), Operation: record.GetOperation(),
+		Value: record.GetValue(), Size: len(record.GetValue()) + int(record.GetDocumentSize()),
+		document: location{at.segmentID, record.GetDocumentOffset()},
+	}
+	copy(version.documentDigest[:], record.GetDocumentDigest())
+	version.Key, version.Name = decodeRowPrefix(c.row)
+	return version, nil
+}

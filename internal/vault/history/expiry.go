@@ -1,0 +1,174 @@
+package history
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/objectstore"
+	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const maxPruneBatchSize = 1 << 20
+
+// EnforceRetention extends the locks of needed objects, and removes the history before the oldest needed image.
+// It signs the expiry before it deletes anything, so a missing object is never mistaken for an expired one.
+func (s *Shard) EnforceRetention(ctx context.Context) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	// Each step runs even if another fails: deleting is what frees a full disk.
+	return errors.Join(s.raiseFloor(ctx), s.extendLocks(ctx), s.deleteExpiredObjects(ctx), s.pruneIndex(ctx))
+}
+
+func (s *Shard) raiseFloor(ctx context.Context) error {
+	state, last := s.getCommitted()
+	now, jumped := s.guard.Observe()
+	if jumped && !state.GetClockUnconfirmed() {
+		s.logger.Error("the clock has jumped; expiry is suspended until an operator confirms it")
+		return s.commitState(ctx, func(*vaultpb.ShardState) error { return nil })
+	}
+	floor := retention.FindOldestNeededImage(state, now).GetPosition()
+	if floor.GetSequence() <= getFloor(state).GetSequence() {
+		return nil
+	}
+	first := state.GetFirstManifest()
+	for ; first < last; first++ {
+		manifest, err := s.options.readManifest(ctx, s.number, first)
+		if err == nil && !isSegmentBelow(manifest.GetSegment(), floor) {
+			break
+		} else if err != nil && !isManifestLost(state, first) {
+			return err
+		}
+	}
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		// The policy or the clock may have changed since the floor was chosen.
+		now, jumped := s.guard.Observe()
+		if !jumped && retention.FindOldestNeededImage(state, now).GetPosition().GetSequence() >= floor.GetSequence() {
+			expireState(state, floor, first)
+		}
+		return nil
+	})
+}
+
+func isSegmentBelow(descriptor *vaultpb.Segment, floor *logentry.Position) bool {
+	last := descriptor.GetLast().GetSequence()
+	return last < floor.GetSequence() || last == floor.GetSequence() && descriptor.GetImageId() == 0
+}
+
+func expireState(state *vaultpb.ShardState, floor *logentry.Position, firstManifest uint64) {
+	state.FirstManifest, state.Extents = firstManifest, clipExtents(state.GetExtents(), floor)
+	state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool { return image.GetPosition().GetSequence() < floor.GetSequence() })
+	state.PermanentGaps = slices.DeleteFunc(state.GetPermanentGaps(), func(gap *vaultpb.PermanentGap) bool { return gap.GetLast().GetSequence() <= floor.GetSequence() })
+	state.LostManifests = slices.DeleteFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool { return lost.GetLast() < firstManifest })
+}
+
+// extendLocks visits manifests from the oldest, until one's initial lock suffices. Those after it are newer, and
+// were locked for at least as long.
+func (s *Shard) extendLocks(ctx context.Context) error {
+	state, last := s.getCommitted()
+	if s.options.Clock.Monotonic() < s.nextLockCheck && state.GetRetention() == s.lockedRetention {
+		return nil
+	}
+	for number := state.GetFirstManifest(); number <= last; number++ {
+		manifest, err := s.options.readManifest(ctx, s.number, number)
+		if err == nil {
+			now, _ := s.guard.Observe()
+			lockTime := retention.ComputeLockTime(time.Unix(0, manifest.GetCreateTime()), now, time.Duration(state.GetRetention()))
+			if lockTime.UnixNano() <= manifest.GetRetainUntil() {
+				break
+			}
+			err = s.visitObjects(manifest, func(object objectstore.Object) error { return s.options.Store.ExtendLock(ctx, object, lockTime) })
+		}
+		if err != nil && !isDamage(err) {
+			return err
+		}
+	}
+	s.nextLockCheck, s.lockedRetention = s.options.Clock.Monotonic()+retention.LockCheckInterval, state.GetRetention()
+	return nil
+}
+
+// visitObjects visits a manifest's segment, then the manifest.
+func (s *Shard) visitObjects(manifest *signedManifest, visit func(objectstore.Object) error) error {
+	if manifest.GetSegment() != nil {
+		if err := visit(locateSegmentObject(manifest.GetSegment())); err != nil {
+			return err
+		}
+	}
+	return visit(objectstore.Object{Name: formatManifestName(s.number, manifest.GetNumber())})
+}
+
+// deleteExpiredObjects stops at the first object that the object store still locks.
+func (s *Shard) deleteExpiredObjects(ctx context.Context) error {
+	state, _ := s.getCommitted()
+	if state.GetFirstManifest() == s.deletedBelow || retention.IsExpirySuspended(state) {
+		return nil
+	}
+	var deleteErr error
+	listErr := listManifests(ctx, s.options.Store, s.number, 0, func(number uint64) bool {
+		if number < state.GetFirstManifest() {
+			deleteErr = s.deleteManifest(ctx, number)
+		}
+		return number < state.GetFirstManifest() && deleteErr == nil
+	})
+	if errors.Is(deleteErr, objectstore.ErrLocked) {
+		return nil
+	} else if listErr == nil && deleteErr == nil {
+		s.deletedBelow = state.GetFirstManifest()
+	}
+	return errors.Join(listErr, deleteErr)
+}
+
+func (s *Shard) deleteManifest(ctx context.Context, number uint64) error {
+	manifest, err := s.options.readManifest(ctx, s.number, number)
+	if isDamage(err) {
+		manifest = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}
+	} else if err != nil {
+		return err
+	}
+	if err := s.archive.index.database.Delete(encodeNumberKey(s.number, tableSegments, manifest.GetSegment().GetHeader().GetId()), pebble.NoSync); err != nil {
+		return err
+	}
+	return s.visitObjects(manifest, func(object objectstore.Object) error { return s.options.Store.DeleteExpired(ctx, object) })
+}
+
+// pruneIndex deletes the records below the floor, in one pass over the shard's keys.
+func (s *Shard) pruneIndex(ctx context.Context) error {
+	index, floor := s.archive.index, getFloor(s.GetState()).GetSequence()
+	if pruned, err := index.getCounter(s.number, counterPrunedSequence); err != nil || pruned >= floor {
+		return err
+	}
+	iterator, err := index.newIterator(appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableSegments))
+	if err != nil {
+		return err
+	}
+	batch := index.database.NewBatch()
+	defer func() { _, _ = iterator.Close(), batch.Close() }()
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		if decodeKeySequence(iterator.Key()) < floor {
+			err = batch.Delete(iterator.Key(), nil)
+		}
+		if err == nil && batch.Len() >= maxPruneBatchSize {
+			err = errors.Join(batch.Commit(pebble.NoSync), ctx.Err())
+			batch.Reset()
+		}
+	}
+	if err := errors.Join(err, iterator.Error(), batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	return index.setCounter(s.number, counterPrunedSequence, floor)
+}
+
+// decodeKeySequence returns the sequence in a key of a version, frame or activity table.
+func decodeKeySequence(key []byte) uint64 {
+	suffix := binary.BigEndian.Uint64(key[len(key)-stampSize:])
+	if key[tablePrefixSize-1] >= tableFrames {
+		return suffix
+	}
+	return stamp(suffix).getSequence()
+}

@@ -1,0 +1,172 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"sort"
+	"time"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// indexedFrame describes a frame of entries without reading it.
+type indexedFrame struct {
+	location
+	firstSequence uint64
+	commitTimes   []int64
+}
+
+// ResolveTime returns the last entry committed at or before instant. It returns ErrNotCovered unless a
+// restorable interval includes instant.
+func (s *Shard) ResolveTime(instant int64) (sequence uint64, err error) {
+	for _, interval := range s.ListIntervals() {
+		if interval.FirstTime <= instant && instant <= interval.LastTime {
+			return s.searchTime(interval.FirstSequence, interval.LastSequence, instant)
+		}
+	}
+	return 0, fmt.Errorf("%w: shard=%d time=%s", ErrNotCovered, s.number, time.Unix(0, instant).UTC().Format(time.RFC3339Nano))
+}
+
+// searchTime returns the last sequence in (low, high] committed at or before instant, or low.
+func (s *Shard) searchTime(low, high uint64, instant int64) (uint64, error) {
+	for low < high {
+		frame, err := s.findFrame(low + (high-low+1)/2)
+		if err != nil {
+			return 0, err
+		}
+		count := sort.Search(len(frame.commitTimes), func(index int) bool { return frame.commitTimes[index] > instant })
+		boundary := min(max(frame.firstSequence+uint64(count)-1, low), high)
+		if count > 0 {
+			low = boundary
+		}
+		if count < len(frame.commitTimes) {
+			high = boundary
+		}
+	}
+	return low, nil
+}
+
+// ScanActivity yields the operation counts of the archived entries in the seconds from start to end, both
+// included, in commit order. One second, operation, principal and prefix can appear several times; the caller
+// sums them. It reads only the index.
+func (s *Shard) ScanActivity(ctx context.Context, start, end int64) iter.Seq2[*vaultpb.Activity, error] {
+	start, end = start-start%int64(time.Second), end-end%int64(time.Second)+int64(time.Second)-1
+	return newScan(func(emit func(*vaultpb.Activity) error) error {
+		for _, extent := range s.GetState().GetExtents() {
+			after, err := s.searchTime(extent.GetAfter().GetSequence(), extent.GetLast().GetSequence(), start-1)
+			if err == nil {
+				err = s.scanExtentActivity(ctx, after, extent.GetLast().GetSequence(), start, end, emit)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Shard) scanExtentActivity(ctx context.Context, after, last uint64, start, end int64, emit func(*vaultpb.Activity) error) error {
+	iterator, err := s.archive.index.newIterator(encodeNumberKey(s.number, tableActivity, after+1), encodeNumberKey(s.number, tableActivity, last+1))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = iterator.Close() }()
+	for valid := iterator.First(); valid && ctx.Err() == nil; valid = iterator.Next() {
+		var record vaultpb.ActivityRecord
+		if _, err := s.archive.index.openRecord(iterator, &record); err != nil {
+			return err
+		}
+		for _, activity := range record.GetActivities() {
+			if activity.GetFirstCommitTime() > end {
+				return nil
+			} else if activity.GetFirstCommitTime() < start {
+				continue
+			}
+			if err := emit(activity); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(iterator.Error(), ctx.Err())
+}
+
+// ReadEntries returns at least one consecutive encoded entry from firstSequence on, or ErrNotCovered.
+func (s *Shard) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte, error) {
+	if extent := findExtent(s.GetState(), firstSequence); extent == nil || firstSequence == extent.GetAfter().GetSequence() {
+		return nil, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, firstSequence)
+	}
+	indexed, err := s.findFrame(firstSequence)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := s.getReader(indexed.segmentID)
+	if err != nil {
+		return nil, err
+	}
+	frame, err := reader.ReadFrame(ctx, indexed.offset)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([][]byte, 0, len(frame.Items))
+	for _, item := range frame.Items[firstSequence-indexed.firstSequence:] {
+		entries = append(entries, item.Data)
+	}
+	return entries, nil
+}
+
+// ReadPosition returns the position at an archived sequence, or ErrNotCovered.
+func (s *Shard) ReadPosition(ctx context.Context, sequence uint64) (*logentry.Position, error) {
+	if extent := findExtent(s.GetState(), sequence); extent != nil {
+		for _, bound := range []*logentry.Position{extent.GetAfter(), extent.GetLast()} {
+			if bound.GetSequence() == sequence {
+				return bound, nil
+			}
+		}
+	}
+	entries, err := s.ReadEntries(ctx, sequence)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := logentry.Decode(entries[0])
+	hash := sha256.Sum256(entries[0])
+	return &logentry.Position{Sequence: sequence, CommitTime: entry.GetCommitTime(), Hash: hash[:]}, err
+}
+
+// CheckPosition returns ErrFork if position contradicts this history, or ErrNotCovered if it cannot tell.
+func (s *Shard) CheckPosition(ctx context.Context, position *logentry.Position) error {
+	archived, err := s.ReadPosition(ctx, position.GetSequence())
+	if err != nil {
+		return err
+	}
+	return checkSamePosition(position, archived)
+}
+
+func (s *Shard) findFrame(sequence uint64) (indexedFrame, error) {
+	iterator, err := s.archive.index.newIterator(encodeNumberKey(s.number, tableFrames, sequence), appendTablePrefix(nil, s.number, tableFrames+1))
+	if err != nil {
+		return indexedFrame{}, err
+	}
+	defer func() { _ = iterator.Close() }()
+	if iterator.First() {
+		var record vaultpb.FrameRecord
+		at, err := s.archive.index.openRecord(iterator, &record)
+		if err != nil {
+			return indexedFrame{}, err
+		}
+		times := record.GetCommitTimeDeltas()
+		for index := 1; index < len(times); index++ {
+			times[index] += times[index-1]
+		}
+		if first := binary.BigEndian.Uint64(iterator.Key()[tablePrefixSize:]) + 1 - uint64(len(times)); first <= sequence {
+			return indexedFrame{location: at, firstSequence: first, commitTimes: times}, nil
+		}
+	}
+	return indexedFrame{}, cmp.Or(iterator.Error(), fmt.Errorf("%w: index has no frame for shard=%d sequence=%d; run vault verify", segment.ErrCorrupt, s.number, sequence))
+}

@@ -1,0 +1,141 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// RowBatches is the content of an image. It is complete if it ends without an error.
+type RowBatches = iter.Seq2[[]*logentry.Row, error]
+
+// BuildImage writes an image of the newest sealed position from the vault's own history, so that the history
+// before it can expire. It does nothing if that position has an image.
+func (s *Shard) BuildImage(ctx context.Context) error {
+	committed, _ := s.getCommitted()
+	position := getHead(committed)
+	return s.AddImage(ctx, position, s.ReadAllRows(ctx, position.GetSequence()))
+}
+
+// AddImage stores an image of an archived position, unless it has one.
+func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if err := s.CheckPosition(ctx, position); err != nil {
+		return err
+	}
+	return s.writeImage(ctx, position, rows, func(*vaultpb.ShardState) {})
+}
+
+// AddHeadImage stores a store's image. One beyond the head becomes the head and leaves a gap before it. With
+// a pending epoch it must be beyond the head, and it starts that epoch.
+func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
+	if err := s.Seal(ctx); err != nil {
+		return err
+	}
+	head, epoch := s.GetHead(), s.GetState().GetPendingEpoch()
+	if position.GetSequence() <= head.GetSequence() && epoch == nil {
+		return s.AddImage(ctx, position, rows)
+	}
+	if position.GetSequence() <= head.GetSequence() || position.GetSequence() > maxSequence ||
+		position.GetCommitTime() <= head.GetCommitTime() || len(position.GetHash()) != sha256.Size {
+		return fmt.Errorf("add image: sequence=%d commit_time=%d hash=%x, expected a position after sequence=%d commit_time=%d",
+			position.GetSequence(), position.GetCommitTime(), position.GetHash(), head.GetSequence(), head.GetCommitTime())
+	}
+	return s.writeImage(ctx, position, rows, func(state *vaultpb.ShardState) {
+		if epoch != nil {
+			state.ClusterId, state.PendingEpoch = epoch.GetClusterId(), nil
+			state.Epochs = append(state.Epochs, &vaultpb.Epoch{
+				ClusterId: epoch.GetClusterId(), Operator: epoch.GetOperator(), OpenTime: epoch.GetOpenTime(), Sequence: position.GetSequence(),
+			})
+			state.PermanentGaps = append(state.PermanentGaps, &vaultpb.PermanentGap{
+				After: head, Last: position, CreateTime: s.options.Clock.Now().UnixNano(), EpochBoundary: true,
+			})
+		}
+	})
+}
+
+// writeImage commits one manifest per segment, and a last one that declares the image complete.
+func (s *Shard) writeImage(ctx context.Context, position *logentry.Position, rows RowBatches, update func(*vaultpb.ShardState)) error {
+	if base, err := findBase(s.GetState(), position.GetSequence()); err == nil && base == position.GetSequence() {
+		return nil
+	}
+	writer := imageWriter{shard: s, image: &vaultpb.Image{Id: s.archive.allocateSegmentID(), Position: position}}
+	defer func() {
+		if writer.staged != nil {
+			writer.staged.discard()
+		}
+	}()
+	for batch, err := range rows {
+		if err == nil {
+			err = writer.append(ctx, batch)
+		}
+		if err != nil {
+			return fmt.Errorf("write image: shard=%d sequence=%d: %w", s.number, position.GetSequence(), err)
+		}
+	}
+	if err := writer.sealSegment(ctx); err != nil {
+		return err
+	}
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		now, _ := s.guard.Observe()
+		writer.image.CreateTime = now.UnixNano()
+		state.Images = append(state.Images, writer.image)
+		slices.SortStableFunc(state.Images, func(left, right *vaultpb.Image) int {
+			return cmp.Compare(left.GetPosition().GetSequence(), right.GetPosition().GetSequence())
+		})
+		state.Extents = addExtent(state.GetExtents(), position, position)
+		update(state)
+		return nil
+	})
+}
+
+type imageWriter struct {
+	shard  *Shard
+	image  *vaultpb.Image
+	staged *stagedSegment
+}
+
+func (w *imageWriter) append(ctx context.Context, rows []*logentry.Row) error {
+	items := make([][]byte, 0, len(rows))
+	for _, row := range rows {
+		if len(row.GetKey()) == 0 {
+			return errors.New("a row has an empty key")
+		} else if IsIndexed(logentry.KindOf(row.GetKey())) {
+			items = append(items, mustMarshal(row))
+		}
+	}
+	err := w.shard.archive.checkFreeSpace()
+	if err != nil || len(items) == 0 {
+		return err
+	}
+	if w.staged == nil {
+		if w.staged, err = w.shard.createSegment(w.image.GetPosition(), temporarySuffix); err != nil {
+			return err
+		}
+		w.staged.descriptor.ImageId = w.image.GetId()
+	}
+	if err := w.staged.appendFrame(items, nil, w.image.GetPosition()); err != nil || !w.staged.isFull() {
+		return err
+	}
+	return w.sealSegment(ctx)
+}
+
+func (w *imageWriter) sealSegment(ctx context.Context) error {
+	if w.staged == nil {
+		return nil
+	}
+	if err := w.staged.seal(ctx); err != nil {
+		return err
+	}
+	w.staged = nil
+	w.image.SegmentCount++
+	return nil
+}

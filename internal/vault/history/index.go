@@ -1,0 +1,222 @@
+package history
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/segment"
+)
+
+// An index key is the shard (2 bytes), one of these tables, and the table's own key.
+const (
+	// tableAccountVersions is keyed by name, a zero byte, kind, the rest of the row key and a stamp. It holds
+	// the restorable kinds, so an account's rows are adjacent.
+	tableAccountVersions byte = 1 + iota
+	// tableOtherVersions is keyed by kind, key length (2 bytes), row key and stamp.
+	tableOtherVersions
+	// tableFrames and tableActivity are keyed by a frame's last sequence.
+	tableFrames
+	tableActivity
+	// tableSegments maps a segment ID to its vaultpb.Segment.
+	tableSegments
+	tableCounters
+)
+
+// Keys of tableCounters.
+const (
+	// counterIndexedManifest is the last manifest whose segment is indexed.
+	counterIndexedManifest uint64 = iota
+	// counterPrunedSequence is the sequence below which the index has no records.
+	counterPrunedSequence
+)
+
+const (
+	indexKeyContext = "tessaly index 1"
+	indexCacheSize  = 64 << 20
+	memTableSize    = 32 << 20
+	tablePrefixSize = 3
+	stampSize       = 8
+	locationSize    = 12
+)
+
+// dataKeyKey holds the wrapped key of the index's values. No shard has its prefix.
+var dataKeyKey = []byte{0xff, 0xff}
+
+// index is derived data, so it has no write-ahead log: a crash loses a suffix of its batches, and Open
+// replays the manifests after counterIndexedManifest. Values that describe history are encrypted and bound to
+// their keys, so without the vault's keys they can be neither read nor forged.
+type index struct {
+	database  *pebble.DB
+	cipher    cipher.AEAD
+	bytesRead atomic.Int64
+}
+
+// location is a byte of a segment. Each record has its own, which is also its nonce.
+type location struct {
+	segmentID uint64
+	offset    uint32
+}
+
+// stamp orders the versions of a row, newest first. An image's version precedes the entry's at one sequence.
+type stamp uint64
+
+func stampEntry(sequence uint64) stamp { return stamp(^(sequence << 1)) }
+func stampImage(sequence uint64) stamp { return stampEntry(sequence) - 1 }
+func (s stamp) getSequence() uint64    { return uint64(^s) >> 1 }
+func (s stamp) isImage() bool          { return ^s&1 == 1 }
+
+func openIndex(options Options) (*index, error) {
+	directory := path.Join(options.Directory, indexDirectory)
+	pebbleOptions := &pebble.Options{
+		FS: options.FS, DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
+		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger},
+		L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+	}
+	pebbleOptions.TargetFileSizes[0] = 16 << 20
+	// Most bytes are ciphertext, and keys are prefix-compressed anyway.
+	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	database, err := pebble.Open(directory, pebbleOptions)
+	if err == nil {
+		opened := &index{database: database}
+		if opened.cipher, err = loadIndexCipher(database, options); err == nil {
+			return opened, nil
+		}
+		err = errors.Join(err, database.Close())
+	}
+	return nil, fmt.Errorf("open index: directory=%s (if it is damaged, remove it and it is rebuilt): %w", directory, err)
+}
+
+func loadIndexCipher(database *pebble.DB, options Options) (cipher.AEAD, error) {
+	key := make([]byte, 32)
+	wrapped, closer, err := database.Get(dataKeyKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		_, _ = rand.Read(key) // Never fails.
+		if wrapped, err = options.Keys.Encrypt(key, []byte(indexKeyContext)); err == nil {
+			err = database.Set(dataKeyKey, wrapped, pebble.NoSync)
+		}
+	} else if err == nil {
+		key, err = options.Keys.Decrypt(wrapped, []byte(indexKeyContext))
+		err = errors.Join(err, closer.Close())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load data key: %w", err)
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+func (x *index) close() error { return errors.Join(x.database.Flush(), x.database.Close()) }
+
+// get returns a copy of the value, or nil.
+func (x *index) get(key []byte) ([]byte, error) {
+	value, closer, err := x.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read index: %w", err)
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+func (x *index) getCounter(shard uint32, counter uint64) (uint64, error) {
+	value, err := x.get(encodeNumberKey(shard, tableCounters, counter))
+	count, _ := binary.Uvarint(value)
+	return count, err
+}
+
+func (x *index) setCounter(shard uint32, counter, value uint64) error {
+	return x.database.Set(encodeNumberKey(shard, tableCounters, counter), binary.AppendUvarint(nil, value), pebble.NoSync)
+}
+
+func (x *index) deleteShard(shard uint32) error {
+	iterator, err := x.newIterator(appendTablePrefix(nil, shard, 0), appendTablePrefix(nil, shard+1, 0))
+	if err != nil {
+		return err
+	}
+	if iterator.First() {
+		err = x.database.DeleteRange(appendTablePrefix(nil, shard, 0), appendTablePrefix(nil, shard+1, 0), pebble.NoSync)
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func (x *index) newIterator(start, end []byte) (*pebble.Iterator, error) {
+	return x.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+}
+
+// appendSealed appends the value for key: its location, then the encrypted plaintext.
+func (x *index) appendSealed(value, key []byte, at location, plaintext []byte) []byte {
+	value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(value, at.segmentID), at.offset)
+	return x.cipher.Seal(value, value[len(value)-locationSize:], plaintext, key)
+}
+
+// openRecord authenticates and decodes the iterator's current value.
+func (x *index) openRecord(iterator *pebble.Iterator, record interface{ UnmarshalVTUnsafe([]byte) error }) (location, error) {
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return location{}, fmt.Errorf("read index: %w", err)
+	}
+	x.bytesRead.Add(int64(len(value)))
+	if len(value) >= locationSize {
+		if plaintext, err := x.cipher.Open(nil, value[:locationSize], value[locationSize:], iterator.Key()); err == nil {
+			return location{binary.BigEndian.Uint64(value), binary.BigEndian.Uint32(value[8:])}, record.UnmarshalVTUnsafe(plaintext)
+		}
+	}
+	return location{}, fmt.Errorf("%w: index record key=%x fails authentication; run vault verify", segment.ErrCorrupt, iterator.Key())
+}
+
+func appendTablePrefix(key []byte, shard uint32, table byte) []byte {
+	return append(binary.BigEndian.AppendUint16(key, uint16(shard)), table)
+}
+
+func encodeNumberKey(shard uint32, table byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendTablePrefix(nil, shard, table), number)
+}
+
+// appendRowPrefix appends the part of an index key that all versions of a row share. No row's prefix starts
+// with another's. A malformed key of a restorable kind goes to tableOtherVersions, where no restore reads it.
+func appendRowPrefix(key []byte, shard uint32, rowKey []byte) []byte {
+	if logentry.KindOf(rowKey).IsRestorable() {
+		if parsed, err := logentry.ParseKey(rowKey); err == nil && bytes.IndexByte(parsed.Name, 0) < 0 {
+			key = append(appendTablePrefix(key, shard, tableAccountVersions), parsed.Name...)
+			return append(append(key, 0, rowKey[0]), rowKey[1+len(parsed.Name):]...)
+		}
+	}
+	key = append(appendTablePrefix(key, shard, tableOtherVersions), rowKey[0])
+	return append(binary.BigEndian.AppendUint16(key, uint16(len(rowKey))), rowKey...)
+}
+
+// decodeRowPrefix reverses appendRowPrefix for an authenticated key. name aliases rowKey, and is nil for
+// tableOtherVersions.
+func decodeRowPrefix(prefix []byte) (rowKey, name []byte) {
+	if prefix[tablePrefixSize-1] == tableOtherVersions {
+		return bytes.Clone(prefix[tablePrefixSize+3:]), nil
+	}
+	name, rest, _ := bytes.Cut(prefix[tablePrefixSize:], []byte{0})
+	rowKey = append(append(append(make([]byte, 0, len(name)+len(rest)), rest[0]), name...), rest[1:]...)
+	return rowKey, rowKey[1 : 1+len(name) : 1+len(name)]
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.logger.Debug("index", "detail", fmt.Sprintf(format, args...))
+}
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error("index", "detail", fmt.Sprintf(format, args...))
+}
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

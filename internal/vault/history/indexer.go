@@ -1,0 +1,201 @@
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// activityPrefixDepth is the number of leading name components by which activity is counted.
+const activityPrefixDepth = 2
+
+// Digest identifies a row's value: the first 16 bytes of its SHA-256.
+type Digest [16]byte
+
+// ComputeDigest returns the digest of a row's value as stored, so of a compressed document.
+func ComputeDigest(value []byte) Digest {
+	hash := sha256.Sum256(value)
+	return Digest(hash[:])
+}
+
+// IsIndexed reports whether rows of a kind are part of the vault's state and images. Request results and the
+// lease roster mean nothing outside the cluster that wrote them, so only the entries keep them.
+func IsIndexed(kind logentry.Kind) bool {
+	return kind != logentry.KindRequest && kind != logentry.KindRoster
+}
+
+func isDocument(kind logentry.Kind) bool {
+	return kind == logentry.KindAccountDocument || kind == logentry.KindTokenDocument
+}
+
+// decodedFrame is a frame with its entries, or with none if it is part of an image.
+type decodedFrame struct {
+	segment.Frame
+	entries []*logentry.Entry
+}
+
+// frameIndexer derives the index records of one frame. The same frame always gives the same bytes, which
+// lets Verify compare the index with the signed data.
+type frameIndexer struct {
+	index  *index
+	header *vaultpb.SegmentHeader
+	// emit receives each record, in buffers that are reused. A later record replaces one with the same key.
+	emit                  func(key, value []byte)
+	key, plaintext, value []byte
+}
+
+// indexFrame writes the records of a frame in one batch.
+func (x *index) indexFrame(header *vaultpb.SegmentHeader, frame decodedFrame) error {
+	batch := x.database.NewBatch()
+	defer func() { _ = batch.Close() }()
+	// Set fails only on a batch that has an index of its own.
+	indexer := frameIndexer{index: x, header: header, emit: func(key, value []byte) { _ = batch.Set(key, value, nil) }}
+	if err := indexer.deriveRecords(frame); err != nil {
+		return err
+	}
+	if len(frame.entries) > 0 {
+		first := frame.entries[0].GetSequence()
+		if err := x.deleteFrameRecords(batch, header.GetShard(), first, first+uint64(len(frame.entries))-1); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// deleteFrameRecords deletes the frames that end in [start, end). A lost segment leaves such records, with
+// other boundaries than the frames that replace it.
+func (x *index) deleteFrameRecords(batch *pebble.Batch, shard uint32, start, end uint64) error {
+	if start == end {
+		return nil
+	}
+	iterator, err := x.newIterator(encodeNumberKey(shard, tableFrames, start), encodeNumberKey(shard, tableFrames, end))
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		last := binary.BigEndian.Uint64(iterator.Key()[tablePrefixSize:])
+		err = errors.Join(batch.Delete(iterator.Key(), nil), batch.Delete(encodeNumberKey(shard, tableActivity, last), nil))
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func (f *frameIndexer) deriveRecords(frame decodedFrame) error {
+	if len(frame.entries) == 0 {
+		return f.deriveImageRecords(frame.Frame)
+	}
+	times := &vaultpb.FrameRecord{CommitTimeDeltas: make([]int64, len(frame.entries))}
+	var previousTime int64
+	for index, entry := range frame.entries {
+		times.CommitTimeDeltas[index], previousTime = entry.GetCommitTime()-previousTime, entry.GetCommitTime()
+		f.deriveEntryRecords(entry, frame.Items[index], frame.ReceiptTime)
+	}
+	// Both locations lie in the frame's header, where no row key can.
+	last := frame.entries[len(frame.entries)-1].GetSequence()
+	f.emitSealed(encodeNumberKey(f.header.GetShard(), tableFrames, last), frame.Offset, mustMarshal(times))
+	f.emitSealed(encodeNumberKey(f.header.GetShard(), tableActivity, last), frame.Offset+1, mustMarshal(summarizeActivity(frame.entries)))
+	return nil
+}
+
+func (f *frameIndexer) deriveEntryRecords(entry *logentry.Entry, item segment.Item, receiptTime int64) {
+	operations, remaining := entry.GetOperations(), uint32(0)
+	record := &vaultpb.VersionRecord{CommitTime: entry.GetCommitTime(), ReceiptDelay: receiptTime - entry.GetCommitTime(), Principal: entry.GetPrincipal()}
+	for _, mutation := range entry.GetMutations() {
+		for ; remaining == 0 && len(operations) > 0; operations = operations[1:] {
+			record.Operation, remaining = operations[0].GetType(), operations[0].GetMutationCount()
+		}
+		if remaining == 0 {
+			record.Operation = logentry.OperationType_OPERATION_TYPE_UNSPECIFIED
+		} else {
+			remaining--
+		}
+		if mutation.GetType() != logentry.MutationType_MUTATION_TYPE_DELETE_RANGE {
+			record.Deleted = mutation.GetType() == logentry.MutationType_MUTATION_TYPE_DELETE
+			f.emitVersion(item, mutation.GetKey(), mutation.GetValue(), stampEntry(entry.GetSequence()), record)
+		}
+	}
+}
+
+func (f *frameIndexer) deriveImageRecords(frame segment.Frame) error {
+	position := f.header.GetAfter()
+	record := &vaultpb.VersionRecord{CommitTime: position.GetCommitTime(), ReceiptDelay: frame.ReceiptTime - position.GetCommitTime()}
+	for _, item := range frame.Items {
+		var row logentry.Row
+		if err := row.UnmarshalVTUnsafe(item.Data); err != nil || len(row.GetKey()) == 0 {
+			return fmt.Errorf("%w: segment=%016x offset=%d is not a row", segment.ErrCorrupt, f.header.GetId(), item.Offset)
+		}
+		f.emitVersion(item, row.GetKey(), row.GetValue(), stampImage(position.GetSequence()), record)
+	}
+	return nil
+}
+
+// emitVersion completes record with the row's value. rowKey and rowValue alias item.Data.
+func (f *frameIndexer) emitVersion(item segment.Item, rowKey, rowValue []byte, at stamp, record *vaultpb.VersionRecord) {
+	kind := logentry.KindOf(rowKey)
+	if !IsIndexed(kind) {
+		return
+	}
+	record.Value, record.DocumentOffset, record.DocumentSize, record.DocumentDigest = rowValue, 0, 0, nil
+	if isDocument(kind) && len(rowValue) > 0 {
+		digest := ComputeDigest(rowValue)
+		record.Value, record.DocumentOffset, record.DocumentSize, record.DocumentDigest = nil, findOffset(item, rowValue), uint32(len(rowValue)), digest[:]
+	}
+	size := record.SizeVT()
+	f.plaintext = slices.Grow(f.plaintext[:0], size)[:size]
+	_, _ = record.MarshalToSizedBufferVT(f.plaintext) // The generated encoder has no failure case.
+	f.key = binary.BigEndian.AppendUint64(appendRowPrefix(f.key[:0], f.header.GetShard(), rowKey), uint64(at))
+	f.emitSealed(f.key, findOffset(item, rowKey), f.plaintext)
+}
+
+func (f *frameIndexer) emitSealed(key []byte, offset uint32, plaintext []byte) {
+	f.value = f.index.appendSealed(f.value[:0], key, location{f.header.GetId(), offset}, plaintext)
+	f.emit(key, f.value)
+}
+
+// findOffset returns the segment offset of field, a non-empty subslice of item.Data.
+func findOffset(item segment.Item, field []byte) uint32 {
+	start := cap(item.Data) - cap(field)
+	if &item.Data[start] != &field[0] {
+		panic(fmt.Sprintf("find field offset: field does not alias the item at offset=%d", item.Offset))
+	}
+	return item.Offset + uint32(start)
+}
+
+func summarizeActivity(entries []*logentry.Entry) *vaultpb.ActivityRecord {
+	type activityKey struct {
+		second            int64
+		operation         logentry.OperationType
+		principal, prefix string
+	}
+	record, activities := new(vaultpb.ActivityRecord), map[activityKey]*vaultpb.Activity{}
+	for _, entry := range entries {
+		for _, operation := range entry.GetOperations() {
+			key := activityKey{entry.GetCommitTime() / int64(time.Second), operation.GetType(), entry.GetPrincipal(), truncateName(operation.GetName())}
+			activity := activities[key]
+			if activity == nil {
+				activity = &vaultpb.Activity{FirstCommitTime: entry.GetCommitTime(), Operation: key.operation, Principal: key.principal, Prefix: key.prefix}
+				activities[key], record.Activities = activity, append(record.Activities, activity)
+			}
+			activity.OperationCount++
+			activity.MutationCount += uint64(operation.GetMutationCount())
+		}
+	}
+	return record
+}
+
+func truncateName(name string) string {
+	end := 0
+	for range activityPrefixDepth {
+		end += strings.IndexByte(name[end:], '/') + 1
+	}
+	return name[:end]
+}

@@ -1,0 +1,76 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const (
+	maxLegalHolds     = 64
+	maxLegalHoldBytes = 128
+)
+
+// ErrInvalidPolicy reports a policy change that is refused.
+var ErrInvalidPolicy = errors.New("invalid policy change")
+
+// ExtendRetention signs a longer retention. Nothing can shorten it.
+func (s *Shard) ExtendRetention(ctx context.Context, duration time.Duration) error {
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		if current := time.Duration(state.GetRetention()); duration < current || duration > retention.Maximum {
+			return fmt.Errorf("%w: retention=%s, expected %s to %s: retention can only grow", ErrInvalidPolicy, duration, current, retention.Maximum)
+		}
+		state.Retention = int64(duration)
+		return nil
+	})
+}
+
+// AddLegalHold suspends expiry until the hold with this name is released.
+func (s *Shard) AddLegalHold(ctx context.Context, name string) error {
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		if !slices.Contains(state.GetLegalHolds(), name) {
+			state.LegalHolds = append(state.LegalHolds, name)
+		}
+		if name == "" || len(name) > maxLegalHoldBytes || len(state.GetLegalHolds()) > maxLegalHolds {
+			return fmt.Errorf("%w: hold has name_length=%d hold_count=%d, expected 1 to %d bytes and at most %d holds",
+				ErrInvalidPolicy, len(name), len(state.GetLegalHolds()), maxLegalHoldBytes, maxLegalHolds)
+		}
+		return nil
+	})
+}
+
+// ReleaseLegalHold ends a hold, if it exists. History within the retention period is unaffected.
+func (s *Shard) ReleaseLegalHold(ctx context.Context, name string) error {
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.LegalHolds = slices.DeleteFunc(state.GetLegalHolds(), func(hold string) bool { return hold == name })
+		return nil
+	})
+}
+
+// IsClockUnconfirmed reports whether a clock jump has suspended expiry.
+func (s *Shard) IsClockUnconfirmed() bool {
+	_, jumped := s.guard.Observe()
+	return jumped || s.GetState().GetClockUnconfirmed()
+}
+
+// ConfirmClock accepts the wall clock's current reading and resumes expiry.
+func (s *Shard) ConfirmClock(ctx context.Context) error {
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		s.guard.Confirm()
+		state.ClockUnconfirmed = false
+		return nil
+	})
+}
+
+// OpenEpoch makes the next image from a store of clusterID start a new hash chain. Earlier history stays.
+func (s *Shard) OpenEpoch(ctx context.Context, clusterID, operator string) error {
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.PendingEpoch = &vaultpb.Epoch{ClusterId: clusterID, Operator: operator, OpenTime: s.options.Clock.Now().UnixNano()}
+		return nil
+	})
+}

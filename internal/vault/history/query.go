@@ -1,0 +1,229 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/tessaly/registry/internal/logentry"
+)
+
+// NameRange selects the account names in [Start, End). An empty End is unbounded.
+type NameRange struct{ Start, End []byte }
+
+// Version is one value of one row. The caller owns it.
+type Version struct {
+	// Key is the logentry row key.
+	Key []byte
+	// Name is the account name within Key, for restorable kinds only.
+	Name []byte
+	// Sequence is the entry that wrote the value. If FromImage is set, it is the image that holds the value,
+	// CommitTime is the image's, and Principal and Operation are unknown.
+	Sequence                uint64
+	FromImage               bool
+	CommitTime, ReceiptTime int64
+	Principal               string
+	Operation               logentry.OperationType
+	// Deleted is set only by ScanKeyHistory. Other queries omit an absent row or give nil for it.
+	Deleted bool
+	// Size is the length of the value.
+	Size int
+	// Value is nil for a document until LoadValues has read it. Every other kind has it at once.
+	Value []byte
+
+	document       location
+	documentDigest Digest
+}
+
+// GetDigest returns ComputeDigest of the value, without reading a document.
+func (v *Version) GetDigest() Digest {
+	if v.documentDigest != (Digest{}) {
+		return v.documentDigest
+	}
+	return ComputeDigest(v.Value)
+}
+
+// Change is a restorable row that was written between two sequences, or differs between them.
+type Change struct {
+	Key, Name []byte
+	// Before and After are the row at the two sequences. Either or both are nil if the row is absent.
+	Before, After *Version
+	// Writers counts the archived entries that wrote the row in between. Entries in a gap are unknown.
+	Writers []Writer
+}
+
+// Writer counts one principal's writes to a row. The shard's own entries have an empty principal.
+type Writer struct {
+	Principal  string
+	WriteCount int
+}
+
+// IsIdentical reports whether the row has the same value, or is absent, at both sequences.
+func (c *Change) IsIdentical() bool {
+	if c.Before == nil || c.After == nil {
+		return c.Before == c.After
+	}
+	return c.Before.documentDigest == c.After.documentDigest && (c.Before.documentDigest != Digest{} || bytes.Equal(c.Before.Value, c.After.Value))
+}
+
+// ScanChanges yields the restorable rows of names that changed in (from, to], in the order of ScanState. Both
+// sequences must be restorable; gaps between them are allowed. It reads no document.
+func (s *Shard) ScanChanges(ctx context.Context, names NameRange, from, to uint64) iter.Seq2[*Change, error] {
+	return newScan(func(emit func(*Change) error) error {
+		if from > to {
+			return fmt.Errorf("scan changes: from=%d is above to=%d", from, to)
+		}
+		start, end := s.encodeNameBounds(names)
+		return s.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
+			change, changed, err := readChange(c, snapshots[0], snapshots[1])
+			if err != nil || !changed {
+				return err
+			}
+			return emit(change)
+		})
+	})
+}
+
+func readChange(c *cursor, from, to snapshot) (change *Change, changed bool, err error) {
+	c.advanceTo(stampImage(to.sequence))
+	if current, inRow := c.getStamp(); !inRow || from.base == to.base && current.getSequence() <= from.sequence {
+		return nil, false, nil
+	}
+	change = new(Change)
+	if change.After, err = c.readSnapshot(to); err != nil {
+		return nil, false, err
+	}
+	for current, inRow := c.getStamp(); inRow && current.getSequence() > from.sequence; current, inRow = c.getStamp() {
+		if !current.isImage() {
+			version, err := c.readVersion()
+			if err != nil {
+				return nil, false, err
+			}
+			change.countWrite(version.Principal)
+		}
+		c.step()
+	}
+	if change.Before, err = c.readSnapshot(from); err != nil || len(change.Writers) == 0 && change.IsIdentical() {
+		return nil, false, err
+	}
+	change.Key, change.Name = decodeRowPrefix(c.row)
+	return change, true, nil
+}
+
+func (c *Change) countWrite(principal string) {
+	for index := range c.Writers {
+		if c.Writers[index].Principal == principal {
+			c.Writers[index].WriteCount++
+			return
+		}
+	}
+	c.Writers = append(c.Writers, Writer{Principal: principal, WriteCount: 1})
+}
+
+// ScanState yields the restorable rows of names that exist at sequence, ordered by name, then kind (account,
+// tokens, account documents, token documents), then UID and token ID. It reads no document.
+func (s *Shard) ScanState(ctx context.Context, names NameRange, sequence uint64) iter.Seq2[*Version, error] {
+	start, end := s.encodeNameBounds(names)
+	return s.scanVersions(ctx, start, end, sequence)
+}
+
+// ScanAllRows yields every row of an indexed kind that exists at sequence: first those of ScanState, then
+// the others by kind, key length and key.
+func (s *Shard) ScanAllRows(ctx context.Context, sequence uint64) iter.Seq2[*Version, error] {
+	return s.scanVersions(ctx, appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableOtherVersions+1), sequence)
+}
+
+// GetVersion returns the row with a non-empty key of any indexed kind at sequence.
+func (s *Shard) GetVersion(ctx context.Context, key []byte, sequence uint64) (version *Version, found bool, err error) {
+	prefix := appendRowPrefix(nil, s.number, key)
+	for version, err := range s.scanVersions(ctx, prefix, logentry.PrefixEnd(prefix), sequence) {
+		return version, err == nil, err
+	}
+	return nil, false, nil
+}
+
+// ScanKeyHistory yields the writes and deletions of the row with a non-empty key, newest first. An image's
+// version is included only if no archived entry accounts for its value.
+func (s *Shard) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Version, error] {
+	return newScan(func(emit func(*Version) error) error {
+		prefix, state := appendRowPrefix(nil, s.number, key), s.GetState()
+		return s.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
+			var image *Version
+			for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
+				version, err := c.readVersion()
+				if c.step(); err != nil {
+					return err
+				} else if findExtent(state, current.getSequence()) == nil {
+					continue
+				}
+				if image != nil && (version.Deleted || image.GetDigest() != version.GetDigest()) {
+					err = emit(image)
+				}
+				if image = nil; version.FromImage {
+					image = version
+				} else if err == nil {
+					err = emit(version)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			if image == nil {
+				return nil
+			}
+			return emit(image)
+		})
+	})
+}
+
+func (s *Shard) scanVersions(ctx context.Context, start, end []byte, sequence uint64) iter.Seq2[*Version, error] {
+	return newScan(func(emit func(*Version) error) error {
+		return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
+			version, err := c.readSnapshot(snapshots[0])
+			if version == nil || err != nil {
+				return err
+			}
+			return emit(version)
+		})
+	})
+}
+
+func (s *Shard) encodeNameBounds(names NameRange) (start, end []byte) {
+	start, end = s.encodeNameBound(names.Start), s.encodeNameBound(names.End)
+	if len(names.End) == 0 {
+		end = appendTablePrefix(nil, s.number, tableAccountVersions+1)
+	}
+	if bytes.Compare(start, end) > 0 {
+		return start, start
+	}
+	return start, end
+}
+
+// encodeNameBound returns the lowest index key of the names at or above bound. Names contain no zero byte, so
+// a bound that has one selects the names above its part before that byte.
+func (s *Shard) encodeNameBound(bound []byte) []byte {
+	name, _, hasZero := bytes.Cut(bound, []byte{0})
+	key := append(appendTablePrefix(nil, s.number, tableAccountVersions), name...)
+	if hasZero {
+		return append(key, 1)
+	}
+	return key
+}
+
+// newScan adapts a function that emits values to an iterator whose last pair carries any error.
+func newScan[T any](scan func(emit func(T) error) error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		err := scan(func(value T) error {
+			if !yield(value, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			var zero T
+			yield(zero, err)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) {
+	tail, err := a.options.findChainTail(ctx, number)
+	if err != nil {
+		return nil, fmt.Errorf("open shard: %w", err)
+	}
+	shard := a.newShard(number, time.Unix(0, tail.newest.GetCreateTime()))
+	shard.newest, shard.nextNumber = tail.newest, tail.getLastNumber()+1
+	shard.publishState(func() { shard.committed = tail.newest.GetState() })
+	if err = shard.replayManifests(ctx); err == nil {
+		err = shard.recoverStaging(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open shard: shard=%d: %w", number, err)
+	}
+	return shard, nil
+}
+
+// replayManifests indexes the segments that the index lacks. If one is damaged, the state stops claiming it
+// before any reader can see it.
+func (s *Shard) replayManifests(ctx context.Context) error {
+	state, last := s.getCommitted()
+	indexed, err := s.archive.index.getCounter(s.number, counterIndexedManifest)
+	if err != nil {
+		return err
+	}
+	if indexed > last {
+		s.logger.Error("the object store has lost its newest manifests; rebuilding the index", "last_manifest", last, "indexed_manifest", indexed)
+		if indexed, err = 0, s.archive.index.deleteShard(s.number); err != nil {
+			return err
+		}
+	}
+	// The last manifest is always read, because it may have come from the checkpoint.
+	replay := &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		err := s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return s.archive.index.indexFrame(descriptor.GetHeader(), frame) })
+		return errors.Join(err, s.putDescriptor(descriptor))
+	}}
+	if err := replay.run(ctx, max(min(indexed+1, last), state.GetFirstManifest()), last); err != nil {
+		return err
+	}
+	if len(replay.damage) == 0 {
+		return s.archive.index.setCounter(s.number, counterIndexedManifest, last)
+	}
+	remainder := &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		name := locateSegmentObject(descriptor).Name
+		if index := slices.IndexFunc(replay.damage, func(damage Damage) bool { return damage.Object == name }); index >= 0 {
+			return replay.damage[index].Err
+		}
+		return nil
+	}}
+	if err := remainder.run(ctx, state.GetFirstManifest(), last); err != nil {
+		return err
+	}
+	return s.recordDamage(ctx, remainder)
+}
+
+// recoverStaging adopts the head segment that the previous process left, and removes its other files.
+func (s *Shard) recoverStaging(ctx context.Context) error {
+	directory := path.Join(s.options.Directory, stagingDirectory)
+	names, err := s.options.FS.List(directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if !strings.HasPrefix(name, formatShardName(s.number)+".") {
+			continue
+		}
+		staged := &stagedSegment{shard: s, path: path.Join(directory, name)}
+		if strings.HasSuffix(name, headSuffix) {
+			if err := staged.recoverFrames(ctx); err != nil {
+				return err
+			}
+		}
+		if staged.descriptor.GetEndOffset() == 0 {
+			staged.discard()
+			continue
+		}
+		// The last head segment is sealed by the next Append, so a full disk does not prevent reads.
+		if err := s.Seal(ctx); err != nil {
+			return err
+		}
+		s.head = staged
+		s.publishState(func() { s.unsealed = staged.describeEntries() })
+	}
+	return nil
+}
+
+// recoverFrames indexes the frames before the first torn one. It adds none if a manifest already covers them.
+func (g *stagedSegment) recoverFrames(ctx context.Context) error {
+	options := g.shard.options
+	// After a process crash, frames can be readable without being durable.
+	file, err := options.FS.OpenReadWrite(g.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	content, err := readFile(options.FS, g.path)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	header, err := segment.ParseHeader(content)
+	state, next := g.shard.GetState(), header.GetAfter().GetSequence()+1
+	if err == nil && next > getHead(state).GetSequence() {
+		g.descriptor = &vaultpb.Segment{Header: header, Last: header.GetAfter()}
+		err = options.scanFrames(ctx, header, content, unboundedOffset, true, g.addFrame)
+	}
+	if isDamage(err) {
+		err = nil
+	}
+	if err != nil || g.descriptor.GetEndOffset() == 0 {
+		return err
+	}
+	return g.shard.putDescriptor(g.descriptor)
+}

@@ -1,0 +1,182 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/objectstore"
+	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const (
+	// segmentTargetSize is the size at which a segment is sealed.
+	segmentTargetSize = 32 << 20
+	// maxFutureSkew and maxReceiptDelay bound the commit times that agree with the vault's clock.
+	maxFutureSkew   = time.Second
+	maxReceiptDelay = 30 * time.Second
+
+	// headSuffix marks a staged segment whose entries may have been acknowledged, and that Open recovers.
+	headSuffix = "head"
+	// temporarySuffix marks one that Open discards.
+	temporarySuffix = "temporary"
+)
+
+// stagedSegment is a local file that becomes a segment object without being written again.
+type stagedSegment struct {
+	shard *Shard
+	path  string
+	// file is nil once the segment accepts no more frames.
+	file     vfs.File
+	writer   *segment.Writer
+	openTime time.Duration
+	// descriptor covers the frames that are written and indexed.
+	descriptor *vaultpb.Segment
+	originTime int64
+	flags      vaultpb.CommitTimeFlags
+}
+
+func (s *Shard) formatSegmentPath(id uint64, suffix string) string {
+	return s.options.formatStagingPath(s.number, fmt.Sprintf("%016x.%s", id, suffix))
+}
+
+func (s *Shard) createSegment(after *logentry.Position, suffix string) (*stagedSegment, error) {
+	header := &vaultpb.SegmentHeader{Id: s.archive.allocateSegmentID(), Shard: s.number, After: after}
+	staged := &stagedSegment{
+		shard: s, path: s.formatSegmentPath(header.GetId(), suffix), openTime: s.options.Clock.Monotonic(),
+		descriptor: &vaultpb.Segment{Header: header, Last: after},
+	}
+	var err error
+	if staged.file, err = s.options.FS.Create(staged.path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, fmt.Errorf("create segment: %w", err)
+	}
+	if staged.writer, err = segment.NewWriter(staged.file, s.options.Keys, header); err == nil && suffix == headSuffix {
+		err = errors.Join(objectstore.SyncDirectory(s.options.FS, path.Dir(staged.path)), s.putDescriptor(staged.descriptor))
+	}
+	if err != nil {
+		staged.discard()
+		return nil, fmt.Errorf("create segment: %w", err)
+	}
+	return staged, nil
+}
+
+// appendFrame makes a frame durable, then indexes it. entries is empty for the rows of an image. After an error
+// the segment accepts no more frames, and can still be sealed with the earlier ones.
+func (g *stagedSegment) appendFrame(items [][]byte, entries []*logentry.Entry, last *logentry.Position) error {
+	frame, err := g.writer.AppendFrame(g.shard.options.Clock.Now().UnixNano(), items)
+	if err == nil {
+		err = g.file.SyncData()
+	}
+	if err == nil {
+		err = g.addFrame(decodedFrame{Frame: frame, entries: entries}, last)
+	}
+	if err != nil {
+		g.closeFile()
+	}
+	return err
+}
+
+func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) error {
+	if err := g.shard.archive.index.indexFrame(g.descriptor.GetHeader(), frame); err != nil {
+		return err
+	}
+	g.descriptor.EndOffset, g.descriptor.Last = frame.EndOffset, last
+	for _, entry := range frame.entries {
+		if entry.GetSequence() == 1 {
+			g.originTime = entry.GetCommitTime()
+		}
+		if delay := time.Duration(frame.ReceiptTime - entry.GetCommitTime()); delay < -maxFutureSkew {
+			g.flags.FutureCount++
+		} else if delay > maxReceiptDelay {
+			g.flags.LateCount++
+		}
+	}
+	return nil
+}
+
+// describeEntries returns the argument of mergeEntries.
+func (g *stagedSegment) describeEntries() *vaultpb.ShardState {
+	return &vaultpb.ShardState{
+		Extents:    addExtent(nil, g.descriptor.GetHeader().GetAfter(), g.descriptor.GetLast()),
+		OriginTime: g.originTime,
+		Flags:      &vaultpb.CommitTimeFlags{FutureCount: g.flags.GetFutureCount(), LateCount: g.flags.GetLateCount()},
+	}
+}
+
+func (g *stagedSegment) isFull() bool { return g.descriptor.GetEndOffset() >= segmentTargetSize }
+
+// seal stores the segment, commits its manifest and removes the file. It may be repeated after an error.
+func (g *stagedSegment) seal(ctx context.Context) error {
+	if g.closeFile(); g.descriptor.GetEndOffset() > 0 {
+		if err := g.upload(ctx); err != nil {
+			return fmt.Errorf("seal segment: %w", err)
+		}
+		err := g.shard.commit(ctx, proto.CloneOf(g.descriptor), func(state *vaultpb.ShardState) error {
+			if g.descriptor.GetImageId() == 0 {
+				mergeEntries(state, g.describeEntries())
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	g.discard()
+	return nil
+}
+
+func (g *stagedSegment) upload(ctx context.Context) error {
+	options, hash := g.shard.options, sha256.New()
+	file, err := options.FS.Open(g.path)
+	if err != nil {
+		return err
+	}
+	size, err := io.CopyBuffer(hash, file, make([]byte, 128<<10))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	// The lock must not end before that of the manifest, which is written a little later.
+	now, _ := g.shard.guard.Observe()
+	retainUntil := retention.ComputeLockTime(now, now, time.Duration(g.shard.GetState().GetRetention())).Add(time.Hour)
+	object := locateSegmentObject(g.descriptor)
+	object.Version, err = options.Store.Create(ctx, object.Name, objectstore.Source{FS: options.FS, Path: g.path, Size: size}, retainUntil)
+	g.descriptor.Size, g.descriptor.Sha256 = size, hash.Sum(nil)
+	if errors.Is(err, objectstore.ErrExists) {
+		// An earlier attempt stored it, or this object is not the vault's.
+		if object, _, err = options.Store.Stat(ctx, object); err == nil {
+			_, err = readVerifiedSegment(ctx, options.Store, g.descriptor)
+		}
+		if err == nil {
+			err = options.Store.ExtendLock(ctx, object, retainUntil)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	g.descriptor.ObjectVersion = object.Version
+	return g.shard.putDescriptor(g.descriptor)
+}
+
+// closeFile ignores errors, because every frame that counts has been synced.
+func (g *stagedSegment) closeFile() {
+	if g.file != nil {
+		_ = g.file.Close()
+		g.file = nil
+	}
+}
+
+// discard removes the file. If that fails, the next Open does.
+func (g *stagedSegment) discard() {
+	g.closeFile()
+	_ = g.shard.options.FS.Remove(g.path)
+}

@@ -1,0 +1,130 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// Verification is the result of verifying one shard.
+type Verification struct {
+	Shard uint32
+	// LastManifest and Head are the end of the verified chain.
+	LastManifest               uint64
+	Head                       *logentry.Position
+	SegmentCount, SegmentBytes int64
+	// Damage lists the objects that no earlier verification has recorded as lost.
+	Damage []Damage
+	// Gaps includes those that Damage causes.
+	Gaps []Gap
+	// RepairedIndexRecords counts the index records that were missing or differed from the signed data.
+	RepairedIndexRecords int64
+}
+
+// Verify reads every sealed object of the node's shards and compares the index with it. It rewrites wrong index
+// records, and signs the loss of damaged objects, which leaves gaps for ingest to backfill.
+func (a *Archive) Verify(ctx context.Context) ([]Verification, error) {
+	shards := a.ListShards()
+	return verifyShards(ctx, len(shards), func(ctx context.Context, index int) (Verification, error) { return shards[index].verify(ctx) })
+}
+
+// VerifyOffline checks an object store without writing anything. It uses Copy, Store, Keys and OwnsShard of
+// options. If Directory is set, its checkpoints also reveal the removal of a chain's newest manifests.
+func VerifyOffline(ctx context.Context, options Options) ([]Verification, error) {
+	shards, err := listShards(ctx, options)
+	if err != nil {
+		return nil, err
+	} else if len(shards) == 0 {
+		return nil, fmt.Errorf("verify: the object store has no history of copy=%s", options.Copy)
+	}
+	return verifyShards(ctx, len(shards), func(ctx context.Context, index int) (Verification, error) {
+		tail, err := options.findChainTail(ctx, shards[index])
+		if isDamage(err) {
+			return Verification{Shard: shards[index], Damage: []Damage{{Object: formatShardName(shards[index]), Err: err}}}, nil
+		} else if err != nil {
+			return Verification{}, err
+		}
+		audit := &auditor{options: &options, shard: shards[index], state: tail.newest.GetState(), checkSegment: func(descriptor *vaultpb.Segment) error {
+			return options.scanSegment(ctx, descriptor, func(decodedFrame) error { return nil })
+		}}
+		return audit.verifyChain(ctx, tail.getLastNumber())
+	})
+}
+
+func verifyShards(ctx context.Context, shardCount int, verify func(ctx context.Context, index int) (Verification, error)) ([]Verification, error) {
+	results := make([]Verification, shardCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShards)
+	for index := range results {
+		group.Go(func() (err error) {
+			results[index], err = verify(ctx, index)
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+func (a *auditor) verifyChain(ctx context.Context, last uint64) (Verification, error) {
+	if err := a.run(ctx, a.state.GetFirstManifest(), last); err != nil {
+		return Verification{}, fmt.Errorf("verify: shard=%d: %w", a.shard, err)
+	}
+	intact := proto.CloneOf(a.state)
+	a.removeDamage(intact)
+	return Verification{
+		Shard: a.shard, LastManifest: last, Head: getHead(intact), SegmentCount: a.segmentCount, SegmentBytes: a.segmentBytes,
+		Damage: a.damage, Gaps: listGaps(intact),
+	}, nil
+}
+
+func (s *Shard) verify(ctx context.Context) (Verification, error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	state, last := s.getCommitted()
+	var repairedCount int64
+	audit := &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		if err := s.putDescriptor(descriptor); err != nil {
+			return err
+		}
+		return s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error {
+			count, err := s.repairFrameRecords(descriptor.GetHeader(), frame, getFloor(state).GetSequence())
+			repairedCount += count
+			return err
+		})
+	}}
+	result, err := audit.verifyChain(ctx, last)
+	if result.RepairedIndexRecords = repairedCount; err == nil && len(result.Damage) > 0 {
+		err = s.recordDamage(ctx, audit)
+	}
+	return result, err
+}
+
+// repairFrameRecords rewrites the unexpired index records of a frame that differ from the derived ones.
+func (s *Shard) repairFrameRecords(header *vaultpb.SegmentHeader, frame decodedFrame, floor uint64) (repairedCount int64, err error) {
+	expected := map[string][]byte{}
+	indexer := frameIndexer{index: s.archive.index, header: header, emit: func(key, value []byte) {
+		if decodeKeySequence(key) >= floor {
+			expected[string(key)] = bytes.Clone(value)
+		}
+	}}
+	if err := indexer.deriveRecords(frame); err != nil {
+		return 0, err
+	}
+	for key, value := range expected {
+		stored, err := s.archive.index.get([]byte(key))
+		if err == nil && !bytes.Equal(stored, value) {
+			repairedCount++
+			err = s.archive.index.database.Set([]byte(key), value, pebble.NoSync)
+		}
+		if err != nil {
+			return repairedCount, err
+		}
+	}
+	return repairedCount, nil
+}
