@@ -51,6 +51,8 @@ type Holder[Change any] struct {
 	outstanding     []sentRequest
 	unansweredSince time.Duration
 	isRequestNeeded bool
+	// hasCaughtUp is set once a grant has arrived whose sequence was already received.
+	hasCaughtUp bool
 
 	waiters  []waiter
 	isClosed bool
@@ -139,6 +141,7 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 	if len(h.outstanding) > 0 {
 		h.unansweredSince = h.outstanding[0].sendTime.Monotonic
 	}
+	h.hasCaughtUp = h.hasCaughtUp || grant.Sequence <= h.received && h.released >= h.snapshotSequence
 	if grant.LeaseDuration > 0 && !h.isClosed {
 		h.nextLease = lease{sequence: grant.Sequence, end: Instant{
 			Monotonic: request.sendTime.Monotonic + grant.LeaseDuration,
@@ -179,8 +182,13 @@ func (h *Holder[Change]) IsCutOff(now Instant) bool {
 	return h.unansweredSince != Never && now.Monotonic-h.unansweredSince > cutOffTimeout
 }
 
-// MarkLeaderMissing starts the cut-off timeout when there is no leader to send a request to.
-func (h *Holder[Change]) MarkLeaderMissing(now Instant) {
+// IsReady reports whether the holder has caught up with a grant and is not cut off.
+func (h *Holder[Change]) IsReady(now Instant) bool {
+	return h.hasCaughtUp && !h.isClosed && !h.IsCutOff(now)
+}
+
+// MarkRequestDue starts the cut-off timeout, even if the request that is due cannot be sent.
+func (h *Holder[Change]) MarkRequestDue(now Instant) {
 	h.unansweredSince = min(h.unansweredSince, now.Monotonic)
 }
 

@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+// caller is the credential that a request or stream presented. It is verified again on every use, so a
+// revoked token or denied certificate loses access on open streams too.
+type caller struct {
+	gateway *Gateway
+	// adminToken takes precedence over certificates.
+	adminToken   string
+	certificates []*x509.Certificate
+	isSameHost   bool
+}
+
+func newUnauthenticatedError(format string, args ...any) error {
+	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, format, args...)
+}
+
+func (g *Gateway) identifyGRPCCaller(ctx context.Context) (*caller, error) {
+	identified := &caller{gateway: g, isSameHost: true}
+	if remote, ok := peer.FromContext(ctx); ok {
+		if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
+			identified.certificates = info.State.PeerCertificates
+		}
+		identified.isSameHost = g.ownAddresses.contains(remote.Addr)
+	}
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
+		var ok bool
+		if identified.adminToken, ok = parseBearerToken(values[0]); !ok || len(values) > 1 {
+			return nil, newUnauthenticatedError(`authorization must be one value of the form "Bearer TOKEN"`)
+		}
+	}
+	return identified, nil
+}
+
+func parseBearerToken(authorization string) (string, bool) {
+	scheme, credential, _ := strings.Cut(authorization, " ")
+	credential = strings.TrimSpace(credential)
+	return credential, strings.EqualFold(scheme, "Bearer") && credential != ""
+}
+
+// Authenticate returns the principal of a gRPC call on the public listener.
+func (g *Gateway) Authenticate(ctx context.Context) (*nodepb.Principal, error) {
+	identified, err := g.identifyGRPCCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return identified.authenticate(ctx, 0)
+}
+
+// filterSendTime discards a send time from the gateway's own host, whose clock stops with the gateway's.
+func (c *caller) filterSendTime(sendTime int64) int64 {
+	if c.isSameHost && !c.gateway.options.TrustSameHostCallers {
+		return 0
+	}
+	return sendTime
+}
+
+func (c *caller) authenticate(ctx context.Context, sendTime int64) (*nodepb.Principal, error) {
+	if c.adminToken == "" {
+		return c.authenticateCertificate()
+	}
+	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, sendTime)
+	if err != nil {
+		return nil, err
+	}
+	return buildTokenPrincipal(finished)
+}
+
+func (c *caller) authenticateCertificate() (*nodepb.Principal, error) {
+	identity, err := c.gateway.options.Credentials.Identify(c.certificates)
+	switch {
+	case errors.Is(err, pki.ErrNoCertificate):
+		return nil, newUnauthenticatedError("the request has neither a client certificate nor an admin token")
+	case err != nil:
+		return nil, newUnauthenticatedError("client certificate: %v", err)
+	case identity.Role != pki.RoleOperator && identity.Role != pki.RoleClient:
+		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+			"certificate has role=%s, expected %s or %s", identity.Role, pki.RoleOperator, pki.RoleClient)
+	}
+	return &nodepb.Principal{
+		Name:                 identity.String(),
+		Operator:             identity.Role == pki.RoleOperator,
+		Scopes:               identity.Scopes,
+		RevocationsPerMinute: identity.RevocationsPerMinute,
+	}, nil
+}
+
+func buildTokenPrincipal(finished *check) (*nodepb.Principal, error) {
+	switch response := finished.response; response.GetResult() {
+	case tessalyv1.CheckResult_CHECK_RESULT_VALID:
+		return &nodepb.Principal{
+			Name:                 "token:" + finished.id.String(),
+			Scopes:               response.GetScopes(),
+			RevocationsPerMinute: finished.revocationsPerMinute,
+		}, nil
+	case tessalyv1.CheckResult_CHECK_RESULT_INVALID:
+		// The reason is withheld, because it would answer checks for a caller without tessaly:check.
+		return nil, newUnauthenticatedError("the admin token is not valid")
+	default:
+		return nil, errNotFresh
+	}
+}
+
+// authorizeChecks returns the caller's access, if it includes checks.
+func (c *caller) authorizeChecks(ctx context.Context, sendTime int64) (*registry.Access, error) {
+	return requireCheckPermission(c.authenticate(ctx, sendTime))
+}
+
+// tryAuthorizeChecks is authorizeChecks without waiting. isDecided is false if it would have to wait.
+func (c *caller) tryAuthorizeChecks(sendTime int64) (access *registry.Access, isDecided bool, err error) {
+	if c.adminToken == "" {
+		access, err = requireCheckPermission(c.authenticateCertificate())
+		return access, true, err
+	}
+	attempt := new(check)
+	attempt.begin(c.gateway, nil, sendTime)
+	if !attempt.tryNow(c.adminToken, new(tessalyv1.CheckResponse)) {
+		return nil, false, nil
+	}
+	access, err = requireCheckPermission(buildTokenPrincipal(attempt))
+	return access, true, err
+}
+
+func requireCheckPermission(principal *nodepb.Principal, err error) (*registry.Access, error) {
+	if err != nil {
+		return nil, err
+	}
+	access := registry.NewAccess(principal)
+	return &access, access.RequireAny(registry.PermissionCheck)
+}
+
+// ownAddresses is the set of the host's IP addresses.
+type ownAddresses map[netip.Addr]bool
+
+func listOwnAddresses() (ownAddresses, error) {
+	networks, err := net.InterfaceAddrs()
+	addresses := make(ownAddresses)
+	for _, network := range networks {
+		if prefix, err := netip.ParsePrefix(network.String()); err == nil {
+			addresses[prefix.Addr().Unmap()] = true
+		}
+	}
+	return addresses, err
+}
+
+// contains treats every address that is not TCP as the host's own.
+func (a ownAddresses) contains(remote net.Addr) bool {
+	tcp, ok := remote.(*net.TCPAddr)
+	if !ok {
+		return true
+	}
+	address := tcp.AddrPort().Addr().Unmap().WithZone("")
+	return address.IsLoopback() || a[address]
+}

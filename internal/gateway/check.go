@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"unsafe"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// check is the one path by which every protocol, and caller authentication, learns whether a token is
+// valid. It implements freshness.Query. One value can be reused for the checks of a batch.
+type check struct {
+	gateway *Gateway
+	// access limits the accounts that the result may describe. Nil allows all.
+	access     *registry.Access
+	arrival    freshness.Instant
+	sendTime   int64
+	expiryTime int64
+
+	id    token.ID
+	shard *shard
+
+	response             *tessalyv1.CheckResponse
+	revocationsPerMinute uint32
+	// names backs the account names of the responses, which are valid until it is reused.
+	names []byte
+	// onResult receives a check that had to wait. It is called under the shard's lock and must not block.
+	onResult func(*check)
+}
+
+// begin prepares the check for tokens that have already arrived. sendTime is the caller's, or zero.
+func (c *check) begin(gateway *Gateway, access *registry.Access, sendTime int64) {
+	c.gateway, c.access, c.arrival, c.sendTime = gateway, access, gateway.readClocks(), sendTime
+	c.expiryTime, _ = gateway.majorityClock.correct(c.arrival)
+	if gateway.options.TrustOwnClock && sendTime == 0 {
+		c.sendTime = c.arrival.Wall
+	}
+	c.names = c.names[:0]
+}
+
+// tryNow fills response and returns true if the token can be answered without waiting. Otherwise the
+// response is meaningless, and the caller continues with submit.
+func (c *check) tryNow(tokenString string, response *tessalyv1.CheckResponse) bool {
+	c.response = response
+	var err error
+	if c.id, err = token.Parse(tokenString); err != nil {
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_MALFORMED)
+		return true
+	}
+	if c.shard, err = c.gateway.findShard(c.id.Slot()); err != nil {
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
+		return true
+	}
+	return c.shard.tryLease(c.arrival, c.sendTime, c)
+}
+
+// submit continues a copy of the check for which tryNow returned false.
+func (c *check) submit(onResult func(*check)) {
+	waiting := *c
+	waiting.response, waiting.names, waiting.onResult = new(tessalyv1.CheckResponse), nil, onResult
+	c.gateway.metrics.waitingChecks.Inc()
+	c.shard.submit(c.arrival, c.sendTime, &waiting)
+}
+
+// Read implements freshness.Query.
+func (c *check) Read() freshness.Dependencies {
+	var record index.Record
+	dependencies := c.shard.index.Lookup(&c.id, &record)
+	result, reason := registry.Decide(&record.Facts, max(c.expiryTime, c.shard.expiryTime))
+
+	start := len(c.names)
+	c.names = append(c.names, record.AccountName...)
+	account := unsafe.String(unsafe.SliceData(c.names[start:]), len(record.AccountName))
+	if record.Facts.Exists && c.access != nil && !c.access.Allows(registry.PermissionCheck, account) {
+		result, reason = tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
+	}
+	c.setResult(result, reason)
+	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
+		response := c.response
+		response.Account, response.AccountUid = account, record.AccountUID
+		response.Scopes = registry.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes)
+		response.Audiences, response.ExpireTimeUnixSeconds = record.Audiences, int64(record.Facts.Expiry)
+		c.revocationsPerMinute = record.RevocationsPerMinute
+	}
+	return dependencies
+}
+
+// Answer implements freshness.Query.
+func (c *check) Answer(uint64) { c.onResult(c) }
+
+// Refuse implements freshness.Query.
+func (c *check) Refuse() {
+	c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
+	c.onResult(c)
+}
+
+func (c *check) setResult(result tessalyv1.CheckResult, reason tessalyv1.InvalidReason) {
+	*c.response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
+}
+
+// runCheck checks one token and waits for the result. It fails if the result is unavailable.
+func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, sendTime int64) (*check, error) {
+	finished := new(check)
+	finished.begin(g, access, sendTime)
+	if !finished.tryNow(tokenString, new(tessalyv1.CheckResponse)) {
+		results := make(chan *check, 1)
+		finished.submit(func(result *check) { results <- result })
+		select {
+		case finished = <-results:
+		case <-ctx.Done():
+			return nil, errNotFresh
+		}
+	}
+	if finished.response.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+		return nil, errNotFresh
+	}
+	return finished, nil
+}
+
+// checkToken serves a protocol that has one check per request. The response is valid or invalid.
+func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
+	sendTime = caller.filterSendTime(sendTime)
+	access, err := caller.authorizeChecks(ctx, sendTime)
+	if err != nil {
+		return nil, err
+	}
+	finished, err := g.runCheck(ctx, access, tokenString, sendTime)
+	if err != nil {
+		g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Inc()
+		return nil, err
+	}
+	g.metrics.countChecks(finished.response)
+	return finished.response, nil
+}

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+const (
+	maxCheckBatchSize = 4096
+	// maxWaitingChecks bounds the checks of one stream whose results are not yet sent. Beyond it the
+	// gateway stops reading the stream.
+	maxWaitingChecks = 4 * maxCheckBatchSize
+)
+
+type checkService struct {
+	tessalyv1.UnimplementedCheckServiceServer
+	gateway *Gateway
+}
+
+func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
+	caller, err := s.gateway.identifyGRPCCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.gateway.checkToken(ctx, caller, request.GetToken(), request.GetSendTimeUnixNanos())
+}
+
+func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServer) error {
+	caller, err := s.gateway.identifyGRPCCaller(stream.Context())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	served := &checkStream{
+		gateway:      s.gateway,
+		caller:       caller,
+		stream:       stream,
+		end:          cancel,
+		waitingSlots: semaphore.NewWeighted(maxWaitingChecks),
+		resultSignal: make(chan struct{}, 1),
+	}
+	go func() { cancel(served.receiveBatches(ctx)) }()
+	err = served.sendDelayedResults(ctx)
+	served.sendMutex.Lock()
+	served.isClosed = true
+	served.sendMutex.Unlock()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// checkStream serves one CheckStream call. The receiving goroutine answers what it can at once, without
+// a hand-off. The handler's goroutine sends the results of the checks that had to wait.
+type checkStream struct {
+	gateway *Gateway
+	caller  *caller
+	stream  tessalyv1.CheckService_CheckStreamServer
+	end     context.CancelCauseFunc
+
+	sendMutex sync.Mutex
+	isClosed  bool
+
+	waitingSlots *semaphore.Weighted
+	resultSignal chan struct{}
+	resultMutex  sync.Mutex
+	delayed      tessalyv1.CheckStreamResponse
+}
+
+// batchBuffers is the memory that consecutive batches reuse.
+type batchBuffers struct {
+	check     check
+	responses []tessalyv1.CheckResponse
+	message   tessalyv1.CheckStreamResponse
+}
+
+// receiveBatches returns io.EOF once the caller has closed its side and every result is sent.
+func (s *checkStream) receiveBatches(ctx context.Context) error {
+	var buffers batchBuffers
+	for {
+		request, err := s.stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return errors.Join(err, s.waitingSlots.Acquire(ctx, maxWaitingChecks))
+		}
+		if err != nil {
+			return err
+		}
+		if count := len(request.GetTokens()); count > maxCheckBatchSize {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "batch has %d tokens, the limit is %d", count, maxCheckBatchSize)
+		}
+		request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
+		if err := s.serveBatch(ctx, request, &buffers); err != nil {
+			return err
+		}
+	}
+}
+
+// serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
+// checks. If that must wait for a grant, it continues on another goroutine, so later batches share it.
+func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, buffers *batchBuffers) error {
+	slotCount := int64(max(len(request.GetTokens()), 1))
+	if err := s.waitingSlots.Acquire(ctx, slotCount); err != nil {
+		return err
+	}
+	access, isDecided, err := s.caller.tryAuthorizeChecks(request.GetSendTimeUnixNanos())
+	if isDecided {
+		return s.startChecks(request, slotCount, access, err, buffers)
+	}
+	go func() {
+		access, err := s.caller.authorizeChecks(ctx, request.GetSendTimeUnixNanos())
+		if err := s.startChecks(request, slotCount, access, err, new(batchBuffers)); err != nil {
+			s.end(err)
+		}
+	}()
+	return nil
+}
+
+// startChecks sends the results that are known at once, and keeps one slot for each of the others.
+func (s *checkStream) startChecks(request *tessalyv1.CheckStreamRequest, slotCount int64, access *registry.Access, accessErr error, buffers *batchBuffers) error {
+	if accessErr != nil && !errors.Is(accessErr, errNotFresh) {
+		return accessErr
+	}
+	tokens, message := request.GetTokens(), &buffers.message
+	buffers.responses = slices.Grow(buffers.responses[:0], len(tokens))[:len(tokens)]
+	message.CheckIds, message.Results = message.GetCheckIds()[:0], message.GetResults()[:0]
+	buffers.check.begin(s.gateway, access, request.GetSendTimeUnixNanos())
+	for position, tokenString := range tokens {
+		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]
+		if accessErr != nil {
+			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
+		} else if !buffers.check.tryNow(tokenString, response) {
+			slotCount--
+			buffers.check.submit(func(finished *check) { s.addDelayedResult(checkID, finished.response) })
+			continue
+		}
+		message.CheckIds, message.Results = append(message.CheckIds, checkID), append(message.Results, response)
+	}
+	defer s.waitingSlots.Release(slotCount)
+	return s.send(message)
+}
+
+func (s *checkStream) addDelayedResult(checkID uint64, response *tessalyv1.CheckResponse) {
+	s.resultMutex.Lock()
+	s.delayed.CheckIds, s.delayed.Results = append(s.delayed.CheckIds, checkID), append(s.delayed.Results, response)
+	s.resultMutex.Unlock()
+	sendSignal(s.resultSignal)
+}
+
+func (s *checkStream) sendDelayedResults(ctx context.Context) error {
+	var message tessalyv1.CheckStreamResponse
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.gateway.stopped:
+			return errStopping
+		case <-s.resultSignal:
+		}
+		s.resultMutex.Lock()
+		message.CheckIds, s.delayed.CheckIds = s.delayed.GetCheckIds(), message.GetCheckIds()[:0]
+		message.Results, s.delayed.Results = s.delayed.GetResults(), message.GetResults()[:0]
+		s.resultMutex.Unlock()
+		if err := s.send(&message); err != nil {
+			return err
+		}
+		s.waitingSlots.Release(int64(len(message.GetResults())))
+	}
+}
+
+// send encodes the message before it returns, so the caller may reuse it.
+func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
+	if len(message.GetResults()) == 0 {
+		return nil
+	}
+	s.gateway.metrics.countChecks(message.GetResults()...)
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	if s.isClosed {
+		return errStopping
+	}
+	return s.stream.Send(message)
+}

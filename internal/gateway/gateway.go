@@ -1,0 +1,241 @@
+// Package gateway serves the public API. It answers checks from an in-memory index of every shard,
+// which package freshness keeps from being stale, and forwards writes and record reads to the stores.
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/topology"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// leaseReturnTimeout bounds how long a stopping gateway waits for the stores to read its returns.
+	leaseReturnTimeout = 500 * time.Millisecond
+)
+
+// Dialer returns a connection to a store.
+type Dialer interface {
+	DialStore(storeID uint64, lane transport.Lane) (grpc.ClientConnInterface, error)
+}
+
+// Options configures a Gateway. Every field but the switches is required.
+type Options struct {
+	Zone        string
+	Topology    *topology.Cache
+	Dialer      Dialer
+	Clock       *clock.Clock
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+	Credentials *pki.Credentials
+
+	// TrustSameHostCallers accepts send times from the gateway's own host, so that such callers get the
+	// lease path. It is off because a hypervisor pause stops their clock together with the gateway's. Turn
+	// it on where processes stand for separate hosts. See journal/freshness.md.
+	TrustSameHostCallers bool
+	// TrustOwnClock gives the lease path to checks without a send time, which saves them two round trips.
+	// It is off because a pause that stops the guest's clocks then allows a stale answer. Turn it on only
+	// on hardware whose clock always runs. See journal/freshness.md.
+	TrustOwnClock bool
+	// DisableLeases makes every check take the barrier path. Writes then never wait for this gateway, and
+	// no answer depends on a clock, at the cost of a quorum round per check. Turn it on for a distant or
+	// unreliable gateway. See journal/freshness.md.
+	DisableLeases bool
+}
+
+// Gateway is the gateway role of one process.
+type Gateway struct {
+	options Options
+	metrics *metrics
+	health  *health.Server
+	// stopped is closed once every shard has stopped serving.
+	stopped chan struct{}
+
+	// shards is nil until the first topology arrives.
+	shards atomic.Pointer[[]*shard]
+	// sessions maps store IDs to sessions. The map is replaced, never modified.
+	sessions      atomic.Pointer[map[uint64]*session]
+	majorityClock majorityClock
+	// observedCommitTime is the highest commit time that the gateway has seen.
+	observedCommitTime atomic.Int64
+
+	snapshotSlots *semaphore.Weighted
+	admission     admission
+	ownAddresses  ownAddresses
+}
+
+// New returns a gateway that refuses every request until Run has loaded the index.
+func New(options Options) (*Gateway, error) {
+	addresses, err := listOwnAddresses()
+	if err != nil {
+		return nil, fmt.Errorf("list the host's addresses: %w", err)
+	}
+	gateway := &Gateway{
+		options:       options,
+		health:        health.NewServer(),
+		stopped:       make(chan struct{}),
+		snapshotSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		admission:     newAdmission(),
+		ownAddresses:  addresses,
+	}
+	gateway.shards.Store(new([]*shard))
+	gateway.sessions.Store(new(map[uint64]*session))
+	gateway.metrics = newMetrics(gateway)
+	gateway.publishHealth(false)
+	return gateway, nil
+}
+
+// RegisterServices registers the check and registry services, health and reflection.
+func (g *Gateway) RegisterServices(server *grpc.Server) {
+	tessalyv1.RegisterCheckServiceServer(server, checkService{gateway: g})
+	tessalyv1.RegisterRegistryServiceServer(server, registryService{gateway: g})
+	healthpb.RegisterHealthServer(server, g.health)
+	reflection.Register(server)
+}
+
+// Run waits for a topology and then follows every shard. When ctx ends, it stops answering, returns its
+// leases and ends the open check streams.
+func (g *Gateway) Run(ctx context.Context) error {
+	current, err := g.options.Topology.Wait(ctx)
+	if err != nil {
+		close(g.stopped)
+		return nil //nolint:nilerr // Wait fails only when ctx ends, which is the normal way to stop.
+	}
+	shards := make([]*shard, current.GetShardCount())
+	for number := range shards {
+		shards[number] = newShard(uint32(number))
+	}
+	g.shards.Store(&shards)
+
+	// Sessions outlive ctx, so that they can deliver the lease returns.
+	sessionContext, cancelSessions := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelSessions()
+	var loaders, sessions sync.WaitGroup
+	for _, loaded := range shards {
+		loaders.Go(func() { g.keepLoaded(ctx, loaded) })
+	}
+	g.runMaintenance(ctx, func(started *session) {
+		var runContext context.Context
+		runContext, started.cancel = context.WithCancel(sessionContext)
+		sessions.Go(func() { started.run(runContext) })
+	})
+
+	g.health.Shutdown()
+	loaders.Wait()
+	close(g.stopped)
+	defer time.AfterFunc(leaseReturnTimeout, cancelSessions).Stop()
+	sessions.Wait()
+	return nil
+}
+
+// runMaintenance follows the topology and drives the timeouts until ctx ends.
+func (g *Gateway) runMaintenance(ctx context.Context, startSession func(*session)) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	current, changed := g.options.Topology.Watch()
+	g.updateSessions(current, startSession)
+	for tickCount := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			current, changed = g.options.Topology.Watch()
+			g.updateSessions(current, startSession)
+		case <-ticker.C:
+			tickCount++
+			g.tick(tickCount%sampleWindowTicks == 0)
+		}
+	}
+}
+
+// updateSessions keeps one session for each store of the topology.
+func (g *Gateway) updateSessions(current *nodepb.Topology, startSession func(*session)) {
+	previous, next := g.getSessions(), make(map[uint64]*session)
+	for _, node := range current.GetNodes() {
+		storeID := node.GetStoreId()
+		if storeID == 0 {
+			continue
+		}
+		if next[storeID] = previous[storeID]; next[storeID] == nil {
+			next[storeID] = newSession(g, storeID, node.GetZone())
+			startSession(next[storeID])
+		}
+	}
+	g.sessions.Store(&next)
+	for storeID, removed := range previous {
+		if next[storeID] == nil {
+			removed.cancel()
+		}
+	}
+}
+
+func (g *Gateway) tick(rotateSamples bool) {
+	now := g.readClocks()
+	offsetsByZone := make(map[string][]int64)
+	for _, sampled := range g.getSessions() {
+		if offset := sampled.clockSample.estimate(); offset != 0 {
+			offsetsByZone[sampled.zone] = append(offsetsByZone[sampled.zone], offset)
+		}
+		if rotateSamples {
+			sampled.clockSample.rotate()
+		}
+	}
+	g.majorityClock.update(offsetsByZone, now)
+
+	isReady := true
+	for _, ticked := range g.getShards() {
+		isReady = ticked.tick(now) && isReady
+	}
+	g.publishHealth(isReady)
+}
+
+func (g *Gateway) publishHealth(isReady bool) {
+	status := healthpb.HealthCheckResponse_NOT_SERVING
+	if isReady {
+		status = healthpb.HealthCheckResponse_SERVING
+	}
+	for _, service := range []string{"", tessalyv1.CheckService_ServiceDesc.ServiceName, tessalyv1.RegistryService_ServiceDesc.ServiceName} {
+		g.health.SetServingStatus(service, status)
+	}
+}
+
+func (g *Gateway) getShards() []*shard { return *g.shards.Load() }
+
+func (g *Gateway) getSessions() map[uint64]*session { return *g.sessions.Load() }
+
+func (g *Gateway) readClocks() freshness.Instant {
+	return freshness.Instant{Monotonic: g.options.Clock.Monotonic(), Wall: g.options.Clock.UnixNano()}
+}
+
+// readExpiryTime returns the time that decides whether a token has expired.
+func (g *Gateway) readExpiryTime() time.Time {
+	expiryTime, _ := g.majorityClock.correct(g.readClocks())
+	return time.Unix(0, expiryTime)
+}
+
+// observeCommitTime raises the commit time that the gateway passes with writes. It ignores a time beyond
+// the allowed skew, which no leader would adopt and which would hide every valid one.
+func (g *Gateway) observeCommitTime(commitTime, now int64) {
+	if commitTime <= now+2*int64(clock.MaxSkew) {
+		storeMaximum(&g.observedCommitTime, commitTime)
+	}
+}

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+const (
+	pageTokenVersion = 1
+	// shardLimitSlack is added to twice a shard's even share of a page. Names spread over the shards by
+	// hash, so a page is then almost always full, and a listing reads about twice what it returns.
+	shardLimitSlack = 8
+)
+
+// ListAccounts merges the shards. Each is read at its own time, so a page is not one snapshot.
+func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.ListAccountsRequest) (*tessalyv1.ListAccountsResponse, error) {
+	names, err := registry.ResolveKeyRange(request.GetRange())
+	if err != nil {
+		return nil, err
+	}
+	listing, err := s.gateway.beginListing("accounts "+names.String(), request.GetPageSize(), request.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	if listing.after != "" {
+		names.Start = max(names.Start, listing.after+"\x00")
+	}
+	shards := s.gateway.getShards()
+	principal, release, err := s.gateway.beginRead(ctx, readSize+len(shards)*requestOverhead)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+
+	limit := min(listing.pageSize, 2*listing.pageSize/uint32(len(shards))+shardLimitSlack)
+	lists := make([][]*tessalyv1.Account, len(shards))
+	group, ctx := errgroup.WithContext(ctx)
+	for number, target := range shards {
+		group.Go(func() error {
+			response, err := s.gateway.readShard(ctx, target, &nodepb.ReadRequest{
+				Principal: principal,
+				Stale:     request.GetAllowStale(),
+				Query: &nodepb.ReadRequest_ListAccounts{
+					ListAccounts: &nodepb.ListAccountsQuery{Start: []byte(names.Start), End: []byte(names.End), Limit: limit},
+				},
+			})
+			lists[number] = response.GetAccounts()
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	accounts, hasMore := mergeAccounts(lists, int(limit), int(listing.pageSize))
+	response := &tessalyv1.ListAccountsResponse{Accounts: accounts}
+	if hasMore {
+		response.NextPageToken = listing.encodePageToken(accounts[len(accounts)-1].GetName())
+	}
+	return response, nil
+}
+
+// mergeAccounts merges sorted lists into a page. A list with limit elements may continue, so the page ends
+// at the latest with that list's last name.
+func mergeAccounts(lists [][]*tessalyv1.Account, limit, pageSize int) (page []*tessalyv1.Account, hasMore bool) {
+	page = slices.Concat(lists...)
+	slices.SortFunc(page, func(left, right *tessalyv1.Account) int { return strings.Compare(left.GetName(), right.GetName()) })
+	page, hasMore = page[:min(len(page), pageSize)], len(page) > pageSize
+	for _, list := range lists {
+		if len(list) == limit {
+			hasMore = true
+			if index := slices.Index(page, list[limit-1]); index >= 0 {
+				page = page[:index+1]
+			}
+		}
+	}
+	return page, hasMore
+}
+
+func (s registryService) ListTokens(ctx context.Context, request *tessalyv1.ListTokensRequest) (*tessalyv1.ListTokensResponse, error) {
+	if err := registry.ValidateName(request.GetAccount()); err != nil {
+		return nil, err
+	}
+	listing, err := s.gateway.beginListing("tokens "+request.GetAccount(), request.GetPageSize(), request.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.gateway.readSlot(ctx, token.SlotOf(request.GetAccount()), &nodepb.ReadRequest{
+		Stale: request.GetAllowStale(),
+		Query: &nodepb.ReadRequest_ListTokens{
+			ListTokens: &nodepb.ListTokensQuery{Account: request.GetAccount(), AfterTokenId: listing.after, Limit: listing.pageSize},
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &tessalyv1.ListTokensResponse{Tokens: result.GetTokens()}
+	if count := len(response.GetTokens()); count == int(listing.pageSize) {
+		response.NextPageToken = listing.encodePageToken(response.GetTokens()[count-1].GetTokenId())
+	}
+	return response, nil
+}
+
+// listing is the position of a paged request. A page token grants no access; its checksum only detects one
+// that is damaged or belongs to another query or cluster.
+type listing struct {
+	// identity names the cluster and the query.
+	identity string
+	pageSize uint32
+	// after is the last key of the previous page.
+	after string
+}
+
+func (g *Gateway) beginListing(query string, requestedPageSize int32, pageToken string) (listing, error) {
+	pageSize, err := registry.ResolvePageSize(requestedPageSize)
+	if err != nil {
+		return listing{}, err
+	}
+	if len(g.getShards()) == 0 {
+		return listing{}, errNotFresh
+	}
+	begun := listing{identity: g.options.Topology.Get().GetClusterId() + " " + query, pageSize: pageSize}
+	if pageToken == "" {
+		return begun, nil
+	}
+	decoded, err := base64.RawURLEncoding.DecodeString(pageToken)
+	if headerSize := len(begun.buildHeader("")); err == nil && len(decoded) > headerSize {
+		if begun.after = string(decoded[headerSize:]); bytes.HasPrefix(decoded, begun.buildHeader(begun.after)) {
+			return begun, nil
+		}
+	}
+	return listing{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+		"page_token is damaged, or belongs to another query or cluster")
+}
+
+func (l listing) buildHeader(after string) []byte {
+	return binary.BigEndian.AppendUint64([]byte{pageTokenVersion}, xxhash.Sum64String(fmt.Sprintf("%q %q", l.identity, after)))
+}
+
+func (l listing) encodePageToken(after string) string {
+	return base64.RawURLEncoding.EncodeToString(append(l.buildHeader(after), after...))
+}

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// resultCounts counts checks by tessalyv1.CheckResult, so that a batch updates each metric once.
+type resultCounts [tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE + 1]int
+
+type metrics struct {
+	checks        [len(resultCounts{})]prometheus.Counter
+	waitingChecks prometheus.Counter
+	operations    *prometheus.CounterVec
+	writeDuration prometheus.Histogram
+	snapshotLoads prometheus.Counter
+}
+
+func newMetrics(gateway *Gateway) *metrics {
+	factory := promauto.With(gateway.options.Metrics)
+	describe := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Namespace: "tessaly", Subsystem: "gateway", Name: name, Help: help}
+	}
+	addGauge := func(name, help string, read func(Status) uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts(describe(name, help)), func() float64 { return float64(read(gateway.Status())) })
+	}
+	addGauge("index_tokens", "Tokens in the index.", func(status Status) uint64 { return status.TokenCount })
+	addGauge("index_accounts", "Accounts in the index.", func(status Status) uint64 { return status.AccountCount })
+	addGauge("index_bytes", "Memory of the index.", func(status Status) uint64 { return status.IndexBytes })
+	addGauge("leased_shards", "Shards with a running lease.", func(status Status) uint64 { return uint64(status.LeasedShardCount) })
+	addGauge("ready", "1 if the gateway can prove the freshness of every shard.", func(status Status) uint64 {
+		if status.Ready {
+			return 1
+		}
+		return 0
+	})
+
+	checks := factory.NewCounterVec(prometheus.CounterOpts(describe("checks_total", "Checks by result.")), []string{"result"})
+	created := &metrics{
+		waitingChecks: factory.NewCounter(prometheus.CounterOpts(describe("waiting_checks_total", "Checks that waited for a grant or a release."))),
+		operations: factory.NewCounterVec(prometheus.CounterOpts(describe("write_operations_total", "Forwarded write operations by type and outcome.")),
+			[]string{"operation", "outcome"}),
+		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Namespace: "tessaly", Subsystem: "gateway", Name: "write_duration_seconds", Help: "Time from forwarding a write to its result.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
+		}),
+		snapshotLoads: factory.NewCounter(prometheus.CounterOpts(describe("snapshot_loads_total", "Shard snapshots loaded into the index."))),
+	}
+	created.checks[tessalyv1.CheckResult_CHECK_RESULT_VALID] = checks.WithLabelValues("valid")
+	created.checks[tessalyv1.CheckResult_CHECK_RESULT_INVALID] = checks.WithLabelValues("invalid")
+	created.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE] = checks.WithLabelValues("unavailable")
+	return created
+}
+
+func (m *metrics) countChecks(responses ...*tessalyv1.CheckResponse) {
+	var counts resultCounts
+	for _, response := range responses {
+		counts[response.GetResult()]++
+	}
+	for result, count := range counts {
+		if count > 0 {
+			m.checks[result].Add(float64(count))
+		}
+	}
+}
+
+func (m *metrics) countOperation(operation *tessalyv1.Operation, result *tessalyv1.WriteResult) {
+	outcome := "rejected"
+	switch result.GetError().GetReason() {
+	case tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED:
+		outcome = "committed"
+	case tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED:
+		outcome = "overloaded"
+	case tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
+		outcome = "unknown"
+	default:
+	}
+	message := operation.ProtoReflect()
+	m.operations.WithLabelValues(string(message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name()), outcome).Inc()
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// leaderTimeout bounds a call to a shard's leader, with its retries.
+	leaderTimeout = 10 * time.Second
+	// leaderRetryInterval is the wait before a store that refused is asked again.
+	leaderRetryInterval = 25 * time.Millisecond
+)
+
+var (
+	errNotFresh = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"the gateway cannot prove that its state is current: it is loading, or has no contact with a majority")
+	errStopping = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the gateway is stopping")
+)
+
+func (g *Gateway) findShard(slot token.Slot) (*shard, error) {
+	shards := g.getShards()
+	if len(shards) == 0 {
+		return nil, errNotFresh
+	}
+	return shards[slot.Shard(uint32(len(shards)))], nil
+}
+
+// listReplicas returns the responsive stores that should have the shard: those of the gateway's zone
+// first, then the leader.
+func (g *Gateway) listReplicas(target *shard) []*session {
+	var replicas []*session
+	var leader *session
+	if current := target.leader.Load(); current != nil && current.session.isResponsive() {
+		leader = current.session
+		replicas = append(replicas, leader)
+	}
+	sessions := g.getSessions()
+	for _, storeID := range g.options.Topology.Get().GetShards()[target.number].GetStoreIds() {
+		if replica := sessions[storeID]; replica != nil && replica != leader && replica.isResponsive() {
+			replicas = append(replicas, replica)
+		}
+	}
+	computeDistance := func(replica *session) int {
+		if replica.zone == g.options.Zone {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(replicas, func(left, right *session) int { return cmp.Compare(computeDistance(left), computeDistance(right)) })
+	return replicas
+}
+
+// callLeader runs call against the shard's leader, and again after each UNAVAILABLE or change of leader,
+// so call must be safe to repeat. It fails with reason OVERLOADED only if no attempt can have had an
+// effect; every other failure has reason UNAVAILABLE.
+func (g *Gateway) callLeader(ctx context.Context, target *shard, call func(context.Context, nodepb.ShardServiceClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	var lastErr error
+	for {
+		leader, leaderFound, isCutOff := target.findLeader(g.readClocks())
+		if isCutOff {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "shard %d has no leader that this gateway can reach", target.number)
+		}
+		if leader != nil {
+			err := leader.call(ctx, call)
+			switch code := status.Code(err); {
+			case code == codes.OK:
+				return nil
+			case code == codes.ResourceExhausted && lastErr == nil:
+				return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "shard %d is overloaded: %s", target.number, status.Convert(err).Message())
+			case code != codes.Unavailable && code != codes.Canceled:
+				return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "call to the leader of shard %d failed: %v", target.number, err)
+			}
+			lastErr = err
+		}
+		select {
+		case <-leaderFound:
+		case <-time.After(leaderRetryInterval):
+		case <-g.stopped:
+			return errStopping
+		case <-ctx.Done():
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "no leader of shard %d answered in time: %v", target.number, cmp.Or(lastErr, ctx.Err()))
+		}
+	}
+}
+
+// route carries calls to a leader until the gateway abandons them, which it does when another leader is
+// found or grants stop arriving: a paused or isolated store never answers.
+type route struct {
+	session   *session
+	abandoned context.Context
+	abandon   context.CancelFunc
+}
+
+func newRoute(target *session) *route {
+	abandoned, abandon := context.WithCancel(context.Background())
+	return &route{session: target, abandoned: abandoned, abandon: abandon}
+}
+
+func (r *route) call(ctx context.Context, call func(context.Context, nodepb.ShardServiceClient) error) error {
+	client, err := r.session.dial(transport.LaneRequest)
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.abandoned, cancel)()
+	return call(ctx, client)
+}

@@ -1,0 +1,224 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// grantRequestSpacing is the shortest time between two messages with grant requests to one store.
+	// Requests overlap, so a check on the barrier path waits for one round of them, not two.
+	grantRequestSpacing = 500 * time.Microsecond
+	// silenceTimeout is three of the store's longest intervals between messages.
+	silenceTimeout    = 300 * time.Millisecond
+	reconnectInterval = 50 * time.Millisecond
+)
+
+// session is the gateway's Follow stream to one store. It carries the messages of all the shards that
+// the store leads.
+type session struct {
+	gateway *Gateway
+	storeID uint64
+	zone    string
+	cancel  context.CancelFunc
+	// lastMessageTime is a monotonic time, or zero while there is no stream.
+	lastMessageTime atomic.Int64
+	clockSample     clockSample
+
+	sendSignal   chan struct{}
+	mutex        sync.Mutex
+	scheduled    map[*shard]struct{}
+	leaseReturns []*nodepb.LeaseReturn
+}
+
+func newSession(gateway *Gateway, storeID uint64, zone string) *session {
+	return &session{gateway: gateway, storeID: storeID, zone: zone, sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{})}
+}
+
+// schedule makes the sender ask the shard for its messages.
+func (s *session) schedule(target *shard) {
+	s.mutex.Lock()
+	s.scheduled[target] = struct{}{}
+	s.mutex.Unlock()
+	sendSignal(s.sendSignal)
+}
+
+func (s *session) returnLease(leaseReturn *nodepb.LeaseReturn) {
+	s.mutex.Lock()
+	s.leaseReturns = append(s.leaseReturns, leaseReturn)
+	s.mutex.Unlock()
+	sendSignal(s.sendSignal)
+}
+
+// isResponsive reports whether the store has sent a message recently.
+func (s *session) isResponsive() bool {
+	last := time.Duration(s.lastMessageTime.Load())
+	return last != 0 && s.gateway.options.Clock.Monotonic()-last < silenceTimeout
+}
+
+func (s *session) dial(lane transport.Lane) (nodepb.ShardServiceClient, error) {
+	connection, err := s.gateway.options.Dialer.DialStore(s.storeID, lane)
+	if err != nil {
+		return nil, err
+	}
+	return nodepb.NewShardServiceClient(connection), nil
+}
+
+// run keeps a stream open until ctx ends, or until the gateway has stopped and returned its leases.
+func (s *session) run(ctx context.Context) {
+	for {
+		err := s.follow(ctx)
+		if s.lastMessageTime.Swap(0) != 0 {
+			s.gateway.options.Logger.Info("validity stream ended", "store_id", s.storeID, "error", err)
+			for _, followed := range s.gateway.getShards() {
+				followed.forgetLeader(s)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.gateway.stopped:
+			return
+		case <-time.After(reconnectInterval):
+		}
+	}
+}
+
+func (s *session) follow(ctx context.Context) error {
+	client, err := s.dial(transport.LaneFreshness)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := client.Follow(ctx)
+	if err != nil {
+		return err
+	}
+	sendResult := make(chan error, 1)
+	go func() { sendResult <- s.sendMessages(ctx, stream) }()
+	err = s.receiveMessages(stream)
+	cancel()
+	return errors.Join(err, <-sendResult)
+}
+
+func (s *session) receiveMessages(stream nodepb.ShardService_FollowClient) error {
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := s.handleMessage(message); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) handleMessage(message *nodepb.FollowResponse) error {
+	now := s.gateway.readClocks()
+	s.lastMessageTime.Store(int64(now.Monotonic))
+	s.clockSample.observe(message.GetWallTime() - int64(now.Monotonic))
+	expiryTime, _ := s.gateway.majorityClock.correct(now)
+
+	return errors.Join(
+		dispatchByShard(s.gateway, message.GetLeaderships(), func(target *shard, announcement *nodepb.Leadership) error {
+			target.observeLeadership(s, announcement)
+			return nil
+		}),
+		dispatchByShard(s.gateway, message.GetUpdates(), func(target *shard, update *nodepb.ShardUpdate) error {
+			// This precedes the acknowledgement, so a later write through this gateway gets a later time.
+			s.gateway.observeCommitTime(update.GetCommitTime(), expiryTime)
+			return target.receiveUpdate(update, expiryTime)
+		}),
+		dispatchByShard(s.gateway, message.GetGrants(), func(target *shard, grant *nodepb.Grant) error {
+			target.receiveGrant(grant, expiryTime)
+			return nil
+		}),
+	)
+}
+
+func dispatchByShard[Item interface{ GetShard() uint32 }](gateway *Gateway, items []Item, handle func(*shard, Item) error) error {
+	shards := gateway.getShards()
+	for _, item := range items {
+		if int(item.GetShard()) >= len(shards) {
+			return fmt.Errorf("store sent shard=%d, expected less than %d", item.GetShard(), len(shards))
+		}
+		if err := handle(shards[item.GetShard()], item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeGrant(message *nodepb.Grant) freshness.Grant {
+	return freshness.Grant{
+		Holder:        freshness.HolderID(message.GetHolderId()),
+		Number:        message.GetRequestNumber(),
+		Sequence:      message.GetSequence(),
+		LeaseDuration: time.Duration(message.GetLeaseDuration()),
+	}
+}
+
+// sendMessages sends acknowledgements at once, and grant requests at most every grantRequestSpacing.
+func (s *session) sendMessages(ctx context.Context, stream nodepb.ShardService_FollowClient) error {
+	shards := make(map[*shard]struct{})
+	spacingTimer := time.NewTimer(0)
+	defer spacingTimer.Stop()
+	var nextRequestTime time.Duration
+	for isStopping := false; !isStopping; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.gateway.stopped:
+			isStopping = true
+		case <-s.sendSignal:
+		case <-spacingTimer.C:
+		}
+		now := s.gateway.readClocks()
+		message := s.collectMessage(shards, now, now.Monotonic >= nextRequestTime)
+		if len(message.GetGrantRequests()) > 0 {
+			nextRequestTime = now.Monotonic + grantRequestSpacing
+		}
+		if len(shards) > 0 {
+			spacingTimer.Reset(nextRequestTime - now.Monotonic)
+		}
+		if message.SizeVT() == 0 {
+			continue
+		}
+		// After io.EOF, the receiver gets the stream's status.
+		if err := stream.Send(message); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	return stream.CloseSend()
+}
+
+// collectMessage builds the next message. On return, shards holds those whose request was held back.
+func (s *session) collectMessage(shards map[*shard]struct{}, now freshness.Instant, mayRequest bool) *nodepb.FollowRequest {
+	s.mutex.Lock()
+	message := &nodepb.FollowRequest{LeaseReturns: s.leaseReturns}
+	for scheduled := range s.scheduled {
+		shards[scheduled] = struct{}{}
+	}
+	clear(s.scheduled)
+	s.leaseReturns = nil
+	s.mutex.Unlock()
+
+	_, clockAgrees := s.gateway.majorityClock.correct(now)
+	leaseRequested := clockAgrees && !s.gateway.options.DisableLeases
+	for scheduled := range shards {
+		if !scheduled.appendMessages(message, s, now, mayRequest, leaseRequested) {
+			delete(shards, scheduled)
+		}
+	}
+	return message
+}

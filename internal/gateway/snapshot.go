@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// snapshotChunkTimeout abandons a replica that has stopped sending.
+	snapshotChunkTimeout  = 10 * time.Second
+	snapshotRetryInterval = 100 * time.Millisecond
+)
+
+// keepLoaded loads the shard's snapshot, and loads a new one whenever the shard asks for it.
+func (g *Gateway) keepLoaded(ctx context.Context, target *shard) {
+	defer target.unload()
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		if replicas := g.listReplicas(target); len(replicas) > 0 {
+			source := replicas[attempt%len(replicas)]
+			if err := g.loadSnapshot(ctx, target, source); err != nil {
+				g.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
+			} else {
+				attempt = -1
+				select {
+				case <-target.reloadSignal:
+				case <-ctx.Done():
+				}
+			}
+		}
+		select {
+		case <-time.After(snapshotRetryInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (g *Gateway) loadSnapshot(ctx context.Context, target *shard, source *session) error {
+	if err := g.snapshotSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.snapshotSlots.Release(1)
+
+	start := time.Now()
+	loaded := index.New(uint32(len(g.getShards())))
+	sequence, err := readSnapshot(ctx, source, target.number, loaded)
+	if err != nil {
+		loaded.Free()
+		return err
+	}
+	loaded.FinishLoading()
+	g.options.Logger.Info("loaded validity snapshot", "shard", target.number, "store_id", source.storeID,
+		"sequence", sequence, "token_count", loaded.ComputeStatistics().TokenCount, "duration", time.Since(start))
+	g.metrics.snapshotLoads.Inc()
+	target.install(loaded, freshness.HolderID(rand.Uint64()), sequence)
+	return nil
+}
+
+// readSnapshot applies a replica's validity rows to the index and returns their sequence.
+func readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index) (uint64, error) {
+	client, err := source.dial(transport.LaneBulk)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(snapshotChunkTimeout, cancel)
+	defer watchdog.Stop()
+	stream, err := client.ReadValiditySnapshot(ctx, &nodepb.SnapshotRequest{Shard: shardNumber})
+	if err != nil {
+		return 0, err
+	}
+	chunk, err := stream.Recv()
+	if err != nil {
+		return 0, err
+	}
+	sequence := chunk.GetPosition().GetSequence()
+	var change index.Change
+	for ; err == nil; chunk, err = stream.Recv() {
+		watchdog.Reset(snapshotChunkTimeout)
+		for _, row := range chunk.GetRows() {
+			if err := change.DecodeRow(row.GetKey(), row.GetValue()); err != nil {
+				return 0, fmt.Errorf("snapshot at sequence=%d: %w", sequence, err)
+			}
+			loaded.Apply(&change)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	return sequence, nil
+}

@@ -1,0 +1,251 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// writeOne runs one operation and turns its rejection into an error.
+func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
+	results, err := g.write(ctx, principal, registry.GetRequestID(operation), []*tessalyv1.Operation{operation})
+	if err != nil {
+		return nil, err
+	}
+	if err := apierror.FromProto(results[0].GetError()); err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// write validates the operations, sends each shard its part, and returns one result for each operation.
+// An error means that nothing was sent.
+func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, requestID string, operations []*tessalyv1.Operation) ([]*tessalyv1.WriteResult, error) {
+	if err := registry.ValidateRequestID(requestID); err != nil {
+		return nil, err
+	}
+	release, err := g.admitWrite(principal, operations)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+
+	// The gateway repeats a write after a change of leader, so every write needs a request ID.
+	if requestID == "" {
+		requestID = rand.Text()
+	}
+	fingerprint := registry.ComputeFingerprint(operations)
+	prepared, err := prepareOperations(operations, g.readExpiryTime())
+	if err != nil {
+		return nil, err
+	}
+	parts, err := g.splitByShard(operations, prepared)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.chargeRevocations(ctx, principal, operations); err != nil {
+		return nil, err
+	}
+	runInParallel(parts, func(part *writePart) {
+		part.results = g.forwardWrite(ctx, part.shard, &nodepb.WriteRequest{
+			Shard:       part.shard.number,
+			Principal:   principal,
+			RequestId:   requestID,
+			Fingerprint: fingerprint,
+			Operations:  part.operations,
+		})
+	})
+
+	results := make([]*tessalyv1.WriteResult, len(operations))
+	for _, part := range parts {
+		for partIndex, index := range part.indexes {
+			results[index] = mergeResults(results[index], part.results[partIndex])
+		}
+	}
+	for index, operation := range operations {
+		g.metrics.countOperation(operation, results[index])
+		attachSecret(results[index], prepared[index])
+	}
+	return results, nil
+}
+
+// admitWrite refuses a caller that can write nothing before its request costs a log entry.
+func (g *Gateway) admitWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (release func(), err error) {
+	size, isRevocation := 0, true
+	for _, operation := range operations {
+		size += operation.SizeVT()
+		isRevocation = isRevocation && registry.IsRevocation(operation)
+	}
+	access := registry.NewAccess(principal)
+	switch mayRevoke := access.AllowsAny(registry.PermissionRevoke); {
+	case isRevocation && mayRevoke:
+		return g.admission.revocations.admit(size)
+	case mayRevoke || access.AllowsAny(registry.PermissionWrite):
+		return g.admission.writes.admit(size)
+	case isRevocation:
+		return nil, access.RequireAny(registry.PermissionRevoke)
+	default:
+		return nil, access.RequireAny(registry.PermissionWrite)
+	}
+}
+
+func prepareOperations(operations []*tessalyv1.Operation, now time.Time) ([]registry.Prepared, error) {
+	prepared := make([]registry.Prepared, len(operations))
+	for index, operation := range operations {
+		var err error
+		if prepared[index], err = registry.PrepareOperation(operation, now); err != nil {
+			if len(operations) > 1 {
+				err = apierror.New(apierror.ReasonOf(err), "operations[%d]: %v", index, err)
+			}
+			return nil, err
+		}
+	}
+	return prepared, nil
+}
+
+// writePart is the operations of one request that go to one shard.
+type writePart struct {
+	shard      *shard
+	operations []*tessalyv1.Operation
+	// indexes holds each operation's index in the request.
+	indexes []int
+	results []*tessalyv1.WriteResult
+}
+
+func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*writePart, error) {
+	var parts []*writePart
+	partsByShard := make(map[*shard]*writePart)
+	for index, operation := range operations {
+		home, err := g.findShard(prepared[index].Slot)
+		if err != nil {
+			return nil, err
+		}
+		targets := []*shard{home}
+		if prepared[index].AllShards {
+			targets = g.getShards()
+		}
+		for _, target := range targets {
+			part := partsByShard[target]
+			if part == nil {
+				part = &writePart{shard: target}
+				partsByShard[target], parts = part, append(parts, part)
+			}
+			part.operations, part.indexes = append(part.operations, operation), append(part.indexes, index)
+		}
+	}
+	return parts, nil
+}
+
+// chargeRevocations debits the caller's rate limit at the one shard that keeps it, so that the limit does
+// not multiply with the number of gateways or shards.
+func (g *Gateway) chargeRevocations(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) error {
+	request := &nodepb.ChargeRevocationsRequest{Principal: principal}
+	for _, operation := range operations {
+		if registry.IsRevocation(operation) {
+			request.Count++
+		}
+	}
+	if request.GetCount() == 0 || principal.GetOperator() {
+		return nil
+	}
+	access := registry.NewAccess(principal)
+	if !access.AllowsAny(registry.PermissionRevoke) {
+		return nil // The leader rejects each revocation.
+	}
+	target, err := g.findShard(token.SlotOf(principal.GetName()))
+	if err != nil {
+		return err
+	}
+	request.Shard = target.number
+	var response *nodepb.ChargeRevocationsResponse
+	err = g.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
+		response, err = client.ChargeRevocations(ctx, request)
+		return err
+	})
+	return cmp.Or(err, apierror.FromProto(response.GetError()))
+}
+
+// forwardWrite returns one result for each operation, also if the call fails.
+func (g *Gateway) forwardWrite(ctx context.Context, target *shard, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
+	start := time.Now()
+	var response *nodepb.WriteResponse
+	err := g.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
+		request.ObservedCommitTime = g.observedCommitTime.Load()
+		response, err = client.Write(ctx, request)
+		return err
+	})
+	g.metrics.writeDuration.Observe(time.Since(start).Seconds())
+	results := response.GetResults()
+	if err == nil && len(results) != len(request.GetOperations()) {
+		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"shard %d returned %d results, expected %d", target.number, len(results), len(request.GetOperations()))
+	}
+	if err != nil {
+		results = make([]*tessalyv1.WriteResult, len(request.GetOperations()))
+		failure := apierror.ToProto(err)
+		for index := range results {
+			results[index] = &tessalyv1.WriteResult{Error: failure}
+		}
+		return results
+	}
+	now := g.readExpiryTime().UnixNano()
+	for _, result := range results {
+		g.observeCommitTime(result.GetCommitTime().AsTime().UnixNano(), now)
+	}
+	return results
+}
+
+// mergeResults combines two shards' results of one operation. It is committed at the later time if both
+// committed it, and rejected if both rejected it. Otherwise the caller must repeat it.
+func mergeResults(merged, next *tessalyv1.WriteResult) *tessalyv1.WriteResult {
+	switch {
+	case merged == nil:
+		return next
+	case merged.GetError().GetReason() != next.GetError().GetReason():
+		return &tessalyv1.WriteResult{Error: &tessalyv1.Error{
+			Reason:  tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			Message: "the operation may have reached only some shards; repeat it",
+		}}
+	case next.GetCommitTime().AsTime().After(merged.GetCommitTime().AsTime()):
+		return next
+	default:
+		return merged
+	}
+}
+
+// attachSecret adds a secret that this attempt generated, unless an earlier attempt issued the token.
+func attachSecret(result *tessalyv1.WriteResult, prepared registry.Prepared) {
+	switch {
+	case prepared.Secret == "" || result.GetError() != nil:
+	case result.GetTokenId() == prepared.TokenID:
+		result.Token = prepared.Secret
+	default:
+		result.Error = &tessalyv1.Error{
+			Reason: tessalyv1.ErrorReason_ERROR_REASON_SECRET_NOT_RECOVERABLE,
+			Message: fmt.Sprintf("an earlier attempt with this request_id issued token_id=%s, whose secret is not stored; revoke it and issue another",
+				result.GetTokenId()),
+		}
+	}
+}
+
+// runInParallel calls run for every item and waits. The first item uses the calling goroutine.
+func runInParallel[Item any](items []Item, run func(Item)) {
+	if len(items) == 0 {
+		return
+	}
+	var group sync.WaitGroup
+	for _, item := range items[1:] {
+		group.Go(func() { run(item) })
+	}
+	run(items[0])
+	group.Wait()
+}
