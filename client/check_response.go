@@ -1,14 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/transport/codec"
 )
 
 // The field numbers of CheckStreamResponse.
@@ -38,10 +39,22 @@ type streamAnswer struct {
 	isDefinite bool
 }
 
-// UnmarshalVT replaces the content of r. The gRPC codec calls it, and reuses data afterwards.
-func (r *streamResponse) UnmarshalVT(data []byte) error {
+// clientCodec is the standard codec with an added case for streamResponse.
+type clientCodec struct {
+	codec.Codec
+}
+
+func (c clientCodec) Unmarshal(data mem.BufferSlice, value any) error {
+	if response, ok := value.(*streamResponse); ok {
+		return response.decode(data.Materialize())
+	}
+	return c.Codec.Unmarshal(data, value)
+}
+
+// decode replaces the content of r. The decoded strings refer to data, which must never change.
+func (r *streamResponse) decode(data []byte) error {
 	r.checkIDs, r.answers = r.checkIDs[:0], r.answers[:0]
-	for data = bytes.Clone(data); len(data) > 0; {
+	for len(data) > 0 {
 		number, wireType, fieldSize := protowire.ConsumeField(data)
 		if fieldSize < 0 {
 			return fmt.Errorf("decode check response: %w", protowire.ParseError(fieldSize))

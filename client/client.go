@@ -55,6 +55,9 @@ func New(options Options) (*Client, error) {
 		return nil, errors.Join(fmt.Errorf("create client: %w", err), c.Close())
 	}
 	c.goroutines.Go(c.runScanner)
+	if options.DiscoverEndpoints {
+		c.goroutines.Go(c.runDiscovery)
+	}
 	return c, nil
 }
 

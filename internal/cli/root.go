@@ -66,6 +66,8 @@ Exit codes:
 	root.SetErr(app.stderr)
 	app.registerFlags(root)
 	root.AddCommand(
+		newAccountCommand(app),
+		newTokenCommand(app),
 	)
 	prepareCommands(app, root)
 	return root

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessaly/registry/client"
+)
+
+// exportBatchCount is the number of accounts that are read concurrently and held in memory.
+const exportBatchCount = 128
+
+// exportOutput is the JSON result of an export.
+type exportOutput struct {
+	ExportedCount int `json:"exported_count"`
+	// RevokedCount accounts were left out, because importing them would make them usable again.
+	RevokedCount int `json:"revoked_count"`
+}
+
+func newAccountExportCommand(app *application) *cobra.Command {
+	var flags readFlags
+	command := &cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write accounts as JSON Lines",
+		Long: `Write accounts with their documents to FILE, or to stdout, in name order and in the format of
+'tessaly account import'. FILE is replaced only when the export is complete.
+
+An export is not a backup: it is not a snapshot, and it has no tokens, revocations or revoked accounts.`,
+		Example: `  tessaly account export accounts.jsonl --prefix payments/
+  tessaly account export | gzip > accounts.jsonl.gz`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			toStdout := len(args) == 0 || args[0] == "-"
+			if toStdout && app.jsonOutput {
+				return newUsageError("--json prints a summary on stdout, so the accounts need a FILE")
+			}
+			return app.runWithClient(func(registryClient *client.Client) error {
+				exporter := &accountExporter{client: registryClient, progress: newCountProgress(app, "exported")}
+				export := func(output io.Writer) error { return exporter.exportAccounts(command.Context(), flags.keyRange, output) }
+				if toStdout {
+					if err := export(app.stdout); err != nil {
+						return err
+					}
+					exporter.printSummary(app.stderr)
+					return nil
+				}
+				if err := replaceFile(args[0], export); err != nil {
+					return err
+				}
+				return app.printResult(exporter.output, exporter.printSummary)
+			})
+		},
+	}
+	flags.registerKeyRange(command)
+	return command
+}
+
+// replaceFile gives path the content that write produces, or leaves it unchanged after an error. Only
+// the owner can read the new file.
+func replaceFile(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return newUsageError("FILE=%s is not a regular file; omit it to write to stdout", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return newUsageError("create %s: %w", path, err)
+	}
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return nil
+}
+
+type accountExporter struct {
+	client   *client.Client
+	progress *countProgress
+	output   exportOutput
+}
+
+func (e *accountExporter) exportAccounts(ctx context.Context, keyRange client.KeyRange, output io.Writer) error {
+	buffer := bufio.NewWriter(output)
+	encoder := json.NewEncoder(buffer)
+	encoder.SetEscapeHTML(false)
+	var names []string
+	for account, err := range e.client.ListAccounts(ctx, keyRange) {
+		if err != nil {
+			return err
+		}
+		if names = append(names, account.Name); len(names) == exportBatchCount {
+			if err := e.exportBatch(ctx, names, encoder); err != nil {
+				return err
+			}
+			names = names[:0]
+		}
+	}
+	return errors.Join(e.exportBatch(ctx, names, encoder), buffer.Flush())
+}
+
+// exportBatch reads each account again, because listings omit documents.
+func (e *accountExporter) exportBatch(ctx context.Context, names []string, encoder *json.Encoder) error {
+	accounts := make([]client.Account, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, name := range names {
+		group.Go(func() (err error) {
+			if accounts[index], err = e.client.GetAccount(ctx, name); err != nil && client.ReasonOf(err) != client.ReasonNotFound {
+				return fmt.Errorf("read account %s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, account := range accounts {
+		switch {
+		case account.Name == "": // It was deleted after the listing.
+		case account.State == client.StateRevoked:
+			e.output.RevokedCount++
+		default:
+			line := accountLine{
+				Name: account.Name, Scopes: account.Scopes, Disabled: account.State == client.StateDisabled,
+				documentFields: encodeDocument(account.Document),
+			}
+			if err := encoder.Encode(line); err != nil {
+				return fmt.Errorf("write account %s: %w", account.Name, err)
+			}
+			e.output.ExportedCount++
+		}
+	}
+	e.progress.reportCount(e.output.ExportedCount)
+	return nil
+}
+
+func (e *accountExporter) printSummary(text io.Writer) {
+	_, _ = fmt.Fprintf(text, "Exported %d accounts, omitted %d revoked\n", e.output.ExportedCount, e.output.RevokedCount)
+}

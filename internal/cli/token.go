@@ -1,0 +1,281 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/token"
+)
+
+func newTokenCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "token",
+		Short: "Issue, check, rotate and revoke tokens",
+		Long: `Issue, check, rotate and revoke tokens. A token (tsr_...) is a secret, and is read only from stdin.
+Its ID (tid1_...) is public. Wherever a TOKEN_ID is expected, - reads a token or an ID from stdin.`,
+		Example: `  tessaly token issue payments/prod/ledger --ttl 15m > ledger.token
+  tessaly token check < ledger.token
+  tessaly token revoke - < ledger.token`,
+	}
+	command.AddCommand(
+		newTokenIssueCommand(app), newTokenCheckCommand(app), newTokenRevokeCommand(app), newTokenRotateCommand(app),
+		newTokenGetCommand(app), newTokenListCommand(app), newTokenUpdateCommand(app), newTokenDeleteCommand(app),
+	)
+	return command
+}
+
+func registerTTL(command *cobra.Command, ttl *time.Duration) {
+	command.Flags().DurationVar(ttl, "ttl", client.DefaultTTL, "lifetime of the new token")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *ttl <= 0 {
+			return fmt.Errorf("--ttl=%s, expected a positive duration", *ttl)
+		}
+		return nil
+	}
+}
+
+// getExpireTime returns the expiry that a token ID carries, or zero if the ID is malformed.
+func getExpireTime(tokenID string) timestamp {
+	id, err := token.ParseID(tokenID)
+	if err != nil {
+		return timestamp{}
+	}
+	return timestamp(id.Expiry().Time())
+}
+
+func newTokenIssueCommand(app *application) *cobra.Command {
+	var flags writeFlags
+	var operation client.IssueToken
+	command := &cobra.Command{
+		Use:   "issue ACCOUNT",
+		Short: "Issue a token",
+		Long: `Issue a token and print it on stdout, with its ID and commit time on stderr. The secret is generated
+here and only its digest is sent, so it cannot be shown again.`,
+		Example: `  TOKEN=$(tessaly token issue payments/prod/ledger)
+  tessaly token issue payments/prod/ledger --ttl 15m --scope ledger:read --json`,
+		Args: requireArgument("ACCOUNT"),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			operation.Account = args[0]
+			if operation.Document, err = flags.readDocument(app); err != nil {
+				return err
+			}
+			return app.runWrite(command, &flags, writePlan{operation: operation, summary: "Issued a token for " + args[0]})
+		},
+	}
+	registerTTL(command, &operation.TTL)
+	command.Flags().StringArrayVar(&operation.Scopes, "scope", nil, "limit the token to this `scope`; repeat the flag for more")
+	command.Flags().StringArrayVar(&operation.Audiences, "audience", nil, "an `audience` of the token; repeat the flag for more")
+	command.Flags().Uint32Var(&operation.RevocationsPerMinute, "revocations-per-minute", 0, "revocation rate limit of an admin token")
+	flags.registerDocumentFile(command)
+	flags.registerRequestID(command)
+	return command
+}
+
+// addTokenWrite makes command run the write that buildPlan returns for its one TOKEN_ID argument.
+func addTokenWrite(
+	app *application, command *cobra.Command, flags *writeFlags, buildPlan func(tokenID string) (writePlan, error),
+) *cobra.Command {
+	command.Args = requireArgument("TOKEN_ID")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if args[0] == "-" && flags.documentFile == "-" {
+			return newUsageError("TOKEN_ID and --document-file cannot both be read from stdin")
+		}
+		tokenID, err := app.resolveTokenID(command.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		plan, err := buildPlan(tokenID)
+		if err != nil {
+			return err
+		}
+		plan.output.TokenID = tokenID
+		return app.runWrite(command, flags, plan)
+	}
+	flags.registerRequestID(command)
+	return command
+}
+
+func newTokenRotateCommand(app *application) *cobra.Command {
+	var ttl time.Duration
+	command := &cobra.Command{
+		Use:   "rotate TOKEN_ID",
+		Short: "Revoke a token and issue its replacement atomically",
+		Long:  "Revoke a token and issue one with the same account, scopes, audiences and document, in one write.",
+		Example: `  tessaly token rotate "$TOKEN_ID" --ttl 24h --json
+  tessaly token rotate - < old.token > new.token`,
+	}
+	registerTTL(command, &ttl)
+	return addTokenWrite(app, command, &writeFlags{}, func(tokenID string) (writePlan, error) {
+		return writePlan{operation: client.RotateToken{TokenID: tokenID, TTL: ttl}, summary: "Replaced token " + tokenID}, nil
+	})
+}
+
+func newTokenUpdateCommand(app *application) *cobra.Command {
+	var flags writeFlags
+	command := &cobra.Command{
+		Use:     "update TOKEN_ID --document-file FILE",
+		Short:   "Replace a token's document",
+		Example: `  tessaly token update "$TOKEN_ID" --document-file metadata.json`,
+	}
+	flags.registerDocumentFile(command)
+	flags.registerExpectedRevision(command)
+	command.MarkFlagsOneRequired("document-file")
+	return addTokenWrite(app, command, &flags, func(tokenID string) (writePlan, error) {
+		document, err := flags.readDocument(app)
+		return writePlan{
+			operation: client.UpdateToken{TokenID: tokenID, Document: document, ExpectedRevision: flags.expectedRevision},
+			summary:   "Updated token " + tokenID,
+		}, err
+	})
+}
+
+func newTokenDeleteCommand(app *application) *cobra.Command {
+	var flags writeFlags
+	command := &cobra.Command{
+		Use:     "delete TOKEN_ID",
+		Short:   "Delete a token; a restore can undo it",
+		Long:    "Delete a token. A restore makes it valid again, so use 'tessaly token revoke' for one that has leaked.",
+		Example: `  tessaly token delete "$TOKEN_ID" --yes`,
+	}
+	flags.registerExpectedRevision(command)
+	return addTokenWrite(app, command, &flags, func(tokenID string) (writePlan, error) {
+		return writePlan{
+			operation: client.DeleteToken{TokenID: tokenID, ExpectedRevision: flags.expectedRevision},
+			question:  fmt.Sprintf("Delete token %s?", tokenID),
+			summary:   "Deleted token " + tokenID,
+		}, nil
+	})
+}
+
+func newTokenRevokeCommand(app *application) *cobra.Command {
+	var flags writeFlags
+	var account, prefix string
+	command := &cobra.Command{
+		Use:   "revoke (TOKEN_ID | --account NAME | --prefix PREFIX)",
+		Short: "Revoke one token, or all tokens of an account or prefix, permanently",
+		Long: `Permanently revoke one token, or all tokens issued so far under an account name or a name prefix.
+No restore undoes it. Tokens issued later are valid. --prefix requires an operator certificate.`,
+		Example: `  tessaly token revoke "$TOKEN_ID"
+  tessaly token revoke - < leaked.token
+  tessaly token revoke --account payments/prod/ledger
+  tessaly token revoke --prefix payments/ --yes`,
+		Args: func(command *cobra.Command, args []string) error {
+			hasFlag := command.Flags().Changed("account") || command.Flags().Changed("prefix")
+			if (hasFlag && len(args) == 0 && account+prefix != "") || (!hasFlag && len(args) == 1) {
+				return nil
+			}
+			return errors.New("expected one of TOKEN_ID, --account NAME and --prefix PREFIX, with a value that is not empty")
+		},
+		RunE: func(command *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return app.runWrite(command, &flags, planBulkRevocation(account, prefix))
+			}
+			tokenID, err := app.resolveTokenID(command.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return app.runWrite(command, &flags, writePlan{
+				operation: client.RevokeToken{TokenID: tokenID}, summary: "Revoked token " + tokenID, output: writeOutput{TokenID: tokenID},
+			})
+		},
+	}
+	command.Flags().StringVar(&account, "account", "", "revoke all tokens of the account with this `name`")
+	command.Flags().StringVar(&prefix, "prefix", "", "revoke all tokens of accounts whose name has this prefix")
+	command.MarkFlagsMutuallyExclusive("account", "prefix")
+	flags.registerRequestID(command)
+	return command
+}
+
+func planBulkRevocation(account, prefix string) writePlan {
+	plan := writePlan{operation: client.RevokeAccountTokens{Account: account}, output: writeOutput{Name: account, Prefix: prefix}}
+	target := "all tokens of account " + account
+	if prefix != "" {
+		plan.operation, target = client.RevokePrefix{Prefix: prefix}, fmt.Sprintf("all tokens under prefix %q", prefix)
+	}
+	plan.question, plan.summary = fmt.Sprintf("Permanently revoke %s? No restore can undo this.", target), "Revoked "+target
+	return plan
+}
+
+// tokenOutput is the JSON form of a token's record.
+type tokenOutput struct {
+	TokenID              string    `json:"token_id"`
+	Account              string    `json:"account"`
+	AccountUID           string    `json:"account_uid"`
+	State                string    `json:"state,omitempty"`
+	Scopes               []string  `json:"scopes"`
+	Audiences            []string  `json:"audiences"`
+	RevocationsPerMinute uint32    `json:"revocations_per_minute,omitempty"`
+	Revision             uint64    `json:"revision"`
+	CreateTime           timestamp `json:"create_time"`
+	ExpireTime           timestamp `json:"expire_time"`
+	documentFields
+}
+
+func newTokenOutput(record client.Token) tokenOutput {
+	return tokenOutput{
+		TokenID: record.ID, Account: record.Account, AccountUID: formatUID(record.AccountUID), State: formatState(record.State),
+		Scopes: replaceNil(record.Scopes), Audiences: replaceNil(record.Audiences), RevocationsPerMinute: record.RevocationsPerMinute,
+		Revision: record.Revision, CreateTime: timestamp(record.CreateTime), ExpireTime: timestamp(record.ExpireTime),
+		documentFields: encodeDocument(record.Document),
+	}
+}
+
+func (o tokenOutput) formatCells() []string {
+	return []string{o.TokenID, o.State, formatSeconds(o.CreateTime), formatSeconds(o.ExpireTime), formatList(o.Scopes)}
+}
+
+func newTokenGetCommand(app *application) *cobra.Command {
+	var flags readFlags
+	command := &cobra.Command{
+		Use:   "get TOKEN_ID",
+		Short: "Show a token's record",
+		Example: `  tessaly token get "$TOKEN_ID"
+  tessaly token get - --json < ledger.token`,
+		Args: requireArgument("TOKEN_ID"),
+		RunE: func(command *cobra.Command, args []string) error {
+			tokenID, err := app.resolveTokenID(command.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return app.runWithClient(func(registryClient *client.Client) error {
+				record, err := registryClient.GetToken(command.Context(), tokenID, flags.buildOptions()...)
+				if err != nil {
+					return err
+				}
+				output := newTokenOutput(record)
+				return app.printRecord(&flags, output, record.Document,
+					field{"token_id", output.TokenID}, field{"account", output.Account}, field{"account_uid", output.AccountUID},
+					field{"state", output.State}, field{"scopes", formatList(output.Scopes)}, field{"audiences", formatList(output.Audiences)},
+					field{"revocations_per_minute", formatNonzero(uint64(output.RevocationsPerMinute))},
+					field{"revision", formatNonzero(output.Revision)},
+					field{"create_time", output.CreateTime.String()}, field{"expire_time", output.ExpireTime.String()})
+			})
+		},
+	}
+	flags.registerAllowStale(command)
+	flags.registerDocumentOnly(command)
+	return command
+}
+
+func newTokenListCommand(app *application) *cobra.Command {
+	var flags readFlags
+	command := &cobra.Command{
+		Use:     "list ACCOUNT",
+		Short:   "List an account's tokens, without documents",
+		Example: "  tessaly token list payments/prod/ledger",
+		Args:    requireArgument("ACCOUNT"),
+		RunE: func(command *cobra.Command, args []string) error {
+			return app.runWithClient(func(registryClient *client.Client) error {
+				records := registryClient.ListTokens(command.Context(), args[0], flags.buildOptions()...)
+				return printListing(app, &flags, "tokens", []string{"TOKEN_ID", "STATE", "CREATED", "EXPIRES", "SCOPES"}, records, newTokenOutput)
+			})
+		},
+	}
+	flags.registerLimit(command)
+	flags.registerAllowStale(command)
+	return command
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/token"
+)
+
+const (
+	// maxTokenInputSize bounds what is read from stdin in place of a token.
+	maxTokenInputSize = 64 << 10
+	byteOrderMark     = "\ufeff"
+)
+
+// checkOutput is the JSON result of a check. Result is valid, invalid or unavailable.
+type checkOutput struct {
+	Result  string `json:"result"`
+	Reason  string `json:"reason,omitempty"`
+	TokenID string `json:"token_id,omitempty"`
+	// Detail says what is wrong with a malformed token.
+	Detail     string       `json:"detail,omitempty"`
+	Account    string       `json:"account,omitempty"`
+	AccountUID string       `json:"account_uid,omitempty"`
+	Scopes     []string     `json:"scopes,omitzero"`
+	Audiences  []string     `json:"audiences,omitzero"`
+	ExpireTime timestamp    `json:"expire_time,omitzero"`
+	Error      *errorOutput `json:"error,omitempty"`
+}
+
+func newTokenCheckCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "check",
+		Short: "Check the token on stdin",
+		Long: `Check the token on stdin. The result is valid (exit code 0), invalid (1) or unavailable (3, or 4 if
+the caller may not check). Unavailable says nothing about the token. The default timeout is 2s.`,
+		Example: `  tessaly token check < ledger.token
+  printf %s "$TOKEN" | tessaly token check --json --endpoint 127.0.0.1:7400`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) > 0 {
+				return errors.New("pass the token on stdin, because arguments are visible to other users and kept in shell history")
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, _ []string) error { return runTokenCheck(app, command) },
+	}
+}
+
+func runTokenCheck(app *application, command *cobra.Command) error {
+	options, err := app.loadClientOptions()
+	if err != nil {
+		return err
+	}
+	if command.Flags().Changed("timeout") {
+		options.CheckTimeout = app.timeout
+	}
+	secret, err := app.readToken(command.Context())
+	if err != nil {
+		return err
+	}
+	registryClient, err := client.New(options)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer func() { _ = registryClient.Close() }()
+
+	result, checkErr := registryClient.Check(command.Context(), secret)
+	output := newCheckOutput(secret, result, checkErr)
+	err = app.printResult(output, func(text io.Writer) {
+		_, _ = fmt.Fprintln(text, output.Result)
+		printFields(text,
+			field{"reason", output.Reason}, field{"detail", output.Detail}, field{"token_id", output.TokenID},
+			field{"account", output.Account}, field{"scopes", formatList(output.Scopes)},
+			field{"audiences", formatList(output.Audiences)}, field{"expire_time", output.ExpireTime.String()})
+	})
+	if checkErr == nil && !result.Valid {
+		checkErr = fmt.Errorf("the token is invalid: reason=%s", output.Reason)
+	}
+	return errors.Join(checkErr, err)
+}
+
+func newCheckOutput(secret string, result client.CheckResult, checkErr error) checkOutput {
+	tokenID, formatErr := client.ComputeTokenID(secret)
+	switch {
+	case checkErr != nil:
+		return checkOutput{Result: "unavailable", TokenID: tokenID, Error: newErrorOutput(checkErr)}
+	case result.Valid:
+		return checkOutput{
+			Result: "valid", TokenID: tokenID, Account: result.Account, AccountUID: formatUID(result.AccountUID),
+			Scopes: replaceNil(result.Scopes), Audiences: replaceNil(result.Audiences), ExpireTime: timestamp(result.ExpireTime),
+		}
+	default:
+		output := checkOutput{Result: "invalid", Reason: formatEnum(result.Reason, "INVALID_REASON_"), TokenID: tokenID}
+		if formatErr != nil {
+			output.Detail = formatErr.Error()
+		}
+		return output
+	}
+}
+
+// readToken reads stdin without surrounding whitespace or a byte order mark. On a terminal it prompts
+// for one line and does not echo it.
+func (app *application) readToken(ctx context.Context) (string, error) {
+	read := func() ([]byte, error) { return io.ReadAll(io.LimitReader(app.stdin, maxTokenInputSize)) }
+	if file, ok := app.stdin.(*os.File); ok && isTerminal(file) {
+		descriptor := int(file.Fd())
+		if state, err := term.GetState(descriptor); err == nil {
+			defer func() { _ = term.Restore(descriptor, state) }() // An interrupt would leave echo off.
+		}
+		_, _ = fmt.Fprint(app.stderr, "Token: ")
+		defer app.printProgress("")
+		read = func() ([]byte, error) { return term.ReadPassword(descriptor) }
+	}
+	var input []byte
+	readErrors := make(chan error, 1)
+	go func() {
+		var err error
+		input, err = read()
+		readErrors <- err
+	}()
+	select {
+	case err := <-readErrors:
+		if err != nil {
+			return "", newUsageError("read the token from stdin: %w", err)
+		}
+		return strings.TrimSpace(strings.TrimPrefix(string(input), byteOrderMark)), nil
+	case <-ctx.Done():
+		return "", fmt.Errorf("read the token from stdin: %w", ctx.Err())
+	}
+}
+
+// resolveTokenID returns the ID that a TOKEN_ID argument names. For "-" it reads a token or an ID
+// from stdin.
+func (app *application) resolveTokenID(ctx context.Context, argument string) (string, error) {
+	if strings.HasPrefix(argument, token.Prefix) {
+		return "", newUsageError("TOKEN_ID is a token secret, expected an ID (%s...); pass - and write the token to stdin", token.IDPrefix)
+	}
+	if argument != "-" {
+		return argument, nil
+	}
+	input, err := app.readToken(ctx)
+	if err != nil || strings.HasPrefix(input, token.IDPrefix) {
+		return input, err
+	}
+	return client.ComputeTokenID(input)
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+// writeFlags holds the flags that the write commands have in common.
+type writeFlags struct {
+	requestID        string
+	expectedRevision uint64
+	documentFile     string
+}
+
+func (f *writeFlags) registerRequestID(command *cobra.Command) {
+	command.Flags().StringVar(&f.requestID, "request-id", "", "`ID` under which a repeated command takes effect once (default random)")
+}
+
+func (f *writeFlags) registerExpectedRevision(command *cobra.Command) {
+	command.Flags().Uint64Var(&f.expectedRevision, "expected-revision", 0, "reject the write unless the record has this `revision`")
+}
+
+func (f *writeFlags) registerDocumentFile(command *cobra.Command) {
+	command.Flags().StringVar(&f.documentFile, "document-file", "", "`file` that holds the document, or - for stdin")
+}
+
+// readDocument returns the bytes of --document-file unchanged, or nil without that flag.
+func (f *writeFlags) readDocument(app *application) ([]byte, error) {
+	if f.documentFile == "" {
+		return nil, nil
+	}
+	input, err := app.openInput(f.documentFile)
+	if err != nil {
+		return nil, fmt.Errorf("--document-file: %w", err)
+	}
+	defer func() { _ = input.Close() }()
+	document, err := io.ReadAll(io.LimitReader(input, registry.MaxDocumentSize+1))
+	if err != nil {
+		return nil, newUsageError("--document-file: %w", err)
+	}
+	if len(document) > registry.MaxDocumentSize {
+		return nil, &client.Error{
+			Reason:  client.ReasonInvalidArgument,
+			Message: fmt.Sprintf("--document-file=%s: document size exceeds the limit of %d bytes", f.documentFile, registry.MaxDocumentSize),
+		}
+	}
+	return document, nil
+}
+
+// openInput opens a file, or stdin if path is "-".
+func (app *application) openInput(path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(app.stdin), nil
+	}
+	file, err := os.Open(path)
+	return file, withExitCode(exitUsage, err)
+}
+
+// runWithClient calls run with a client for the selected profile, and closes the client.
+func (app *application) runWithClient(run func(*client.Client) error) error {
+	registryClient, err := app.openClient()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = registryClient.Close() }()
+	return run(registryClient)
+}
+
+// writeOutput is the JSON result of a write.
+type writeOutput struct {
+	Name       string    `json:"name,omitempty"`
+	Prefix     string    `json:"prefix,omitempty"`
+	Token      string    `json:"token,omitempty"`
+	TokenID    string    `json:"token_id,omitempty"`
+	AccountUID string    `json:"account_uid,omitempty"`
+	Revision   uint64    `json:"revision,omitempty"`
+	ExpireTime timestamp `json:"expire_time,omitzero"`
+	CommitTime timestamp `json:"commit_time"`
+}
+
+// writePlan describes one write of a command.
+type writePlan struct {
+	operation client.Operation
+	// question is the confirmation to ask for, if any.
+	question string
+	// summary is the first line of the text result.
+	summary string
+	// output has the fields of the result that the command line determines.
+	output writeOutput
+}
+
+// runWrite confirms, commits and reports one write. If the write issues a token, the text result on
+// stdout is the token alone, so that a shell can capture it, and the rest goes to stderr.
+func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan writePlan) error {
+	return app.runWithClient(func(registryClient *client.Client) error {
+		if plan.question != "" {
+			if err := app.confirm(command.Context(), "%s", plan.question); err != nil {
+				return err
+			}
+		}
+		result, err := registryClient.Write(command.Context(), plan.operation, client.WithRequestID(flags.requestID))
+		if err != nil {
+			if result.TokenID != "" {
+				return fmt.Errorf("token_id=%s may have been issued: %w", result.TokenID, err)
+			}
+			return err
+		}
+		output := plan.output
+		output.AccountUID, output.Revision, output.CommitTime = formatUID(result.AccountUID), result.Revision, timestamp(result.CommitTime)
+		if result.Token != "" {
+			output.Token, output.TokenID, output.ExpireTime = result.Token, result.TokenID, getExpireTime(result.TokenID)
+		}
+		return app.printResult(output, func(text io.Writer) {
+			if output.Token != "" {
+				_, _ = fmt.Fprintln(text, output.Token)
+				text = app.stderr
+			}
+			_, _ = fmt.Fprintln(text, escapeControls(plan.summary))
+			printFields(text,
+				field{"token_id", result.TokenID}, field{"expire_time", output.ExpireTime.String()},
+				field{"revision", formatNonzero(output.Revision)}, field{"commit_time", output.CommitTime.String()})
+		})
+	})
+}
+
+// formatUID returns a UID in hexadecimal, because many JSON parsers round 64-bit numbers.
+func formatUID(uid uint64) string {
+	if uid == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uid)
+}
+
+func formatNonzero(value uint64) string {
+	if value == 0 {
+		return ""
+	}
+	return strconv.FormatUint(value, 10)
+}
