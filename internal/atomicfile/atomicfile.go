@@ -19,6 +19,14 @@ func Create(path string, data []byte, mode fs.FileMode) error {
 	return publish(path, data, mode, os.Link)
 }
 
+// Remove durably deletes the file at path, if it exists.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
 // publish syncs data to a temporary file, gives it its final name with link, and syncs the directory.
 func publish(path string, data []byte, mode fs.FileMode, link func(from, to string) error) error {
 	directory := filepath.Dir(path)

@@ -214,10 +214,13 @@ func (x *Node) GetDraining() bool {
 // GroupPlacement lists the stores that should hold a replica. The group's own Raft configuration
 // decides which of them vote.
 type GroupPlacement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StoreIds []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// The first voters of the group, which create their replicas themselves. The first of them starts
+	// the first election. It never changes.
+	BootstrapStoreIds []uint64 `protobuf:"fixed64,2,rep,packed,name=bootstrap_store_ids,json=bootstrapStoreIds,proto3" json:"bootstrap_store_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupPlacement) Reset() {
@@ -257,6 +260,13 @@ func (x *GroupPlacement) GetStoreIds() []uint64 {
 	return nil
 }
 
+func (x *GroupPlacement) GetBootstrapStoreIds() []uint64 {
+	if x != nil {
+		return x.BootstrapStoreIds
+	}
+	return nil
+}
+
 var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
@@ -279,9 +289,10 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\fnode_address\x18\x05 \x01(\tR\vnodeAddress\x12!\n" +
 	"\fgrpc_address\x18\x06 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"-\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\"]\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
-	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIdsB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
+	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIdsB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_topology_proto_rawDescOnce sync.Once

@@ -327,9 +327,11 @@ type GroupStatus struct {
 	Leader string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Node names.
-	Voters        []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []string `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
-	AppliedIndex  uint64   `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Voters       []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	Learners     []string `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
+	AppliedIndex uint64   `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The nodes that should hold a replica. It differs from voters while a replica moves.
+	Placement     []string `protobuf:"bytes,6,rep,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *GroupStatus) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *GroupStatus) GetPlacement() []string {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -1020,6 +1029,290 @@ func (x *BootstrapResponse) GetAlreadyBootstrapped() bool {
 	return false
 }
 
+type AddNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// May be empty if the called node has the name among its configured peers.
+	NodeAddress   string `protobuf:"bytes,2,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddNodeRequest) Reset() {
+	*x = AddNodeRequest{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddNodeRequest) ProtoMessage() {}
+
+func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
+func (*AddNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AddNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddNodeRequest) GetNodeAddress() string {
+	if x != nil {
+		return x.NodeAddress
+	}
+	return ""
+}
+
+type DrainNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cancel        bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeRequest) Reset() {
+	*x = DrainNodeRequest{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeRequest) ProtoMessage() {}
+
+func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
+func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DrainNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DrainNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type RemoveNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeRequest) Reset() {
+	*x = RemoveNodeRequest{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeRequest) ProtoMessage() {}
+
+func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
+func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RemoveNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ChangeMembershipResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A version that includes the change.
+	TopologyVersion uint64 `protobuf:"varint,1,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ChangeMembershipResponse) Reset() {
+	*x = ChangeMembershipResponse{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeMembershipResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeMembershipResponse) ProtoMessage() {}
+
+func (x *ChangeMembershipResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeMembershipResponse.ProtoReflect.Descriptor instead.
+func (*ChangeMembershipResponse) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangeMembershipResponse) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+type ForceVerificationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must be the called node's name.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForceVerificationRequest) Reset() {
+	*x = ForceVerificationRequest{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForceVerificationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForceVerificationRequest) ProtoMessage() {}
+
+func (x *ForceVerificationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForceVerificationRequest.ProtoReflect.Descriptor instead.
+func (*ForceVerificationRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ForceVerificationRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ForceVerificationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups whose replicas were unverified.
+	Groups        []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForceVerificationResponse) Reset() {
+	*x = ForceVerificationResponse{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForceVerificationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForceVerificationResponse) ProtoMessage() {}
+
+func (x *ForceVerificationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForceVerificationResponse.ProtoReflect.Descriptor instead.
+func (*ForceVerificationResponse) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ForceVerificationResponse) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 var File_api_tessaly_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
@@ -1042,13 +1335,14 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12,\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x16.tessaly.v1.NodeStatusR\x05nodes\x12/\n" +
 	"\x06shards\x18\x04 \x03(\v2\x17.tessaly.v1.GroupStatusR\x06shards\x123\n" +
-	"\bmetadata\x18\x05 \x01(\v2\x17.tessaly.v1.GroupStatusR\bmetadata\"\x92\x01\n" +
+	"\bmetadata\x18\x05 \x01(\v2\x17.tessaly.v1.GroupStatusR\bmetadata\"\xb0\x01\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\tR\blearners\x12#\n" +
-	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\"\xb0\x04\n" +
+	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1c\n" +
+	"\tplacement\x18\x06 \x03(\tR\tplacement\"\xb0\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1111,12 +1405,31 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"shardCount\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x121\n" +
-	"\x14already_bootstrapped\x18\x04 \x01(\bR\x13alreadyBootstrapped2\xcf\x02\n" +
+	"\x14already_bootstrapped\x18\x04 \x01(\bR\x13alreadyBootstrapped\"G\n" +
+	"\x0eAddNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fnode_address\x18\x02 \x01(\tR\vnodeAddress\">\n" +
+	"\x10DrainNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"'\n" +
+	"\x11RemoveNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
+	"\x18ChangeMembershipResponse\x12)\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\".\n" +
+	"\x18ForceVerificationRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"3\n" +
+	"\x19ForceVerificationResponse\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups2\xa2\x05\n" +
 	"\x0eClusterService\x12T\n" +
 	"\rListEndpoints\x12 .tessaly.v1.ListEndpointsRequest\x1a!.tessaly.v1.ListEndpointsResponse\x12I\n" +
 	"\rGetNodeStatus\x12 .tessaly.v1.GetNodeStatusRequest\x1a\x16.tessaly.v1.NodeStatus\x12R\n" +
 	"\x10GetClusterStatus\x12#.tessaly.v1.GetClusterStatusRequest\x1a\x19.tessaly.v1.ClusterStatus\x12H\n" +
-	"\tBootstrap\x12\x1c.tessaly.v1.BootstrapRequest\x1a\x1d.tessaly.v1.BootstrapResponseB6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"
+	"\tBootstrap\x12\x1c.tessaly.v1.BootstrapRequest\x1a\x1d.tessaly.v1.BootstrapResponse\x12K\n" +
+	"\aAddNode\x12\x1a.tessaly.v1.AddNodeRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12O\n" +
+	"\tDrainNode\x12\x1c.tessaly.v1.DrainNodeRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12Q\n" +
+	"\n" +
+	"RemoveNode\x12\x1d.tessaly.v1.RemoveNodeRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12`\n" +
+	"\x11ForceVerification\x12$.tessaly.v1.ForceVerificationRequest\x1a%.tessaly.v1.ForceVerificationResponseB6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"
 
 var (
 	file_api_tessaly_v1_cluster_proto_rawDescOnce sync.Once
@@ -1130,22 +1443,28 @@ func file_api_tessaly_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_v1_cluster_proto_rawDescData
 }
 
-var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_tessaly_v1_cluster_proto_goTypes = []any{
-	(*ListEndpointsRequest)(nil),    // 0: tessaly.v1.ListEndpointsRequest
-	(*ListEndpointsResponse)(nil),   // 1: tessaly.v1.ListEndpointsResponse
-	(*Endpoint)(nil),                // 2: tessaly.v1.Endpoint
-	(*GetNodeStatusRequest)(nil),    // 3: tessaly.v1.GetNodeStatusRequest
-	(*GetClusterStatusRequest)(nil), // 4: tessaly.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 5: tessaly.v1.ClusterStatus
-	(*GroupStatus)(nil),             // 6: tessaly.v1.GroupStatus
-	(*NodeStatus)(nil),              // 7: tessaly.v1.NodeStatus
-	(*ProcessStatus)(nil),           // 8: tessaly.v1.ProcessStatus
-	(*GatewayStatus)(nil),           // 9: tessaly.v1.GatewayStatus
-	(*StoreStatus)(nil),             // 10: tessaly.v1.StoreStatus
-	(*ReplicaStatus)(nil),           // 11: tessaly.v1.ReplicaStatus
-	(*BootstrapRequest)(nil),        // 12: tessaly.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),       // 13: tessaly.v1.BootstrapResponse
+	(*ListEndpointsRequest)(nil),      // 0: tessaly.v1.ListEndpointsRequest
+	(*ListEndpointsResponse)(nil),     // 1: tessaly.v1.ListEndpointsResponse
+	(*Endpoint)(nil),                  // 2: tessaly.v1.Endpoint
+	(*GetNodeStatusRequest)(nil),      // 3: tessaly.v1.GetNodeStatusRequest
+	(*GetClusterStatusRequest)(nil),   // 4: tessaly.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),             // 5: tessaly.v1.ClusterStatus
+	(*GroupStatus)(nil),               // 6: tessaly.v1.GroupStatus
+	(*NodeStatus)(nil),                // 7: tessaly.v1.NodeStatus
+	(*ProcessStatus)(nil),             // 8: tessaly.v1.ProcessStatus
+	(*GatewayStatus)(nil),             // 9: tessaly.v1.GatewayStatus
+	(*StoreStatus)(nil),               // 10: tessaly.v1.StoreStatus
+	(*ReplicaStatus)(nil),             // 11: tessaly.v1.ReplicaStatus
+	(*BootstrapRequest)(nil),          // 12: tessaly.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),         // 13: tessaly.v1.BootstrapResponse
+	(*AddNodeRequest)(nil),            // 14: tessaly.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 15: tessaly.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 16: tessaly.v1.RemoveNodeRequest
+	(*ChangeMembershipResponse)(nil),  // 17: tessaly.v1.ChangeMembershipResponse
+	(*ForceVerificationRequest)(nil),  // 18: tessaly.v1.ForceVerificationRequest
+	(*ForceVerificationResponse)(nil), // 19: tessaly.v1.ForceVerificationResponse
 }
 var file_api_tessaly_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tessaly.v1.ListEndpointsResponse.endpoints:type_name -> tessaly.v1.Endpoint
@@ -1160,12 +1479,20 @@ var file_api_tessaly_v1_cluster_proto_depIdxs = []int32{
 	3,  // 9: tessaly.v1.ClusterService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
 	4,  // 10: tessaly.v1.ClusterService.GetClusterStatus:input_type -> tessaly.v1.GetClusterStatusRequest
 	12, // 11: tessaly.v1.ClusterService.Bootstrap:input_type -> tessaly.v1.BootstrapRequest
-	1,  // 12: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
-	7,  // 13: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	5,  // 14: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
-	13, // 15: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
+	14, // 12: tessaly.v1.ClusterService.AddNode:input_type -> tessaly.v1.AddNodeRequest
+	15, // 13: tessaly.v1.ClusterService.DrainNode:input_type -> tessaly.v1.DrainNodeRequest
+	16, // 14: tessaly.v1.ClusterService.RemoveNode:input_type -> tessaly.v1.RemoveNodeRequest
+	18, // 15: tessaly.v1.ClusterService.ForceVerification:input_type -> tessaly.v1.ForceVerificationRequest
+	1,  // 16: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
+	7,  // 17: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	5,  // 18: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
+	13, // 19: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
+	17, // 20: tessaly.v1.ClusterService.AddNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	17, // 21: tessaly.v1.ClusterService.DrainNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	17, // 22: tessaly.v1.ClusterService.RemoveNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 23: tessaly.v1.ClusterService.ForceVerification:output_type -> tessaly.v1.ForceVerificationResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1182,7 +1509,7 @@ func file_api_tessaly_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_cluster_proto_rawDesc), len(file_api_tessaly_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

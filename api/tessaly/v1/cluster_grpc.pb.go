@@ -19,10 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClusterService_ListEndpoints_FullMethodName    = "/tessaly.v1.ClusterService/ListEndpoints"
-	ClusterService_GetNodeStatus_FullMethodName    = "/tessaly.v1.ClusterService/GetNodeStatus"
-	ClusterService_GetClusterStatus_FullMethodName = "/tessaly.v1.ClusterService/GetClusterStatus"
-	ClusterService_Bootstrap_FullMethodName        = "/tessaly.v1.ClusterService/Bootstrap"
+	ClusterService_ListEndpoints_FullMethodName     = "/tessaly.v1.ClusterService/ListEndpoints"
+	ClusterService_GetNodeStatus_FullMethodName     = "/tessaly.v1.ClusterService/GetNodeStatus"
+	ClusterService_GetClusterStatus_FullMethodName  = "/tessaly.v1.ClusterService/GetClusterStatus"
+	ClusterService_Bootstrap_FullMethodName         = "/tessaly.v1.ClusterService/Bootstrap"
+	ClusterService_AddNode_FullMethodName           = "/tessaly.v1.ClusterService/AddNode"
+	ClusterService_DrainNode_FullMethodName         = "/tessaly.v1.ClusterService/DrainNode"
+	ClusterService_RemoveNode_FullMethodName        = "/tessaly.v1.ClusterService/RemoveNode"
+	ClusterService_ForceVerification_FullMethodName = "/tessaly.v1.ClusterService/ForceVerification"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -42,6 +46,15 @@ type ClusterServiceClient interface {
 	// running, and returns once every shard has a leader. It fails with UNAVAILABLE while a node is
 	// unreachable; repeating it resumes an interrupted bootstrap, and changes nothing in a formed cluster.
 	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error)
+	// AddNode makes a running node a member. The placement controller then moves replicas to it.
+	AddNode(ctx context.Context, in *AddNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
+	// DrainNode starts or cancels the move of a store's replicas to other stores. The store may be down.
+	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
+	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
+	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
+	// ForceVerification makes the called store's unverified replicas trust their disk without evidence.
+	// If the disk is an older copy, acknowledged writes, revocations included, can be lost.
+	ForceVerification(ctx context.Context, in *ForceVerificationRequest, opts ...grpc.CallOption) (*ForceVerificationResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -92,6 +105,46 @@ func (c *clusterServiceClient) Bootstrap(ctx context.Context, in *BootstrapReque
 	return out, nil
 }
 
+func (c *clusterServiceClient) AddNode(ctx context.Context, in *AddNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeMembershipResponse)
+	err := c.cc.Invoke(ctx, ClusterService_AddNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeMembershipResponse)
+	err := c.cc.Invoke(ctx, ClusterService_DrainNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeMembershipResponse)
+	err := c.cc.Invoke(ctx, ClusterService_RemoveNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) ForceVerification(ctx context.Context, in *ForceVerificationRequest, opts ...grpc.CallOption) (*ForceVerificationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForceVerificationResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ForceVerification_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -109,6 +162,15 @@ type ClusterServiceServer interface {
 	// running, and returns once every shard has a leader. It fails with UNAVAILABLE while a node is
 	// unreachable; repeating it resumes an interrupted bootstrap, and changes nothing in a formed cluster.
 	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error)
+	// AddNode makes a running node a member. The placement controller then moves replicas to it.
+	AddNode(context.Context, *AddNodeRequest) (*ChangeMembershipResponse, error)
+	// DrainNode starts or cancels the move of a store's replicas to other stores. The store may be down.
+	DrainNode(context.Context, *DrainNodeRequest) (*ChangeMembershipResponse, error)
+	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
+	RemoveNode(context.Context, *RemoveNodeRequest) (*ChangeMembershipResponse, error)
+	// ForceVerification makes the called store's unverified replicas trust their disk without evidence.
+	// If the disk is an older copy, acknowledged writes, revocations included, can be lost.
+	ForceVerification(context.Context, *ForceVerificationRequest) (*ForceVerificationResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -130,6 +192,18 @@ func (UnimplementedClusterServiceServer) GetClusterStatus(context.Context, *GetC
 }
 func (UnimplementedClusterServiceServer) Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
+}
+func (UnimplementedClusterServiceServer) AddNode(context.Context, *AddNodeRequest) (*ChangeMembershipResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddNode not implemented")
+}
+func (UnimplementedClusterServiceServer) DrainNode(context.Context, *DrainNodeRequest) (*ChangeMembershipResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
+}
+func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*ChangeMembershipResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedClusterServiceServer) ForceVerification(context.Context, *ForceVerificationRequest) (*ForceVerificationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForceVerification not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -224,6 +298,78 @@ func _ClusterService_Bootstrap_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_AddNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).AddNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_AddNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).AddNode(ctx, req.(*AddNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_DrainNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).DrainNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_DrainNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).DrainNode(ctx, req.(*DrainNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_RemoveNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RemoveNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RemoveNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RemoveNode(ctx, req.(*RemoveNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_ForceVerification_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForceVerificationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ForceVerification(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ForceVerification_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ForceVerification(ctx, req.(*ForceVerificationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -246,6 +392,22 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Bootstrap",
 			Handler:    _ClusterService_Bootstrap_Handler,
+		},
+		{
+			MethodName: "AddNode",
+			Handler:    _ClusterService_AddNode_Handler,
+		},
+		{
+			MethodName: "DrainNode",
+			Handler:    _ClusterService_DrainNode_Handler,
+		},
+		{
+			MethodName: "RemoveNode",
+			Handler:    _ClusterService_RemoveNode_Handler,
+		},
+		{
+			MethodName: "ForceVerification",
+			Handler:    _ClusterService_ForceVerification_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

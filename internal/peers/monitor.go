@@ -1,0 +1,185 @@
+// Package peers probes the other nodes, to learn the newest topology, which stores are reachable, what
+// they lead, and how far this node's wall clock is from the majority's.
+package peers
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	minProbeInterval = 200 * time.Millisecond
+	// intervalPerPeer lengthens the interval in a large cluster, to at most 100 probes per second.
+	intervalPerPeer = 10 * time.Millisecond
+	// bootstrapProbeInterval applies until the node has a topology.
+	bootstrapProbeInterval = 50 * time.Millisecond
+	probeTimeout           = time.Second
+)
+
+// Dialer is implemented by transport.Pool.
+type Dialer interface {
+	DialNode(name string, lane transport.Lane) (grpc.ClientConnInterface, error)
+}
+
+// Options configures a Monitor. Every field is required.
+type Options struct {
+	// Name is this node's name.
+	Name string
+	// ConfiguredPeers are probed in addition to the stores of the topology, which may include this node.
+	ConfiguredPeers []string
+	Topology        *topology.Cache
+	Dialer          Dialer
+	Clock           *clock.Clock
+	Logger          *slog.Logger
+}
+
+// Peer is the outcome of the probes of one node.
+type Peer struct {
+	// Report is the last probe's response, or nil if that probe failed. It must not be modified.
+	Report *nodepb.ProbeResponse
+	// Since is when the probes began to succeed or to fail, on the monotonic clock.
+	Since time.Duration
+	// ProbedAt is when the last probe was sent, on the monotonic clock.
+	ProbedAt time.Duration
+
+	clockSample clockSample
+}
+
+// Monitor probes peers while it runs. It is safe for concurrent use.
+type Monitor struct {
+	options Options
+	// majorityOrigin is the majority's wall time minus this node's monotonic time, or zero if unknown.
+	majorityOrigin atomic.Int64
+	interval       atomic.Int64
+
+	mutex sync.Mutex
+	peers map[string]Peer
+}
+
+// NewMonitor returns a monitor that has probed no peer yet.
+func NewMonitor(options Options) *Monitor {
+	return &Monitor{options: options, peers: map[string]Peer{}}
+}
+
+// Peers returns a copy of the state of every peer that has been probed, by name.
+func (m *Monitor) Peers() map[string]Peer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.peers)
+}
+
+// Run probes each peer on a goroutine of its own until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var probers sync.WaitGroup
+	defer probers.Wait()
+	cancels := map[string]context.CancelFunc{}
+	for {
+		current, replaced := m.options.Topology.Watch()
+		names := m.listTargets(current)
+		interval := max(minProbeInterval, time.Duration(len(names))*intervalPerPeer)
+		if current == nil {
+			interval = bootstrapProbeInterval
+		}
+		m.interval.Store(int64(interval))
+		for name := range names {
+			if cancels[name] == nil {
+				proberContext, cancel := context.WithCancel(ctx)
+				cancels[name] = cancel
+				probers.Go(func() { m.probeRepeatedly(proberContext, name) })
+			}
+		}
+		for name, cancel := range cancels {
+			if !names[name] {
+				cancel()
+				delete(cancels, name)
+			}
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Monitor) listTargets(current *nodepb.Topology) map[string]bool {
+	names := map[string]bool{}
+	for _, name := range m.options.ConfiguredPeers {
+		names[name] = true
+	}
+	for _, node := range current.GetNodes() {
+		if node.StoreId != 0 {
+			names[node.Name] = true
+		}
+	}
+	return names
+}
+
+func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
+	for ctx.Err() == nil {
+		sent := m.options.Clock.Monotonic()
+		report, err := m.Probe(ctx, name)
+		if ctx.Err() == nil {
+			m.recordProbe(name, sent, report, err)
+		}
+		select {
+		case <-time.After(time.Duration(m.interval.Load())):
+		case <-ctx.Done():
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.peers, name)
+}
+
+// Probe probes the named node once, and adopts its topology if that is newer.
+func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse, error) {
+	connection, err := m.options.Dialer.DialNode(name, transport.LaneControl)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request := &nodepb.ProbeRequest{TopologyVersion: m.options.Topology.Get().GetVersion()}
+	report, err := nodepb.NewMembershipServiceClient(connection).Probe(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return report, m.options.Topology.Update(report.Topology)
+}
+
+func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.ProbeResponse, err error) {
+	now := m.options.Clock.Monotonic()
+	m.mutex.Lock()
+	peer, known := m.peers[name]
+	changed := !known || (peer.Report == nil) != (err != nil)
+	if changed {
+		peer.Since = now
+	}
+	peer.Report, peer.ProbedAt = nil, sent
+	if err == nil {
+		peer.Report = report
+		peer.clockSample.observe(report, sent, now)
+	}
+	m.peers[name] = peer
+	m.updateMajorityOrigin(now)
+	m.mutex.Unlock()
+
+	switch {
+	case changed && err != nil:
+		m.options.Logger.Warn("peer is unreachable", "peer", name, "error", err)
+	case changed && known:
+		m.options.Logger.Info("peer is reachable", "peer", name)
+	}
+}

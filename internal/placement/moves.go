@@ -1,0 +1,126 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// maxConcurrentMoves bounds the groups of the cluster that copy a replica at one time.
+const maxConcurrentMoves = 4
+
+// move replaces one store in the placement of a group.
+type move struct {
+	group    uint32
+	from, to *nodepb.Node
+}
+
+// movePlanner plans the moves of one topology version.
+type movePlanner struct {
+	view          *clusterView
+	replaceAfter  time.Duration
+	replicaCounts map[uint64]int
+	moves         []move
+	// capacity is the number of further moves that may start.
+	capacity int
+}
+
+// planMoves returns the moves to start now: first off stores that are draining or have been unreachable
+// for replaceAfter, then toward even replica counts. It moves only groups that have a leader.
+func planMoves(view *clusterView, replaceAfter time.Duration) []move {
+	planner := &movePlanner{view: view, replaceAfter: replaceAfter, replicaCounts: map[uint64]int{}, capacity: maxConcurrentMoves}
+	for _, shard := range view.topology.Shards {
+		for _, storeID := range shard.StoreIds {
+			planner.replicaCounts[storeID]++
+		}
+	}
+	for group, led := range view.leaders {
+		// A move onto a store that has since failed cannot finish, and must not block its own repair.
+		if !led.Settled && int(group) < len(view.groups) && planner.areStable(view.groups[group].StoreIds) {
+			planner.capacity--
+		}
+	}
+	planner.planEvacuations()
+	planner.planBalancing()
+	return planner.moves
+}
+
+func (p *movePlanner) planEvacuations() {
+	for group, placed := range p.view.groups {
+		if p.view.leaders[uint32(group)] == nil {
+			continue
+		}
+		for _, storeID := range placed.StoreIds {
+			store := p.view.stores[storeID]
+			isDead := p.replaceAfter > 0 && store.unreachableFor >= p.replaceAfter
+			if !isDead && !store.node.GetDraining() {
+				continue
+			}
+			if target := p.selectTarget(placed, storeID); target != nil {
+				p.addMove(move{uint32(group), store.node, target})
+				break
+			}
+		}
+	}
+}
+
+// planBalancing moves a replica only if that narrows the difference between two stores, so it ends.
+func (p *movePlanner) planBalancing() {
+	if len(p.view.leaders) < len(p.view.groups) {
+		return
+	}
+	for shard, placed := range p.view.topology.Shards {
+		group := uint32(shard) + 1
+		isMoving := slices.ContainsFunc(p.moves, func(planned move) bool { return planned.group == group })
+		if isMoving || !p.view.leaders[group].GetSettled() || !p.areStable(placed.StoreIds) {
+			continue
+		}
+		for _, storeID := range placed.StoreIds {
+			if target := p.selectTarget(placed, storeID); target != nil && p.replicaCounts[storeID]-p.replicaCounts[target.StoreId] >= 2 {
+				p.addMove(move{group, p.view.stores[storeID].node, target})
+				break
+			}
+		}
+	}
+}
+
+func (p *movePlanner) selectTarget(placed *nodepb.GroupPlacement, sourceID uint64) *nodepb.Node {
+	return selectStore(p.view.topology, subtractIDs(placed.StoreIds, []uint64{sourceID}), p.replicaCounts, func(node *nodepb.Node) bool {
+		return node.StoreId != sourceID && p.view.stores[node.StoreId].stable
+	})
+}
+
+func (p *movePlanner) addMove(planned move) {
+	if p.capacity <= 0 {
+		return
+	}
+	p.capacity--
+	p.moves = append(p.moves, planned)
+	if planned.group != MetadataGroup {
+		p.replicaCounts[planned.from.StoreId]--
+		p.replicaCounts[planned.to.StoreId]++
+	}
+}
+
+func (p *movePlanner) areStable(storeIDs []uint64) bool {
+	return !slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return !p.view.stores[storeID].stable })
+}
+
+// applyMoves returns a copy of current with the moves in its placement.
+func applyMoves(current *nodepb.Topology, moves []move) *nodepb.Topology {
+	next := proto.CloneOf(current)
+	groups := ListGroups(next)
+	for _, planned := range moves {
+		replaceStore(groups[planned.group], planned.from.StoreId, planned.to.StoreId)
+	}
+	return next
+}
+
+func replaceStore(placed *nodepb.GroupPlacement, oldID, newID uint64) {
+	if index := slices.Index(placed.StoreIds, oldID); index >= 0 {
+		placed.StoreIds[index] = newID
+	}
+}
