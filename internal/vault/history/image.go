@@ -24,11 +24,14 @@ func (s *Shard) BuildImage(ctx context.Context) error {
 	return s.AddImage(ctx, position, s.ReadAllRows(ctx, position.GetSequence()))
 }
 
-// AddImage stores an image of an archived position, unless it has one.
+// AddImage stores an image of a position that is archived or lies in a gap, unless it has one.
 func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if err := s.CheckPosition(ctx, position); err != nil {
+	isInGap := slices.ContainsFunc(s.ListGaps(), func(gap Gap) bool {
+		return gap.After.GetSequence() < position.GetSequence() && position.GetSequence() < gap.Last.GetSequence() && !gap.EpochBoundary
+	})
+	if err := s.CheckPosition(ctx, position); err != nil && !isInGap {
 		return err
 	}
 	return s.writeImage(ctx, position, rows, func(*vaultpb.ShardState) {})
@@ -51,9 +54,9 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 	}
 	return s.writeImage(ctx, position, rows, func(state *vaultpb.ShardState) {
 		if epoch != nil {
-			state.ClusterId, state.PendingEpoch = epoch.GetClusterId(), nil
+			state.PendingEpoch = nil
 			state.Epochs = append(state.Epochs, &vaultpb.Epoch{
-				ClusterId: epoch.GetClusterId(), Operator: epoch.GetOperator(), OpenTime: epoch.GetOpenTime(), Sequence: position.GetSequence(),
+				Operator: epoch.GetOperator(), OpenTime: epoch.GetOpenTime(), Sequence: position.GetSequence(),
 			})
 			state.PermanentGaps = append(state.PermanentGaps, &vaultpb.PermanentGap{
 				After: head, Last: position, CreateTime: s.options.Clock.Now().UnixNano(), EpochBoundary: true,

@@ -67,10 +67,10 @@ func (s *Shard) ConfirmClock(ctx context.Context) error {
 	})
 }
 
-// OpenEpoch makes the next image from a store of clusterID start a new hash chain. Earlier history stays.
-func (s *Shard) OpenEpoch(ctx context.Context, clusterID, operator string) error {
+// OpenEpoch makes the next image from a store start a new hash chain. Earlier history stays.
+func (s *Shard) OpenEpoch(ctx context.Context, operator string) error {
 	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
-		state.PendingEpoch = &vaultpb.Epoch{ClusterId: clusterID, Operator: operator, OpenTime: s.options.Clock.Now().UnixNano()}
+		state.PendingEpoch = &vaultpb.Epoch{Operator: operator, OpenTime: s.options.Clock.Now().UnixNano()}
 		return nil
 	})
 }

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/tink-crypto/tink-go/v2/aead"
 	"github.com/tink-crypto/tink-go/v2/insecurecleartextkeyset"
@@ -15,6 +15,8 @@ import (
 	tinkpb "github.com/tink-crypto/tink-go/v2/proto/tink_go_proto"
 	"github.com/tink-crypto/tink-go/v2/signature"
 	"github.com/tink-crypto/tink-go/v2/tink"
+
+	"github.com/tessaly/registry/internal/atomicfile"
 )
 
 const formatVersion = 1
@@ -102,12 +104,12 @@ func Load(path string) (*Keyring, error) {
 }
 
 // Create durably writes the secret keys to a new file that only its owner can read.
-func (k *Keyring) Create(path string) error { return k.writeFile(path, os.Link) }
+func (k *Keyring) Create(path string) error { return k.writeFile(path, atomicfile.Create) }
 
 // Replace is like Create, but atomically replaces an existing file.
-func (k *Keyring) Replace(path string) error { return k.writeFile(path, os.Rename) }
+func (k *Keyring) Replace(path string) error { return k.writeFile(path, atomicfile.Write) }
 
-func (k *Keyring) writeFile(path string, install func(temporaryPath, path string) error) error {
+func (k *Keyring) writeFile(path string, write func(string, []byte, fs.FileMode) error) error {
 	var encryption, signing bytes.Buffer
 	if err := errors.Join(
 		insecurecleartextkeyset.Write(k.encryption, keyset.NewJSONWriter(&encryption)),
@@ -115,22 +117,9 @@ func (k *Keyring) writeFile(path string, install func(temporaryPath, path string
 	); err != nil {
 		return fmt.Errorf("encode keys: %w", err)
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	encoded, err := json.Marshal(keyFile{Version: formatVersion, Encryption: encryption.Bytes(), Signing: signing.Bytes()})
 	if err != nil {
-		return fmt.Errorf("write keys: %w", err)
+		return fmt.Errorf("encode keys: %w", err)
 	}
-	defer func() { _ = directory.Close() }()
-	file, err := os.CreateTemp(directory.Name(), ".keys-*")
-	if err != nil {
-		return fmt.Errorf("write keys: %w", err)
-	}
-	defer func() { _ = os.Remove(file.Name()) }()
-	err = json.NewEncoder(file).Encode(keyFile{Version: formatVersion, Encryption: encryption.Bytes(), Signing: signing.Bytes()})
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = errors.Join(install(file.Name(), path), directory.Sync())
-	}
-	if err != nil {
-		return fmt.Errorf("write keys: path=%s: %w", path, err)
-	}
-	return nil
+	return write(path, encoded, 0o600)
 }

@@ -758,12 +758,11 @@ func (x *NumberRange) GetLast() uint64 {
 
 // Epoch is a history that does not extend the previous one's hash chain.
 type Epoch struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Operator  string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
-	OpenTime  int64                  `protobuf:"varint,3,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	OpenTime int64                  `protobuf:"varint,2,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
 	// The sequence of the epoch's first image.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,13 +795,6 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
 	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Epoch) GetClusterId() string {
-	if x != nil {
-		return x.ClusterId
-	}
-	return ""
 }
 
 func (x *Epoch) GetOperator() string {
@@ -953,13 +945,11 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x0eepoch_boundary\x18\x04 \x01(\bR\repochBoundary\"7\n" +
 	"\vNumberRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"{\n" +
-	"\x05Epoch\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
-	"\boperator\x18\x02 \x01(\tR\boperator\x12\x1b\n" +
-	"\topen_time\x18\x03 \x01(\x03R\bopenTime\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"S\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\\\n" +
+	"\x05Epoch\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1b\n" +
+	"\topen_time\x18\x02 \x01(\x03R\bopenTime\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"S\n" +
 	"\x0fCommitTimeFlags\x12!\n" +
 	"\ffuture_count\x18\x01 \x01(\x04R\vfutureCount\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,2 @@
+// Package vault assembles a vault node: its configuration, the archive, ingest and the operator API.
+package vault
