@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/provision"
 )
 
 // manifestVersion is the format version of cluster.json.
@@ -50,6 +52,8 @@ type Node struct {
 	DataDirectory string `json:"data_directory"`
 	LogFile       string `json:"log_file"`
 	Paused        bool   `json:"paused"`
+	// Crashed reports that the last process exited without a signal from this package.
+	Crashed bool `json:"crashed"`
 }
 
 // HasRole reports whether the node has role.
@@ -118,7 +122,7 @@ func Open(directory string) (*Cluster, error) {
 func (c *Cluster) Directory() string { return c.directory }
 
 // ClientConfigFile returns the path of the live operator's profile.
-func (c *Cluster) ClientConfigFile() string { return filepath.Join(c.directory, "client.toml") }
+func (c *Cluster) ClientConfigFile() string { return provision.Directory(c.directory).ProfileFile() }
 
 // VaultClientConfigFile returns the path of the vault operator's profile.
 func (c *Cluster) VaultClientConfigFile() string {
@@ -150,7 +154,7 @@ func (c *Cluster) Refresh() error {
 func (c *Cluster) getManifestFile() string { return filepath.Join(c.directory, "cluster.json") }
 
 func (c *Cluster) getNodeDirectory(name string) string {
-	return filepath.Join(c.directory, "nodes", name)
+	return provision.Directory(c.directory).NodeDirectory(name)
 }
 
 // updateManifest runs update on the current manifest under the directory's lock. Every nonzero PID
@@ -167,8 +171,8 @@ func (c *Cluster) updateManifest(update func(*Manifest) error) error {
 		return err
 	}
 	for index := range manifest.Nodes {
-		if node := &manifest.Nodes[index]; !isProcessRunning(c.getNodeDirectory(node.Name)) {
-			node.PID, node.Paused = 0, false
+		if node := &manifest.Nodes[index]; node.PID != 0 && !isProcessRunning(c.getNodeDirectory(node.Name)) {
+			node.PID, node.Paused, node.Crashed = 0, false, true
 		}
 	}
 	if !isProcessRunning(c.getProxyDirectory()) {

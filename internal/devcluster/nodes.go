@@ -6,17 +6,15 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tessaly/registry/internal/provision"
 )
 
-const (
-	configFileName = "config.toml"
-	// logTailBytes is how much of a log file an error message includes.
-	logTailBytes = 4 << 10
-)
+// logTailBytes is how much of a log file an error message includes.
+const logTailBytes = 4 << 10
 
 // StartNode starts a stopped node and returns without waiting for it. It does nothing to a running one.
 func (c *Cluster) StartNode(name string) error {
@@ -33,12 +31,13 @@ func (c *Cluster) startNode(manifest *Manifest, node *Node) (err error) {
 		return nil
 	}
 	directory := c.getNodeDirectory(node.Name)
-	arguments := []string{"serve", "--config", filepath.Join(directory, configFileName)}
+	arguments := []string{"serve", "--config", provision.Directory(c.directory).NodeConfigFile(node.Name)}
 	if node.HasRole(RoleVault) {
 		arguments = append([]string{"vault"}, arguments...)
 	}
 	command := exec.Command(manifest.Binary, arguments...)
 	command.Env = append(os.Environ(), manifest.Environment...)
+	node.Crashed = false
 	node.PID, err = c.startProcess(command, directory)
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/tessaly/registry/internal/token"
 )
 
 const (
@@ -63,8 +65,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("%w: nodes_per_zone=%d, expected 1 to %d", ErrInvalidArgument, o.NodesPerZone, maxNodesPerZone)
 	case o.GatewaysPerZone < 0 || o.GatewaysPerZone > maxNodesPerZone:
 		return fmt.Errorf("%w: gateways_per_zone=%d, expected 0 to %d", ErrInvalidArgument, o.GatewaysPerZone, maxNodesPerZone)
-	case o.ShardCount < 0 || o.ShardCount > maxShardCount:
-		return fmt.Errorf("%w: shards=%d, expected 1 to %d", ErrInvalidArgument, o.ShardCount, maxShardCount)
+	case o.ShardCount < 0 || o.ShardCount > token.MaxShardCount:
+		return fmt.Errorf("%w: shards=%d, expected 1 to %d", ErrInvalidArgument, o.ShardCount, token.MaxShardCount)
 	case o.ZoneRTT < 0 || o.ZoneRTT > MaxDelay:
 		return fmt.Errorf("%w: zone_rtt=%s, expected 0 to %s", ErrInvalidArgument, o.ZoneRTT, MaxDelay)
 	}

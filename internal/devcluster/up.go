@@ -77,15 +77,12 @@ func openOrCreate(options *Options) (*Cluster, error) {
 		return nil, fmt.Errorf("%w: directory=%s is not empty and has no cluster.json", ErrInvalidArgument, directory)
 	}
 
-	options.reportProgress("Creating certificates in %s", directory)
+	options.reportProgress("Creating a cluster in %s", directory)
 	manifest := &Manifest{Version: manifestVersion, Nodes: c.planNodes(options), ShardCount: cmp.Or(options.ShardCount, DefaultShardCount)}
 	for _, node := range manifest.Nodes {
 		if err := os.MkdirAll(c.getNodeDirectory(node.Name), 0o700); err != nil {
 			return nil, err
 		}
-	}
-	if err := c.createCredentials(manifest); err != nil {
-		return nil, err
 	}
 	return c, c.writeManifest(manifest)
 }
@@ -133,7 +130,7 @@ func (c *Cluster) configure(manifest *Manifest, options *Options) (err error) {
 	if err != nil {
 		return err
 	}
-	return c.writeConfigFiles(manifest, options, addresses)
+	return c.writeLiveConfiguration(manifest, options, addresses)
 }
 
 func resolveBinary(binary string) (string, error) {
