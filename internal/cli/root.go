@@ -68,6 +68,7 @@ Exit codes:
 	root.AddCommand(
 		newAccountCommand(app),
 		newTokenCommand(app),
+		newDevCommand(app),
 	)
 	prepareCommands(app, root)
 	return root
