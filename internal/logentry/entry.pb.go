@@ -26,7 +26,8 @@ type MutationType int32
 const (
 	MutationType_MUTATION_TYPE_PUT    MutationType = 0
 	MutationType_MUTATION_TYPE_DELETE MutationType = 1
-	// Deletes the keys in [key, value). Only request and quota rows are deleted this way.
+	// Deletes the keys in [key, value). Only request, quota and fenced-write rows are deleted this way,
+	// and no key in the range is read or written again.
 	MutationType_MUTATION_TYPE_DELETE_RANGE MutationType = 2
 )
 

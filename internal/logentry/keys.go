@@ -51,6 +51,13 @@ const (
 	KindPrefixLengths Kind = 0x25
 	// KindSweepCursor has no further key bytes and holds a SweepCursorRow.
 	KindSweepCursor Kind = 0x26
+	// KindRestoreFences has no further key bytes and holds a RestoreFencesRow while a restore is open.
+	KindRestoreFences Kind = 0x27
+	// KindRestoreJob is keyed by job ID, as by a name, and holds a RestoreJobRow.
+	KindRestoreJob Kind = 0x28
+	// KindFencedWrite is keyed by a fence's 8-byte sequence and the key of an account or token that was
+	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion.
+	KindFencedWrite Kind = 0x29
 )
 
 // FirstNonValidityKind bounds the kinds that a check reads: they are exactly those below it.
@@ -109,6 +116,11 @@ func DeletedAccountKey(deleteTime int64, name string, uid uint64) []byte {
 // its time bucket.
 func BucketKey(kind Kind, bucket uint32, digest []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(make([]byte, 0, 5+len(digest)), byte(kind)), bucket), digest...)
+}
+
+// FencedWriteKey returns the key of a KindFencedWrite row or, without a rowKey, the fence's first key.
+func FencedWriteKey(fenceSequence uint64, rowKey []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 9+len(rowKey)), byte(KindFencedWrite)), fenceSequence), rowKey...)
 }
 
 func appendOwner(key []byte, name string, uid uint64) []byte {

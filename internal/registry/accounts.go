@@ -32,6 +32,7 @@ func (e *evaluator) createAccount(request *tessalyv1.CreateAccountRequest) (effe
 	if len(request.GetDocument()) > 0 {
 		e.putValue(logentry.OwnerKey(logentry.KindAccountDocument, name, account.row.GetUid()), request.GetDocument())
 	}
+	e.recordFencedWrite(name, 0, writtenFields{})
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_CREATE_ACCOUNT, name: name, uid: account.row.GetUid(), hasRevision: true}, nil
 }
 
@@ -91,6 +92,7 @@ func (e *evaluator) updateAccount(request *tessalyv1.UpdateAccountRequest) (effe
 	if request.Document != nil {
 		e.replaceDocument(logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()), request.GetDocument())
 	}
+	e.recordFencedWrite(name, row.GetUid(), writtenFields{scopes: request.Scopes != nil, disabled: request.Disabled != nil, document: request.Document != nil})
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT, name: name, uid: row.GetUid(), hasRevision: true}, nil
 }
 
@@ -122,7 +124,8 @@ func (e *evaluator) deleteAccount(request *tessalyv1.DeleteAccountRequest) (effe
 	}
 	uid := account.row.GetUid()
 	account.row, account.isIssuable = nil, false
+	e.recordFencedWrite(name, uid, writtenFields{})
 	e.deleteRow(logentry.NameKey(logentry.KindAccount, name))
-	e.putValue(logentry.DeletedAccountKey(e.CommitTime, name, uid), nil)
+	e.scheduleSweep(e.CommitTime, name, uid)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_DELETE_ACCOUNT, name: name, uid: uid}, nil
 }

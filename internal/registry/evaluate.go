@@ -138,7 +138,10 @@ func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, e
 
 // authorize checks that the principal may use the permission on the account name.
 func (e *evaluator) authorize(permission Permission, name string) error {
-	return e.access.Require(permission, name)
+	if err := e.access.Require(permission, name); err != nil {
+		return err
+	}
+	return e.checkNotBlocked(e.findFence(name))
 }
 
 // loadAccount returns the request's view of a name. Whoever changes the account updates the result.

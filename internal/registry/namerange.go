@@ -58,6 +58,9 @@ func (r NameRange) Intersect(other NameRange) NameRange {
 	return r
 }
 
+// Overlaps reports whether some name is in both ranges.
+func (r NameRange) Overlaps(other NameRange) bool { return !r.Intersect(other).IsEmpty() }
+
 // KeyBounds returns the keys [start, end) of the range's rows of a kind whose key starts with a name.
 func (r NameRange) KeyBounds(kind logentry.Kind) (start, end []byte) {
 	if r.End == "" {

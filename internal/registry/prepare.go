@@ -23,8 +23,6 @@ type Prepared struct {
 	// another token_id belongs to an earlier attempt, whose secret is lost.
 	Secret  string
 	TokenID string
-	// IsRevocation marks an operation that counts against the caller's revocation rate limit.
-	IsRevocation bool
 }
 
 // ComputeFingerprint returns the hash for nodepb.WriteRequest.fingerprint. It must be called before
@@ -52,6 +50,13 @@ func GetRequestID(operation *tessalyv1.Operation) string {
 		operation.GetCreateAccount().GetRequestId(), operation.GetUpdateAccount().GetRequestId(),
 		operation.GetDeleteAccount().GetRequestId(), operation.GetRevokeAccount().GetRequestId(),
 		operation.GetRevokePrefix().GetRequestId())
+}
+
+// IsRevocation reports whether the operation revokes something, as a rotation does. Such an operation is
+// admitted first, and counts against the caller's revocation rate limit.
+func IsRevocation(operation *tessalyv1.Operation) bool {
+	return operation.GetRevokeToken() != nil || operation.GetRotateToken() != nil || operation.GetRevokeAccount() != nil ||
+		operation.GetRevokeAccountTokens() != nil || operation.GetRevokePrefix() != nil
 }
 
 // ValidateBatch checks the limits of a batch as a whole. Each operation still needs PrepareOperation.
@@ -88,22 +93,22 @@ func PrepareOperation(operation *tessalyv1.Operation, now time.Time) (Prepared, 
 	case operation.GetDeleteAccount() != nil:
 		return routeByName(operation.GetDeleteAccount().GetName())
 	case operation.GetRevokeAccount() != nil:
-		return markRevocation(routeByName(operation.GetRevokeAccount().GetName()))
+		return routeByName(operation.GetRevokeAccount().GetName())
 	case operation.GetIssueToken() != nil:
 		return prepareIssueToken(operation.GetIssueToken(), now)
 	case operation.GetRotateToken() != nil:
-		return markRevocation(prepareRotateToken(operation.GetRotateToken(), now))
+		return prepareRotateToken(operation.GetRotateToken(), now)
 	case operation.GetUpdateToken() != nil:
 		prepared, err := routeByTokenID(operation.GetUpdateToken().GetTokenId())
 		return prepared, cmp.Or(err, prepareDocument(&operation.GetUpdateToken().Document))
 	case operation.GetDeleteToken() != nil:
 		return routeByTokenID(operation.GetDeleteToken().GetTokenId())
 	case operation.GetRevokeToken() != nil:
-		return markRevocation(routeByTokenID(operation.GetRevokeToken().GetTokenId()))
+		return routeByTokenID(operation.GetRevokeToken().GetTokenId())
 	case operation.GetRevokeAccountTokens() != nil:
-		return markRevocation(routeByName(operation.GetRevokeAccountTokens().GetAccount()))
+		return routeByName(operation.GetRevokeAccountTokens().GetAccount())
 	case operation.GetRevokePrefix() != nil:
-		return markRevocation(Prepared{AllShards: true}, ValidatePrefix(operation.GetRevokePrefix().GetPrefix()))
+		return Prepared{AllShards: true}, ValidatePrefix(operation.GetRevokePrefix().GetPrefix())
 	default:
 		return Prepared{}, errEmptyOperation
 	}
@@ -118,11 +123,6 @@ func routeByName(name string) (Prepared, error) {
 func routeByTokenID(text string) (Prepared, error) {
 	id, err := ParseTokenID("token_id", text)
 	return Prepared{Slot: id.Slot()}, err
-}
-
-func markRevocation(prepared Prepared, err error) (Prepared, error) {
-	prepared.IsRevocation = true
-	return prepared, err
 }
 
 func prepareCreateAccount(request *tessalyv1.CreateAccountRequest) (Prepared, error) {

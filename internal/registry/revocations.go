@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -24,7 +25,7 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	}
 	marker := e.getMarker(id)
 	if name := marker.GetAccount(); name != "" {
-		if err := e.access.requireForToken(PermissionRevoke, name); err != nil {
+		if err := cmp.Or(e.access.requireForToken(PermissionRevoke, name), e.checkNotBlocked(e.findFence(name))); err != nil {
 			return effect{}, err
 		}
 	}
@@ -87,6 +88,11 @@ func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect
 	prefix := request.GetPrefix()
 	if err := e.access.RequireOperator("revoke by prefix"); err != nil {
 		return effect{}, err
+	}
+	for _, fence := range e.getFences() {
+		if err := e.checkNotBlocked(fence); err != nil && PrefixRange(prefix).Overlaps(getFenceRange(fence)) {
+			return effect{}, err
+		}
 	}
 	lengths, length := e.getPrefixLengths(), uint32(len(prefix))
 	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))

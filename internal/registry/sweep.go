@@ -109,7 +109,6 @@ func (s *sweepStep) collectRows(start, cursor, end []byte, limit int) []*logentr
 			return len(rows) < limit
 		})
 	}
-	s.hasMore = s.hasMore || len(rows) == limit
 	return rows
 }
 
@@ -124,7 +123,9 @@ func (s *sweepStep) removeExpiredTokens() {
 	// An ID starts with its expiry.
 	collectExpired := func(kind logentry.Kind, cursor []byte) []*logentry.Row {
 		start := logentry.SingletonKey(kind)
-		return s.collectRows(start, cursor, binary.BigEndian.AppendUint32(bytes.Clone(start), uint32(watermark)+1), MaxSweepRecords)
+		rows := s.collectRows(start, cursor, binary.BigEndian.AppendUint32(bytes.Clone(start), uint32(watermark)+1), MaxSweepRecords)
+		s.hasMore = s.hasMore || len(rows) == MaxSweepRecords
+		return rows
 	}
 	for _, row := range collectExpired(logentry.KindTokenMarker, s.cursor.GetMarkerKey()) {
 		var marker logentry.TokenMarkerRow
@@ -140,19 +141,29 @@ func (s *sweepStep) removeExpiredTokens() {
 	}
 }
 
+// scheduleSweep records that a UID lost its account row at deleteTime.
+func (t *transaction) scheduleSweep(deleteTime int64, name string, uid uint64) {
+	t.putValue(logentry.DeletedAccountKey(deleteTime, name, uid), nil)
+}
+
 // removeDeletedAccounts works through the deletions that are due, oldest first. Entries are applied in
 // order, so a deletion that Scan sees comes with all earlier ones and with all tokens issued before it.
 func (s *sweepStep) removeDeletedAccounts() {
 	start := logentry.SingletonKey(logentry.KindDeletedAccount)
 	end := logentry.DeletedAccountKey(max(s.CommitTime-int64(s.Limits.DeletedAccountRetention), 0), "", 0)
 	budget := MaxSweepRecords
-	for _, row := range s.collectRows(start, s.cursor.GetDeletedAccountKey(), end, MaxSweepRecords) {
+	rows := s.collectRows(start, s.cursor.GetDeletedAccountKey(), end, MaxSweepRecords)
+	for _, row := range rows {
 		key := s.parseKey(row.GetKey())
 		name := string(key.Name)
+		if s.findFence(name) != nil {
+			// The vault computed its differences on the assumption that these rows stay.
+			return
+		}
 		// A restore may have brought the UID back. Its next deletion then schedules another sweep.
 		if s.getAccountRow(name).GetUid() != key.UID {
 			if budget -= s.removeAccountTokens(name, key.UID, budget); budget == 0 {
-				s.cursor.DeletedAccountKey = row.GetKey()
+				s.cursor.DeletedAccountKey, s.hasMore = row.GetKey(), true
 				return
 			}
 			s.deleteRow(logentry.OwnerKey(logentry.KindAccountDocument, name, key.UID))
@@ -160,6 +171,7 @@ func (s *sweepStep) removeDeletedAccounts() {
 		s.deleteRow(row.GetKey())
 		s.cursor.DeletedAccountKey, s.cursor.TokenKey = computeSuccessor(row.GetKey()), nil
 	}
+	s.hasMore = s.hasMore || len(rows) == MaxSweepRecords
 }
 
 // removeAccountTokens removes at most limit tokens of a UID, and returns their number.
@@ -176,7 +188,7 @@ func (s *sweepStep) removeAccountTokens(name string, uid uint64, limit int) int 
 // removeBuckets deletes the time buckets from cursor up to the oldest one that is still read.
 func (s *sweepStep) removeBuckets(kind logentry.Kind, cursor *uint32, oldestBucket uint32) {
 	if *cursor < oldestBucket {
-		s.addMutation(logentry.MutationType_MUTATION_TYPE_DELETE_RANGE, logentry.BucketKey(kind, *cursor, nil), logentry.BucketKey(kind, oldestBucket, nil))
+		s.deleteRange(logentry.BucketKey(kind, *cursor, nil), logentry.BucketKey(kind, oldestBucket, nil))
 		*cursor = oldestBucket
 	}
 }

@@ -92,6 +92,7 @@ func (e *evaluator) isAtOrBelowWatermark(id token.ID) bool {
 }
 
 func (e *evaluator) createToken(record *tokenRecord, document []byte) {
+	e.recordFencedWrite(record.account, record.uid, writtenFields{})
 	record.row.CreatedSequence, record.row.Revision, record.row.CreateTime = e.Sequence, e.Sequence, e.CommitTime
 	e.putRow(record.buildKey(logentry.KindToken), record.row)
 	e.putRow(logentry.IDKey(logentry.KindTokenMarker, record.id), &logentry.TokenMarkerRow{Account: record.account, AccountUid: record.uid})
@@ -106,7 +107,7 @@ func (e *evaluator) findTokenForWrite(idText string, expectedRevision uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	return record, checkRevision(expectedRevision, record.row.GetRevision())
+	return record, cmp.Or(e.checkNotBlocked(e.findFence(record.account)), checkRevision(expectedRevision, record.row.GetRevision()))
 }
 
 // rotateToken accepts only a valid token, so of two concurrent rotations exactly one succeeds.
@@ -145,10 +146,14 @@ func (e *evaluator) updateToken(request *tessalyv1.UpdateTokenRequest) (effect, 
 	if err != nil {
 		return effect{}, err
 	}
-	record.row.Revision = e.Sequence
-	e.putRow(record.buildKey(logentry.KindToken), record.row).ValidityUnchanged = true
-	e.replaceDocument(record.buildKey(logentry.KindTokenDocument), request.GetDocument())
+	e.replaceTokenDocument(record, request.GetDocument(), e.Sequence)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_UPDATE_TOKEN, name: record.account, uid: record.uid, hasRevision: true}, nil
+}
+
+func (t *transaction) replaceTokenDocument(record *tokenRecord, stored []byte, revision uint64) {
+	record.row.Revision = revision
+	t.putRow(record.buildKey(logentry.KindToken), record.row).ValidityUnchanged = true
+	t.replaceDocument(record.buildKey(logentry.KindTokenDocument), stored)
 }
 
 func (e *evaluator) deleteToken(request *tessalyv1.DeleteTokenRequest) (effect, error) {
@@ -157,6 +162,7 @@ func (e *evaluator) deleteToken(request *tessalyv1.DeleteTokenRequest) (effect, 
 		return effect{}, err
 	}
 	e.deleteTokenRows(record.account, record.uid, record.id)
+	e.recordFencedDeletion(record)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_DELETE_TOKEN, name: record.account, uid: record.uid}, nil
 }
 

@@ -39,6 +39,9 @@ type transaction struct {
 	// so a request that ends with its first write never builds it.
 	written      map[string]*logentry.Mutation
 	indexedCount int
+
+	fences          []*logentry.RestoreFence
+	areFencesLoaded bool
 }
 
 func (t *transaction) recordError(err error) {
@@ -115,6 +118,11 @@ func (t *transaction) putRow(key []byte, row rowMessage) *logentry.Mutation {
 
 func (t *transaction) deleteRow(key []byte) {
 	t.addMutation(logentry.MutationType_MUTATION_TYPE_DELETE, key, nil)
+}
+
+// deleteRange deletes [start, end). The caller guarantees that no later entry reads a key in it.
+func (t *transaction) deleteRange(start, end []byte) {
+	t.addMutation(logentry.MutationType_MUTATION_TYPE_DELETE_RANGE, start, end)
 }
 
 // replaceDocument writes a stored document. An empty document has no row.

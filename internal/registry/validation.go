@@ -19,7 +19,7 @@ type alphabet struct {
 
 var (
 	nameAlphabet = alphabet{"a letter, a digit or one of / - _ . : @ + =", func(c byte) bool {
-		return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.IndexByte("/-_.:@+=", c) >= 0
+		return isAlphanumeric(c) || strings.IndexByte("/-_.:@+=", c) >= 0
 	}}
 	// labelAlphabet is that of an OAuth 2.0 scope (RFC 6749 section 3.3).
 	labelAlphabet = alphabet{"printable ASCII except space, quotation mark and backslash", func(c byte) bool {
@@ -27,6 +27,10 @@ var (
 	}}
 	boundAlphabet = alphabet{"any byte except zero", func(c byte) bool { return c != 0 }}
 )
+
+func isAlphanumeric(c byte) bool {
+	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+}
 
 // validateText checks length and alphabet. It rejects text that may hold a token secret, so validated
 // text is safe to store and to quote in an error.
