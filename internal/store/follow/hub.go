@@ -1,0 +1,106 @@
+// Package follow is the store's side of ShardService.Follow. It streams the validity changes of the
+// shards that the store leads to every gateway, and drives one freshness.Leader per shard with the
+// gateways' acknowledgements and grant requests. It works on committed entries only, so it never waits
+// for the state database.
+//
+// Lock order: Hub.mutex, then stream.mutex. Publisher.mutex is never held together with either.
+package follow
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// Options configures a Hub. Every field is required.
+type Options struct {
+	Lease  freshness.LeaderConfig
+	Clock  *clock.Clock
+	Logger *slog.Logger
+	// ConfirmLeadership has the contract of multiraft.Host.ConfirmLeadership.
+	ConfirmLeadership func(claims []multiraft.Claim, report func([]multiraft.Confirmation)) error
+}
+
+// Hub connects a store's publishers with its gateways' streams. It is safe for concurrent use.
+type Hub struct {
+	options Options
+
+	mutex      sync.Mutex
+	publishers map[uint32]*Publisher
+	streams    map[*stream]struct{}
+}
+
+// NewHub returns a hub that leads no shard.
+func NewHub(options Options) *Hub {
+	return &Hub{options: options, publishers: make(map[uint32]*Publisher), streams: make(map[*stream]struct{})}
+}
+
+// NewPublisher starts a term. The shard's previous Publisher must have been stopped.
+func (h *Hub) NewPublisher(term Term) *Publisher {
+	publisher := &Publisher{
+		hub:             h,
+		term:            term,
+		leader:          freshness.NewLeader(h.options.Lease, term.ElectionTime, term.InheritedSequence, term.Roster),
+		committed:       term.InheritedSequence,
+		subscriptions:   make(map[*subscription]struct{}),
+		releaseDeadline: freshness.Never,
+	}
+	publisher.releaseTimer = time.AfterFunc(freshness.Never, publisher.handleReleaseDeadline)
+	publisher.handleReleaseDeadline()
+	return publisher
+}
+
+// Announce tells the gateways about the term, and lets them subscribe.
+func (p *Publisher) Announce() {
+	p.hub.mutex.Lock()
+	defer p.hub.mutex.Unlock()
+	p.hub.publishers[p.term.Shard] = p
+	p.hub.queueLeadership(p.term, true)
+}
+
+func (h *Hub) removePublisher(publisher *Publisher) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.publishers, publisher.term.Shard)
+	h.queueLeadership(publisher.term, false)
+}
+
+func (h *Hub) queueLeadership(term Term, isLeading bool) {
+	leadership := &nodepb.Leadership{Shard: term.Shard, Term: term.Claim.Term, Leading: isLeading}
+	for stream := range h.streams {
+		stream.queueLeadership(leadership)
+	}
+}
+
+func (h *Hub) findPublisher(shard uint32) *Publisher {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.publishers[shard]
+}
+
+func (h *Hub) addStream(stream *stream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streams[stream] = struct{}{}
+	for shard, publisher := range h.publishers {
+		stream.queueLeadership(&nodepb.Leadership{Shard: shard, Term: publisher.term.Claim.Term, Leading: true})
+	}
+}
+
+func (h *Hub) removeStream(stream *stream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.streams, stream)
+}
+
+// CountStreams returns the number of connected gateways.
+func (h *Hub) CountStreams() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.streams)
+}

@@ -1,0 +1,220 @@
+package follow
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// ErrNotReleased reports that an entry will not be released in this term. It may still commit.
+var ErrNotReleased = errors.New("leadership ended before the entry was released")
+
+// Term describes one shard and Raft term that this store leads.
+type Term struct {
+	Shard uint32
+	Claim multiraft.Claim
+	// ElectionTime is a monotonic reading taken after the election was won.
+	ElectionTime time.Duration
+	// InheritedSequence and Roster are the state after every entry of earlier terms.
+	InheritedSequence uint64
+	Roster            freshness.Roster
+	// NewLogReader returns a reader of the shard's committed entries from firstSequence on.
+	NewLogReader func(firstSequence uint64) LogReader
+}
+
+// LogReader returns the next consecutive committed entries on each call. It may block on the disk.
+type LogReader func() ([]*logentry.Entry, error)
+
+// Publisher connects one term's freshness.Leader to the shard's commits, writers and subscribers. It is
+// safe for concurrent use, and none of its methods waits for a disk or the network.
+type Publisher struct {
+	hub  *Hub
+	term Term
+
+	mutex         sync.Mutex
+	leader        *freshness.Leader
+	isStopped     bool
+	committed     uint64
+	released      uint64
+	tail          tail
+	subscriptions map[*subscription]struct{}
+	// waiters is in sequence order, and its first committedWaiterCount elements have committed.
+	waiters              []waiter
+	committedWaiterCount int
+	releaseTimer         *time.Timer
+	releaseDeadline      time.Duration
+}
+
+type waiter struct {
+	position *logentry.Position
+	notify   func(error)
+}
+
+// Watch calls notify once: with nil when the entry at position has been released, or with
+// ErrNotReleased. It must be called before the entry is proposed, in sequence order, and position must
+// be the last of its Commit call. notify must not block or call the Publisher.
+func (p *Publisher) Watch(position *logentry.Position, notify func(error)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		notify(ErrNotReleased)
+		return
+	}
+	p.waiters = append(p.waiters, waiter{position, notify})
+}
+
+// Unwatch withdraws the last Watch, whose entry never entered the log, and notifies it with cause.
+func (p *Publisher) Unwatch(cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.failWaitersFrom(max(len(p.waiters)-1, p.committedWaiterCount), cause)
+}
+
+func (p *Publisher) failWaitersFrom(index int, cause error) {
+	for _, failed := range p.waiters[index:] {
+		failed.notify(cause)
+	}
+	clear(p.waiters[index:])
+	p.waiters = p.waiters[:index]
+	p.committedWaiterCount = min(p.committedWaiterCount, index)
+}
+
+// Commit publishes the next committed entries of this term, which end at position.
+func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Position) {
+	records := buildRecords(entries)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		return
+	}
+	now := p.hub.options.Clock.Monotonic()
+	p.committed = position.GetSequence()
+	p.tail.append(records)
+	p.leader.Commit(now, p.committed)
+	for _, entry := range entries {
+		if isRosterEntry(entry) {
+			p.leader.CommitRoster()
+		}
+	}
+	if index := p.committedWaiterCount; index < len(p.waiters) && p.waiters[index].position.GetSequence() <= p.committed {
+		if bytes.Equal(p.waiters[index].position.GetHash(), position.GetHash()) {
+			p.committedWaiterCount++
+		} else {
+			p.failWaitersFrom(index, ErrNotReleased)
+		}
+	}
+	p.notifySubscribers()
+	p.release(now)
+}
+
+func (p *Publisher) notifySubscribers() {
+	for subscriber := range p.subscriptions {
+		subscriber.notify()
+	}
+}
+
+// release follows every other call of the freshness.Leader, under the same lock.
+func (p *Publisher) release(now time.Duration) {
+	released, deadline := p.leader.Release(now)
+	if deadline < p.releaseDeadline {
+		// A timer that has become too early is left to fire, which is cheaper than moving it on each call.
+		p.releaseDeadline = deadline
+		p.releaseTimer.Reset(deadline - now)
+	}
+	if released == p.released {
+		return
+	}
+	p.released = released
+	p.notifySubscribers()
+	for p.committedWaiterCount > 0 && p.waiters[0].position.GetSequence() <= released {
+		p.waiters[0].notify(nil)
+		p.waiters[0] = waiter{}
+		p.waiters = p.waiters[1:]
+		p.committedWaiterCount--
+	}
+}
+
+// updateLeader runs update and then release, unless the term has ended.
+func (p *Publisher) updateLeader(update func(now time.Duration)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isStopped {
+		now := p.hub.options.Clock.Monotonic()
+		update(now)
+		p.release(now)
+	}
+}
+
+func (p *Publisher) handleReleaseDeadline() {
+	p.updateLeader(func(time.Duration) { p.releaseDeadline = freshness.Never })
+}
+
+func (p *Publisher) acknowledge(holder freshness.HolderID, sequence uint64) {
+	p.updateLeader(func(now time.Duration) { p.leader.Acknowledge(now, holder, sequence) })
+}
+
+func (p *Publisher) returnLease(holder freshness.HolderID) {
+	p.updateLeader(func(now time.Duration) { p.leader.ReturnLease(now, holder) })
+}
+
+// grant answers a request whose leadership confirmation has succeeded. It returns nil if the term has ended.
+func (p *Publisher) grant(request *nodepb.GrantRequest, arrival arrivalTime) (result *nodepb.Grant) {
+	p.updateLeader(func(now time.Duration) {
+		grant := p.leader.Grant(now, arrival.monotonic, freshness.GrantRequest{
+			Holder:         freshness.HolderID(request.GetHolderId()),
+			Number:         request.GetRequestNumber(),
+			LeaseRequested: request.GetLeaseRequested(),
+		})
+		result = &nodepb.Grant{
+			Shard:         p.term.Shard,
+			HolderId:      uint64(grant.Holder),
+			RequestNumber: grant.Number,
+			Sequence:      grant.Sequence,
+			LeaseDuration: int64(grant.LeaseDuration),
+			LeaderTime:    arrival.unixNano,
+		}
+	})
+	return result
+}
+
+// ProposeRoster returns the mutation that the caller must propose as an entry of its own, or nil if the
+// roster needs no change. If the entry does not enter the log, the caller calls AbandonRoster.
+func (p *Publisher) ProposeRoster() (mutation *logentry.Mutation) {
+	p.updateLeader(func(now time.Duration) {
+		if roster, isChanged := p.leader.ProposeRoster(now); isChanged {
+			mutation = encodeRoster(roster)
+		}
+	})
+	return mutation
+}
+
+// AbandonRoster records that the mutation from ProposeRoster never entered the log.
+func (p *Publisher) AbandonRoster() {
+	p.updateLeader(func(time.Duration) { p.leader.AbandonRoster() })
+}
+
+// GetReleasedSequence returns the newest released sequence of this term.
+func (p *Publisher) GetReleasedSequence() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.released
+}
+
+// Stop ends the term: it fails the waiters, ends the subscriptions and tells the gateways.
+func (p *Publisher) Stop() {
+	p.mutex.Lock()
+	p.isStopped = true
+	p.releaseTimer.Stop()
+	p.failWaitersFrom(0, ErrNotReleased)
+	// Streams may refer to the publisher for a long time after its term.
+	p.tail = tail{}
+	clear(p.subscriptions)
+	p.mutex.Unlock()
+	p.hub.removePublisher(p)
+}

@@ -1,0 +1,235 @@
+package follow
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+const (
+	// heartbeatInterval is half of the longest silence on a stream.
+	heartbeatInterval = 40 * time.Millisecond
+	// maxResponseBytes bounds the validity changes of one response, apart from its last entry.
+	maxResponseBytes = 1 << 20
+	// maxQueuedGrants bounds the grants that wait for a slow gateway. It repeats a dropped request.
+	maxQueuedGrants = 16_384
+)
+
+// stream is one gateway's Follow call. One goroutine receives and one sends. Other goroutines only mark
+// work and wake the sender, so a gateway that does not read delays nobody else.
+type stream struct {
+	hub  *Hub
+	call nodepb.ShardService_FollowServer
+	wake chan struct{}
+
+	mutex sync.Mutex
+	// leaderships holds the newest unsent message of each shard.
+	leaderships map[uint32]*nodepb.Leadership
+	grants      []*nodepb.Grant
+	// subscriptions is written by the receiver only, which may therefore read it without the mutex.
+	subscriptions map[uint32]*subscription
+}
+
+// arrivalTime is when a grant request was received, by both clocks.
+type arrivalTime struct {
+	monotonic time.Duration
+	unixNano  int64
+}
+
+// Serve handles one Follow call until it fails, the gateway ends it or stop is closed.
+func (h *Hub) Serve(stop <-chan struct{}, call nodepb.ShardService_FollowServer) error {
+	stream := &stream{
+		hub:           h,
+		call:          call,
+		wake:          make(chan struct{}, 1),
+		leaderships:   make(map[uint32]*nodepb.Leadership),
+		subscriptions: make(map[uint32]*subscription),
+	}
+	h.addStream(stream)
+	defer h.removeStream(stream)
+	receiveResult := make(chan error, 1)
+	go func() { receiveResult <- stream.receiveRequests() }()
+	if err := stream.sendResponses(stop, receiveResult); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *stream) wakeSender() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stream) queueLeadership(leadership *nodepb.Leadership) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leaderships[leadership.GetShard()] = leadership
+	s.wakeSender()
+}
+
+func (s *stream) queueGrants(grants []*nodepb.Grant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.grants) < maxQueuedGrants {
+		s.grants = append(s.grants, grants...)
+	}
+	s.wakeSender()
+}
+
+func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error) error {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for isHeartbeatDue, isSilent := true, true; ; {
+		response := s.buildResponse()
+		if isHeartbeatDue || len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants()) > 0 {
+			response.WallTime = s.hub.options.Clock.UnixNano()
+			if err := s.call.Send(response); err != nil {
+				return err
+			}
+			isHeartbeatDue, isSilent = false, false
+		}
+		select {
+		case <-s.wake:
+		case <-ticker.C:
+			isHeartbeatDue, isSilent = isSilent, true
+		case <-stop:
+			return status.Error(codes.Unavailable, "store is shutting down")
+		case err := <-receiveResult:
+			return err
+		}
+	}
+}
+
+// buildResponse takes the grants before it builds the updates, so that the updates cover them.
+func (s *stream) buildResponse() *nodepb.FollowResponse {
+	response := new(nodepb.FollowResponse)
+	dirty := make([]*subscription, 0, 16)
+	s.mutex.Lock()
+	if len(s.leaderships) > 0 {
+		response.Leaderships = slices.Collect(maps.Values(s.leaderships))
+		clear(s.leaderships)
+	}
+	response.Grants, s.grants = s.grants, nil
+	for _, subscriber := range s.subscriptions {
+		if subscriber.isDirty.Swap(false) {
+			dirty = append(dirty, subscriber)
+		}
+	}
+	s.mutex.Unlock()
+
+	remainingBytes := maxResponseBytes
+	for _, subscriber := range dirty {
+		if remainingBytes <= 0 {
+			subscriber.notify()
+		} else if update, byteCount := subscriber.buildUpdate(remainingBytes); update != nil {
+			response.Updates = append(response.Updates, update)
+			remainingBytes -= byteCount
+		}
+	}
+	return response
+}
+
+func (s *stream) receiveRequests() error {
+	defer func() {
+		for _, subscriber := range s.subscriptions {
+			subscriber.cancel()
+		}
+	}()
+	for {
+		request, err := s.call.Recv()
+		if err != nil {
+			return err
+		}
+		s.handleRequest(request)
+	}
+}
+
+func (s *stream) handleRequest(request *nodepb.FollowRequest) {
+	for _, item := range request.GetLeaseReturns() {
+		if publisher := s.hub.findPublisher(item.GetShard()); publisher != nil {
+			publisher.returnLease(freshness.HolderID(item.GetHolderId()))
+		}
+	}
+	for _, item := range request.GetSubscriptions() {
+		s.replaceSubscription(item)
+	}
+	for _, item := range request.GetAcknowledgements() {
+		if subscriber := s.findSubscription(item.GetShard(), item.GetHolderId()); subscriber != nil {
+			subscriber.publisher.acknowledge(subscriber.holder, item.GetReceivedSequence())
+		}
+	}
+	if len(request.GetGrantRequests()) > 0 {
+		s.requestGrants(request.GetGrantRequests())
+	}
+}
+
+func (s *stream) replaceSubscription(request *nodepb.Subscription) {
+	publisher := s.hub.findPublisher(request.GetShard())
+	if publisher == nil {
+		return
+	}
+	if previous := s.subscriptions[request.GetShard()]; previous != nil {
+		previous.cancel()
+	}
+	subscriber := publisher.subscribe(s, freshness.HolderID(request.GetHolderId()), request.GetReceivedSequence())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscriptions[request.GetShard()] = subscriber
+	subscriber.isDirty.Store(true)
+	s.wakeSender()
+}
+
+func (s *stream) findSubscription(shard uint32, holderID uint64) *subscription {
+	if subscriber := s.subscriptions[shard]; subscriber != nil && subscriber.holder == freshness.HolderID(holderID) {
+		return subscriber
+	}
+	return nil
+}
+
+// requestGrants starts one quorum round for all requests and returns at once. A request that is not
+// confirmed gets no reply.
+func (s *stream) requestGrants(requests []*nodepb.GrantRequest) {
+	type pendingGrant struct {
+		publisher *Publisher
+		request   *nodepb.GrantRequest
+	}
+	options := &s.hub.options
+	arrival := arrivalTime{options.Clock.Monotonic(), options.Clock.UnixNano()}
+	pending, claims := make([]pendingGrant, 0, len(requests)), make([]multiraft.Claim, 0, len(requests))
+	for _, request := range requests {
+		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
+			pending, claims = append(pending, pendingGrant{subscriber.publisher, request}), append(claims, subscriber.publisher.term.Claim)
+		}
+	}
+	if len(claims) == 0 {
+		return
+	}
+	err := options.ConfirmLeadership(claims, func(confirmations []multiraft.Confirmation) {
+		grants := make([]*nodepb.Grant, 0, len(confirmations))
+		for _, confirmation := range confirmations {
+			if !confirmation.Confirmed {
+				continue
+			}
+			next := pending[confirmation.Index]
+			if grant := next.publisher.grant(next.request, arrival); grant != nil {
+				grants = append(grants, grant)
+			}
+		}
+		s.queueGrants(grants)
+	})
+	if err != nil {
+		options.Logger.Debug("grant requests dropped", "request_count", len(claims), "error", err)
+	}
+}

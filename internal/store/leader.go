@@ -1,0 +1,273 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/store/follow"
+	"github.com/tessaly/registry/internal/store/overlay"
+	"github.com/tessaly/registry/internal/store/statedb"
+	"github.com/tessaly/registry/internal/store/storepb"
+)
+
+const (
+	// A proposal takes further tasks up to targetProposalBytes, which bounds how long its first entry
+	// waits for the evaluation of the others.
+	targetProposalBytes = 256 << 10
+	// maxEntryBytes leaves room for the earlier entries of a proposal.
+	maxEntryBytes = multiraft.MaxProposalSize - 2*targetProposalBytes
+	// tickInterval is the period of roster checks, and of sweep steps while rows are due.
+	tickInterval = 50 * time.Millisecond
+	// idleInterval is the period of sweep steps otherwise. A step commits an entry even if it is empty,
+	// which tells readers and the vault that the shard is idle and not lagging.
+	idleInterval = time.Second
+)
+
+// leader is the write path of one shard for one term. Other goroutines use only queue and publisher.
+type leader struct {
+	queue     jobQueue
+	publisher *follow.Publisher
+
+	replica *replica
+	options *Options
+	term    uint64
+	// position is that of the last accepted proposal. overlay holds the entries between the applied state and it.
+	position *logentry.Position
+	overlay  overlay.Overlay
+	buffer   []byte
+
+	sweeper       registry.Sweeper
+	nextSweepTime time.Duration
+}
+
+// draft is a proposal under construction.
+type draft struct {
+	// view is opened by the first evaluation.
+	view      *statedb.View
+	position  *logentry.Position
+	entries   [][]byte
+	byteCount int
+	jobs      []*job
+}
+
+// runLeader leads the shard until ctx ends. The inherited log has been applied.
+func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.Duration) error {
+	view, err := r.store.db.NewView(r.shard)
+	if err != nil {
+		return err
+	}
+	roster, err := follow.ReadRoster(view)
+	view.Close()
+	if err != nil {
+		return err
+	}
+	l := &leader{
+		queue:    jobQueue{shard: r.shard, pushed: make(chan struct{}, 1)},
+		replica:  r,
+		options:  &r.store.options,
+		term:     term,
+		position: r.applier.applied.get().GetPosition(),
+	}
+	l.publisher = r.store.hub.NewPublisher(follow.Term{
+		Shard:             r.shard,
+		Claim:             multiraft.Claim{Group: GetGroup(r.shard), Term: term},
+		ElectionTime:      electionTime,
+		InheritedSequence: l.position.GetSequence(),
+		Roster:            roster,
+		NewLogReader:      r.newLogReader,
+	})
+	// A gateway writes here as soon as it hears of the term.
+	r.leader.Store(l)
+	l.publisher.Announce()
+	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
+	defer func() {
+		r.leader.Store(nil)
+		l.publisher.Stop()
+		l.queue.close()
+	}()
+	l.run(ctx)
+	return nil
+}
+
+// run proposes whatever is queued, without waiting for more: the tasks that arrive during one evaluation
+// form the next proposal.
+func (l *leader) run(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		var appliedChanged <-chan struct{}
+		if l.overlay.ByteCount() >= maxInFlightBytes[PriorityBackground] {
+			_, appliedChanged = l.replica.applier.applied.watch()
+		}
+		// Every later view contains the removed entries.
+		l.overlay.RemoveApplied(l.replica.applier.applied.get().GetPosition().GetSequence())
+		l.proposeQueuedJobs()
+		select {
+		case <-ctx.Done():
+		case <-l.queue.pushed:
+		case <-appliedChanged:
+		case <-ticker.C:
+			l.proposeRoster()
+			l.proposeSweepStep()
+		}
+	}
+}
+
+// proposeQueuedJobs makes one proposal of as many jobs as fit.
+func (l *leader) proposeQueuedJobs() {
+	next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt)
+	if next == nil {
+		return
+	}
+	proposal := &draft{position: l.position}
+	for ; next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetProposalBytes-proposal.byteCount) {
+		err := next.ctx.Err()
+		if err != nil {
+			err = status.FromContextError(err).Err()
+		} else if next.outcome, err = l.evaluateTask(proposal, &next.Task); err == nil {
+			proposal.jobs = append(proposal.jobs, next)
+			continue
+		}
+		next.done <- err
+	}
+	l.propose(proposal)
+	l.queue.signalIfNotEmpty()
+}
+
+func (l *leader) proposeRoster() {
+	mutation := l.publisher.ProposeRoster()
+	if mutation == nil {
+		return
+	}
+	isProposed := l.proposeOwnEntry(func(registry.Reader, registry.Environment) (registry.Outcome, error) {
+		return registry.Outcome{Mutations: []*logentry.Mutation{mutation}}, nil
+	})
+	if !isProposed {
+		l.publisher.AbandonRoster()
+	}
+}
+
+func (l *leader) proposeSweepStep() {
+	now := l.options.Clock.Monotonic()
+	if now < l.nextSweepTime || l.overlay.ByteCount() >= maxInFlightBytes[PriorityBackground] {
+		return
+	}
+	// Half a tick keeps the period from rounding up to the following tick.
+	l.nextSweepTime = now + idleInterval - tickInterval/2
+	l.proposeOwnEntry(func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
+		outcome, hasMore, err := l.sweeper.Step(reader, environment, now)
+		if hasMore {
+			l.nextSweepTime = now
+		}
+		return outcome, err
+	})
+}
+
+// proposeOwnEntry proposes an entry that nobody waits for, and reports whether it entered the log.
+func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environment) (registry.Outcome, error)) bool {
+	proposal := &draft{position: l.position}
+	if _, err := l.evaluateTask(proposal, &Task{Evaluate: evaluate}); err != nil {
+		l.replica.logger.Error("shard's own entry was not evaluated", "error", err)
+	}
+	return l.propose(proposal)
+}
+
+// evaluateTask appends the task's entry to proposal and to the overlay. After an error both are unchanged.
+func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Outcome, err error) {
+	if proposal.view == nil {
+		if proposal.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
+			return registry.Outcome{}, err
+		}
+	}
+	environment := registry.Environment{
+		Sequence:   proposal.position.GetSequence() + 1,
+		CommitTime: computeCommitTime(l.options.Clock.UnixNano(), proposal.position.GetCommitTime(), task.ObservedCommitTime),
+		Random:     rand.Uint64,
+		Limits:     l.options.Limits,
+	}
+	if outcome, err = task.Evaluate(l.overlay.NewReader(proposal.view), environment); err != nil {
+		return registry.Outcome{}, err
+	}
+	entry := &logentry.Entry{
+		Sequence:     environment.Sequence,
+		CommitTime:   environment.CommitTime,
+		PreviousHash: proposal.position.GetHash(),
+		Principal:    task.Principal,
+		RequestId:    task.RequestID,
+		Mutations:    outcome.Mutations,
+		Operations:   outcome.Operations,
+	}
+	encoded := logentry.Encode(entry)
+	if len(encoded) > maxEntryBytes {
+		return registry.Outcome{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+			"request produces entry_bytes=%d, expected at most %d", len(encoded), maxEntryBytes)
+	}
+	position, err := proposal.position.Advance(entry, encoded)
+	if err != nil {
+		return registry.Outcome{}, err
+	}
+	proposal.position, proposal.entries, proposal.byteCount = position, append(proposal.entries, encoded), proposal.byteCount+len(encoded)
+	l.overlay.Add(entry, storepb.EstimateMemoryBytes(entry))
+	return outcome, nil
+}
+
+// computeCommitTime returns the hybrid logical timestamp that follows previous. It exceeds observed too,
+// unless that is so far ahead that it must come from a wrong clock.
+func computeCommitTime(now, previous, observed int64) int64 {
+	if observed > now+int64(clock.MaxSkew) {
+		observed = 0
+	}
+	return max(now, previous+1, observed+1)
+}
+
+// propose finishes a draft and reports whether it entered the log. Its jobs finish upon the release of
+// its last entry. If it did not enter the log, they fail and the in-flight state is as before the draft.
+func (l *leader) propose(proposal *draft) bool {
+	if proposal.view != nil {
+		proposal.view.Close()
+	}
+	if len(proposal.entries) == 0 {
+		return false
+	}
+	l.buffer = encodeVersioned(l.buffer, proposalFormatVersion, &storepb.Proposal{
+		Term:          l.term,
+		FirstSequence: l.position.GetSequence() + 1,
+		Entries:       proposal.entries,
+	})
+	jobs, shard := proposal.jobs, l.replica.shard
+	l.publisher.Watch(proposal.position, func(err error) { finishJobs(jobs, convertProposalError(shard, err)) })
+	_, err := l.replica.raft.Propose(l.term, l.buffer)
+	if cap(l.buffer) > 2*targetProposalBytes {
+		l.buffer = nil
+	}
+	if err != nil {
+		l.publisher.Unwatch(err)
+		l.overlay.DiscardAfter(l.position.GetSequence())
+		return false
+	}
+	l.position = proposal.position
+	return true
+}
+
+func convertProposalError(shard uint32, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, multiraft.ErrOverloaded):
+		return status.Errorf(codes.ResourceExhausted, "shard=%d: %v", shard, err)
+	default:
+		return status.Errorf(codes.Unavailable, "shard=%d: %v", shard, err)
+	}
+}

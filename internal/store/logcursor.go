@@ -1,0 +1,157 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/store/follow"
+	"github.com/tessaly/registry/internal/store/storepb"
+)
+
+// logReadBytes bounds one read of the Raft log, unless a single proposal is larger.
+const logReadBytes = 1 << 20
+
+// errTruncated reports that a committed entry is no longer in the replica's log.
+var errTruncated = errors.New("entry is no longer in the log")
+
+// logCursor reads a replica's history by sequence from its Raft log. It is not safe for concurrent use.
+type logCursor struct {
+	replica *replica
+	// sequence is the next entry to return, and index the next Raft entry to read.
+	sequence uint64
+	index    uint64
+}
+
+// readNext returns the next consecutive encoded entries, or none if the next one has not committed yet.
+func (c *logCursor) readNext() ([][]byte, error) {
+	r := c.replica
+	committed := r.committed.Load()
+	if c.sequence > committed.GetPosition().GetSequence() {
+		return nil, nil
+	}
+	var err error
+	if c.index < r.getFirstIndex() {
+		if c.index, _, err = r.findProposal(committed, 0, c.sequence); err != nil {
+			return nil, err
+		}
+	}
+	var entries [][]byte
+	for len(entries) == 0 {
+		if c.index > committed.GetIndex() {
+			return nil, c.buildTruncatedError()
+		}
+		raftEntries, err := r.raft.ReadEntries(c.index, committed.GetIndex()+1, logReadBytes)
+		if errors.Is(err, multiraft.ErrCompacted) {
+			return nil, c.buildTruncatedError()
+		} else if err != nil {
+			return nil, fmt.Errorf("read log: shard=%d index=%d: %w", r.shard, c.index, err)
+		}
+		for _, raftEntry := range raftEntries {
+			if entries, err = c.appendEntries(entries, committed, raftEntry); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return entries, nil
+}
+
+// appendEntries appends the entries of raftEntry from c.sequence on, and advances the cursor past it.
+func (c *logCursor) appendEntries(entries [][]byte, committed *storepb.AppliedState, raftEntry multiraft.Entry) ([][]byte, error) {
+	proposal, err := decodeAppliedProposal(committed, raftEntry)
+	if err != nil {
+		return nil, err
+	}
+	if proposal.GetFirstSequence() > c.sequence {
+		return nil, c.buildTruncatedError()
+	}
+	unread := proposal.GetEntries()[min(c.sequence-proposal.GetFirstSequence(), uint64(len(proposal.GetEntries()))):]
+	c.sequence, c.index = c.sequence+uint64(len(unread)), raftEntry.Index+1
+	return append(entries, unread...), nil
+}
+
+func (c *logCursor) buildTruncatedError() error {
+	return fmt.Errorf("shard=%d sequence=%d: %w", c.replica.shard, c.sequence, errTruncated)
+}
+
+// decodeAppliedProposal returns nil if raftEntry is not a proposal or was skipped.
+func decodeAppliedProposal(committed *storepb.AppliedState, raftEntry multiraft.Entry) (*storepb.Proposal, error) {
+	if _, isSkipped := slices.BinarySearch(committed.GetSkippedIndexes(), raftEntry.Index); isSkipped || len(raftEntry.Data) == 0 {
+		return nil, nil
+	}
+	return decodeProposal(raftEntry.Data)
+}
+
+// getFirstIndex returns the lowest Raft index that may be read. It is at least 1.
+func (r *replica) getFirstIndex() uint64 { return max(r.raft.FirstIndex(), r.snapshotIndex.Load()+1) }
+
+// findProposal returns the Raft index and first sequence of the first retained proposal, at lowIndex or
+// later, that holds sequence or a later entry. If there is none, it returns the values after committed.
+func (r *replica) findProposal(committed *storepb.AppliedState, lowIndex, sequence uint64) (index, firstSequence uint64, err error) {
+	index, firstSequence = committed.GetIndex()+1, committed.GetPosition().GetSequence()+1
+	for low, high := max(lowIndex, r.getFirstIndex()), index; low < high; {
+		middle := low + (high-low)/2
+		foundIndex, proposal, err := r.readFirstProposal(committed, middle, high)
+		switch {
+		case errors.Is(err, multiraft.ErrCompacted):
+			low = middle + 1
+		case err != nil:
+			return 0, 0, fmt.Errorf("search log: shard=%d index=%d: %w", r.shard, middle, err)
+		case proposal == nil:
+			high = middle
+		case proposal.GetFirstSequence()+uint64(len(proposal.GetEntries())) <= sequence:
+			low = foundIndex + 1
+		default:
+			index, firstSequence, high = foundIndex, proposal.GetFirstSequence(), middle
+		}
+	}
+	return index, firstSequence, nil
+}
+
+// readFirstProposal returns the first applied proposal in [first, end) with its index, or nil.
+func (r *replica) readFirstProposal(committed *storepb.AppliedState, first, end uint64) (uint64, *storepb.Proposal, error) {
+	for index := first; index < end; index++ {
+		raftEntries, err := r.raft.ReadEntries(index, index+1, 0)
+		if err != nil {
+			return 0, nil, err
+		}
+		if proposal, err := decodeAppliedProposal(committed, raftEntries[0]); proposal != nil || err != nil {
+			return index, proposal, err
+		}
+	}
+	return 0, nil, nil
+}
+
+// findFirstSequence returns the oldest sequence that a logCursor can return.
+func (r *replica) findFirstSequence() (uint64, error) {
+	committed := r.committed.Load()
+	_, proposal, err := r.readFirstProposal(committed, r.getFirstIndex(), committed.GetIndex()+1)
+	if proposal != nil {
+		return proposal.GetFirstSequence(), nil
+	}
+	if err != nil && !errors.Is(err, multiraft.ErrCompacted) {
+		return 0, fmt.Errorf("read log: shard=%d: %w", r.shard, err)
+	}
+	_, sequence, err := r.findProposal(committed, 0, 0)
+	return sequence, err
+}
+
+// newLogReader is follow.Term.NewLogReader.
+func (r *replica) newLogReader(firstSequence uint64) follow.LogReader {
+	cursor := &logCursor{replica: r, sequence: firstSequence}
+	return func() ([]*logentry.Entry, error) {
+		encoded, err := cursor.readNext()
+		if err != nil {
+			return nil, err
+		}
+		entries := make([]*logentry.Entry, len(encoded))
+		for index := range encoded {
+			if entries[index], err = logentry.Decode(encoded[index]); err != nil {
+				return nil, err
+			}
+		}
+		return entries, nil
+	}
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/topology"
+)
+
+// The defaults of the Options fields with the same names.
+const (
+	DefaultCacheBytes    = 512 << 20
+	DefaultMemTableBytes = 64 << 20
+	DefaultFlushInterval = 30 * time.Second
+	// DefaultBacklogBudgetBytes holds 30 minutes of 6,000 writes per second with 3 KB documents.
+	DefaultBacklogBudgetBytes = 32 << 30
+)
+
+// Options configures a Store. The fields through Raft are required.
+type Options struct {
+	// DataDirectory gets the file store_id and the subdirectories raft and state.
+	DataDirectory string
+	// ClusterID starts each shard's hash chain. It is the one in the node's certificate.
+	ClusterID string
+	Topology  *topology.Cache
+	// IdentifyCaller is pki.Credentials.IdentifyCaller. It names the vault copy of an acknowledgement.
+	IdentifyCaller func(ctx context.Context) (pki.Identity, error)
+	// OpenMetadataStateMachine is multiraft.Options.OpenStateMachine for MetadataGroup.
+	OpenMetadataStateMachine func(replica *multiraft.Replica) (multiraft.StateMachine, error)
+	// Raft configures the host. Open sets its StoreID, Directory, OpenStateMachine, FS, Logger and Metrics.
+	Raft multiraft.Options
+
+	Limits registry.Limits
+	// Lease configures the leases that the store grants. The zero value grants none.
+	Lease freshness.LeaderConfig
+	// ArchiveCopyCount is the number of vault copies that must acknowledge an entry before the log may
+	// discard it: 2 with a vault, and 0 without one.
+	ArchiveCopyCount int
+	// BacklogBudgetBytes bounds the log that is kept for the vault. Low free disk space lowers it.
+	BacklogBudgetBytes int64
+	// CacheBytes is the size of the block cache. Up to four memtables of MemTableBytes are taken from it.
+	CacheBytes    int64
+	MemTableBytes int64
+	// FlushInterval bounds how much log a restart applies again, and how long truncation waits for a flush.
+	FlushInterval time.Duration
+	// FS holds DataDirectory. The default is vfs.Default.
+	FS      vfs.FS
+	Clock   *clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// normalize validates the options and fills in defaults.
+func (o *Options) normalize() error {
+	if o.DataDirectory == "" || o.ClusterID == "" || o.Topology == nil || o.IdentifyCaller == nil || o.OpenMetadataStateMachine == nil {
+		return errors.New("options DataDirectory, ClusterID, Topology, IdentifyCaller and OpenMetadataStateMachine are required")
+	}
+	if min(int64(o.ArchiveCopyCount), o.BacklogBudgetBytes, o.CacheBytes, o.MemTableBytes, int64(o.FlushInterval)) < 0 {
+		return fmt.Errorf("archive_copy_count=%d backlog_budget_bytes=%d cache_bytes=%d memtable_bytes=%d flush_interval=%s, expected none to be negative",
+			o.ArchiveCopyCount, o.BacklogBudgetBytes, o.CacheBytes, o.MemTableBytes, o.FlushInterval)
+	}
+	o.BacklogBudgetBytes = cmp.Or(o.BacklogBudgetBytes, DefaultBacklogBudgetBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
+	o.MemTableBytes = cmp.Or(o.MemTableBytes, DefaultMemTableBytes)
+	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
+	o.Clock = cmp.Or(o.Clock, new(clock.Clock))
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	return nil
+}

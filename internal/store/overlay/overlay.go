@@ -1,0 +1,80 @@
+// Package overlay lets a shard leader read its proposed but unapplied entries on top of the applied rows.
+package overlay
+
+import (
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+// Overlay holds consecutive in-flight entries. The zero value is empty. It is not safe for concurrent use.
+type Overlay struct {
+	entries   []sizedEntry
+	byteCount int
+	// rows holds the newest in-flight put or delete of each key.
+	rows map[string]*logentry.Mutation
+}
+
+type sizedEntry struct {
+	entry     *logentry.Entry
+	byteCount int
+}
+
+// ByteCount returns the sum of the sizes given to Add for the entries that are still held.
+func (o *Overlay) ByteCount() int { return o.byteCount }
+
+// Add makes an entry visible. The entry must not change afterwards.
+func (o *Overlay) Add(entry *logentry.Entry, byteCount int) {
+	if o.rows == nil {
+		o.rows = make(map[string]*logentry.Mutation, len(entry.GetMutations()))
+	}
+	o.entries = append(o.entries, sizedEntry{entry, byteCount})
+	o.byteCount += byteCount
+	for _, mutation := range entry.GetMutations() {
+		if mutation.GetType() != logentry.MutationType_MUTATION_TYPE_DELETE_RANGE {
+			o.rows[string(mutation.GetKey())] = mutation
+		}
+	}
+}
+
+// RemoveApplied drops the entries through sequence. Every base passed to NewReader afterwards must
+// contain them.
+func (o *Overlay) RemoveApplied(sequence uint64) {
+	for len(o.entries) > 0 && o.entries[0].entry.GetSequence() <= sequence {
+		for _, mutation := range o.entries[0].entry.GetMutations() {
+			if o.rows[string(mutation.GetKey())] == mutation {
+				delete(o.rows, string(mutation.GetKey()))
+			}
+		}
+		o.byteCount -= o.entries[0].byteCount
+		o.entries[0] = sizedEntry{}
+		o.entries = o.entries[1:]
+	}
+}
+
+// DiscardAfter drops the entries above sequence, which never entered the log.
+func (o *Overlay) DiscardAfter(sequence uint64) {
+	entries := o.entries
+	*o = Overlay{}
+	for _, held := range entries {
+		if held.entry.GetSequence() <= sequence {
+			o.Add(held.entry, held.byteCount)
+		}
+	}
+}
+
+// NewReader returns a reader whose Get sees the overlay's puts and deletes, including later ones, on top
+// of base, which may already contain any prefix of the entries. As registry.Reader permits, Scan and
+// range deletions reflect base only.
+func (o *Overlay) NewReader(base registry.Reader) registry.Reader { return reader{base, o} }
+
+type reader struct {
+	registry.Reader
+	overlay *Overlay
+}
+
+func (r reader) Get(key []byte) (value []byte, found bool, err error) {
+	if row, isInFlight := r.overlay.rows[string(key)]; isInFlight {
+		return row.GetValue(), row.GetType() == logentry.MutationType_MUTATION_TYPE_PUT, nil
+	}
+	return r.Reader.Get(key)
+}

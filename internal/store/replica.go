@@ -1,0 +1,181 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/store/statedb"
+	"github.com/tessaly/registry/internal/store/storepb"
+)
+
+// replica is the multiraft.StateMachine of one shard. It handles a committed entry in two stages. Apply
+// verifies the hash chain and publishes the entry to the gateways, and the applier writes it to the state
+// database later. A stalled database therefore delays no release until the applier's queue is full.
+type replica struct {
+	store  *Store
+	shard  uint32
+	raft   *multiraft.Replica
+	logger *slog.Logger
+
+	initialRaftState multiraft.AppliedState
+	// committed is the state after the first stage. The values that it points to never change.
+	committed atomic.Pointer[storepb.AppliedState]
+	applier   *applier
+	// leader is set while this store leads the shard and has applied the inherited log.
+	leader atomic.Pointer[leader]
+
+	// snapshotIndex is the index of the last snapshot installed by this process.
+	snapshotIndex          atomic.Uint64
+	installedSnapshotCount atomic.Uint64
+	retention              retention
+
+	// Only the group's goroutine uses the remaining fields. ledTerm is zero unless the store leads.
+	ledTerm      uint64
+	electionTime time.Duration
+	// stopLeader ends the goroutine of the led term and waits for it. It is nil if there is none.
+	stopLeader func()
+}
+
+func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica, error) {
+	r := &replica{store: store, shard: shard, raft: raft, logger: store.options.Logger.With("shard", shard)}
+	state, err := store.db.ReadAppliedState(shard)
+	if errors.Is(err, statedb.ErrShardNotFound) {
+		state, err = &storepb.AppliedState{Position: logentry.GenesisPosition(store.options.ClusterID, shard)}, nil
+	} else if err == nil {
+		err = r.initialRaftState.UnmarshalBinary(state.GetRaftState())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open replica: shard=%d: %w", shard, err)
+	}
+	r.committed.Store(state)
+	r.applier = startApplier(store, shard, state)
+	return r, nil
+}
+
+// canServe reports whether the replica has state that is known not to be an older copy.
+func (r *replica) canServe() bool {
+	return r.applier.applied.get().GetIndex() > 0 && r.raft.IsVerified()
+}
+
+// AppliedState implements multiraft.StateMachine.
+func (r *replica) AppliedState() multiraft.AppliedState { return r.initialRaftState }
+
+// Apply implements multiraft.StateMachine.
+func (r *replica) Apply(raftEntries []multiraft.Entry, raftState multiraft.AppliedState) error {
+	var entries []*logentry.Entry
+	for _, raftEntry := range raftEntries {
+		accepted, err := r.commitEntry(raftEntry)
+		if err != nil {
+			return fmt.Errorf("apply: shard=%d index=%d: %w", r.shard, raftEntry.Index, err)
+		}
+		entries = append(entries, accepted...)
+	}
+	state, err := r.buildAppliedState(raftState, r.committed.Load().GetPosition())
+	if err != nil {
+		return err
+	}
+	if r.ledTerm != 0 && r.ledTerm == raftState.Term && r.stopLeader == nil {
+		r.startLeader(raftState.Index)
+	}
+	return r.applier.enqueueWrite(entries, state)
+}
+
+// commitEntry is the first stage for one Raft entry. It returns the entries that extend the history.
+func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, error) {
+	previous := r.committed.Load()
+	next := &storepb.AppliedState{Index: raftEntry.Index, Position: previous.GetPosition(), SkippedIndexes: previous.GetSkippedIndexes()}
+	if len(raftEntry.Data) == 0 {
+		r.committed.Store(next)
+		return nil, nil
+	}
+	running := r.leader.Load()
+	entries, position, err := followProposal(previous.GetPosition(), raftEntry.Term, raftEntry.Data)
+	switch {
+	case err == nil:
+		next.Position = position
+	case errors.Is(err, errTermMismatch), errors.Is(err, logentry.ErrChainMismatch) && running == nil:
+		r.logger.Warn("skipped proposal", "index", raftEntry.Index, "error", err)
+		r.store.metrics.skippedProposals.Inc()
+		next.SkippedIndexes = append(slices.Clone(next.GetSkippedIndexes()), raftEntry.Index)
+	default:
+		// A running leader whose own proposal breaks the chain has wrong in-flight state, and must stop.
+		return nil, err
+	}
+	r.committed.Store(next)
+	if running != nil && len(entries) > 0 {
+		running.publisher.Commit(entries, position)
+	}
+	return entries, nil
+}
+
+func (r *replica) buildAppliedState(raftState multiraft.AppliedState, position *logentry.Position) (*storepb.AppliedState, error) {
+	encoded, err := raftState.MarshalBinary()
+	if err != nil {
+		return nil, fmt.Errorf("encode Raft state: shard=%d index=%d: %w", r.shard, raftState.Index, err)
+	}
+	skipped := r.committed.Load().GetSkippedIndexes()
+	if len(skipped) > 0 {
+		truncatedCount, _ := slices.BinarySearch(skipped, r.raft.FirstIndex())
+		skipped = skipped[truncatedCount:]
+	}
+	return &storepb.AppliedState{Index: raftState.Index, RaftState: encoded, Position: position, SkippedIndexes: skipped}, nil
+}
+
+// ObserveLeadership implements multiraft.StateMachine.
+func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
+	if leadership.IsLeader && leadership.Term == r.ledTerm {
+		return
+	}
+	r.endTerm()
+	if leadership.IsLeader {
+		r.ledTerm, r.electionTime = leadership.Term, r.store.options.Clock.Monotonic()
+	}
+}
+
+// startLeader runs the led term once the applier has reached index, the first of that term or a later one.
+func (r *replica) startLeader(index uint64) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	r.stopLeader = func() {
+		cancel()
+		<-done
+	}
+	term, electionTime := r.ledTerm, r.electionTime
+	go func() {
+		defer close(done)
+		if r.applier.applied.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetIndex() >= index }) != nil {
+			return
+		}
+		if err := r.runLeader(ctx, term, electionTime); err != nil {
+			r.store.stop(fmt.Errorf("lead shard=%d term=%d: %w", r.shard, term, err))
+		}
+	}()
+}
+
+func (r *replica) endTerm() {
+	if r.stopLeader != nil {
+		r.stopLeader()
+	}
+	r.ledTerm, r.stopLeader = 0, nil
+}
+
+// TruncatableIndex implements multiraft.StateMachine.
+func (r *replica) TruncatableIndex() uint64 { return r.retention.truncatableIndex.Load() }
+
+// Close implements multiraft.StateMachine. Entries that are still queued stay in the Raft log.
+func (r *replica) Close() error {
+	r.store.removeReplica(r.shard)
+	r.endTerm()
+	r.applier.stop()
+	return nil
+}
+
+// Destroy implements multiraft.StateMachine.
+func (r *replica) Destroy() error { return errors.Join(r.Close(), r.store.db.RemoveShard(r.shard)) }

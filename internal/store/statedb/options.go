@@ -1,0 +1,77 @@
+package statedb
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// separatedValueBytes is the size from which a value goes to a blob file, where compactions of the
+	// keys around it do not rewrite it.
+	separatedValueBytes = 512
+	bloomBitsPerKey     = 10
+	maxCompactionCount  = 8
+)
+
+func buildPebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS:                          options.FS,
+		Logger:                      pebbleLogger{options.Logger},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   options.CacheBytes,
+		MemTableSize:                uint64(options.MemTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       24,
+		LBaseMaxBytes:               256 << 20,
+		MaxOpenFiles:                10_000,
+		CompactionConcurrencyRange: func() (lower, upper int) {
+			return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
+		},
+	}
+	result.TargetFileSizes[0] = 16 << 20
+	for level := range result.Levels {
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		result.Levels[level].IndexBlockSize = 256 << 10
+		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	}
+	// Flushes write the blob files, whose documents are already compressed.
+	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           separatedValueBytes,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     5 * time.Minute,
+			TargetGarbageRatio:    0.2,
+		}
+	}
+	// Pebble records a flushable ingestion in its write-ahead log only, so a crash would lose it.
+	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	result.EnsureDefaults()
+	return result
+}
+
+// pebbleLogger adapts slog to pebble.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.log(slog.LevelDebug, format, args) }
+
+func (l pebbleLogger) Errorf(format string, args ...any) { l.log(slog.LevelError, format, args) }
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	panic("state database failed: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) log(level slog.Level, format string, args []any) {
+	l.logger.Log(context.Background(), level, "state database event", "detail", fmt.Sprintf(format, args...))
+}

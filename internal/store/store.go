@@ -1,0 +1,241 @@
+// Package store holds a node's shard replicas. It is the state machine of their Raft groups, evaluates
+// writes for the shards that it leads, and serves gateways and the vault. docs/storage.md describes it.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store/follow"
+	"github.com/tessaly/registry/internal/store/statedb"
+	"github.com/tessaly/registry/internal/token"
+)
+
+const (
+	// maxOpenViews bounds the concurrent reads, validity snapshots and images of a store.
+	maxOpenViews = 2048
+	// maintenanceInterval is the period of flush checks, truncation limits and bucket eviction.
+	maintenanceInterval = time.Second
+)
+
+var errStopped = errors.New("store is shutting down")
+
+// MetadataGroup is the Raft group that holds the cluster's membership.
+const MetadataGroup = 0
+
+// GetGroup returns the Raft group of a shard.
+func GetGroup(shard uint32) uint32 { return shard + 1 }
+
+// Store is safe for concurrent use.
+type Store struct {
+	options Options
+	id      uint64
+	db      *statedb.DB
+	host    *multiraft.Host
+	hub     *follow.Hub
+	metrics *metrics
+
+	archive           archiveAcknowledgements
+	revocationLimiter revocationLimiter
+	// admittedBytes is the size of the requests that wait for evaluation or release, over all shards.
+	admittedBytes atomic.Int64
+	// applyQueueBytes bounds the committed entries that wait for the state database, over all shards.
+	applyQueueBytes *semaphore.Weighted
+	openViews       *semaphore.Weighted
+	applyDelay      observable[time.Duration]
+
+	// running ends when the store shuts down or fails. stop gives the cause.
+	running context.Context
+	stop    context.CancelCauseFunc
+
+	mutex    sync.RWMutex
+	replicas map[uint32]*replica
+}
+
+// Open opens or creates the data directory, which it locks, and recovers the replicas in it. An error
+// that wraps multiraft.ErrCorrupt means that the directory must be replaced with an empty one.
+func Open(options Options) (*Store, error) {
+	if err := options.normalize(); err != nil {
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	db, err := statedb.Open(statedb.Options{
+		Directory:     options.FS.PathJoin(options.DataDirectory, stateDirectoryName),
+		FS:            options.FS,
+		CacheBytes:    options.CacheBytes,
+		MemTableBytes: options.MemTableBytes,
+		Logger:        options.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		options:         options,
+		db:              db,
+		metrics:         newMetrics(options.Metrics),
+		applyQueueBytes: semaphore.NewWeighted(maxApplyQueueBytes),
+		openViews:       semaphore.NewWeighted(maxOpenViews),
+		replicas:        make(map[uint32]*replica),
+	}
+	s.running, s.stop = context.WithCancelCause(context.Background())
+	if err := s.openHost(); err != nil {
+		s.stop(err)
+		return nil, errors.Join(fmt.Errorf("open store: data_directory=%s: %w", options.DataDirectory, err), db.Close())
+	}
+	s.hub = follow.NewHub(follow.Options{
+		Lease:             options.Lease,
+		Clock:             options.Clock,
+		Logger:            options.Logger,
+		ConfirmLeadership: s.host.ConfirmLeadership,
+	})
+	if options.Metrics != nil {
+		options.Metrics.MustRegister(statusCollector{s})
+	}
+	return s, nil
+}
+
+func (s *Store) openHost() (err error) {
+	if s.id, err = loadStoreID(s.options.FS, s.options.DataDirectory); err != nil {
+		return err
+	}
+	options := s.options.Raft
+	options.StoreID, options.OpenStateMachine = s.id, s.openStateMachine
+	options.FS, options.Directory = s.options.FS, s.options.FS.PathJoin(s.options.DataDirectory, raftDirectoryName)
+	options.Logger, options.Metrics = s.options.Logger, s.options.Metrics
+	s.host, err = multiraft.Open(options)
+	return err
+}
+
+func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachine, error) {
+	if raft.Group() == MetadataGroup {
+		return s.options.OpenMetadataStateMachine(raft)
+	}
+	shard := raft.Group() - GetGroup(0)
+	if shard >= token.MaxShardCount {
+		return nil, fmt.Errorf("open state machine: group=%d, expected at most %d", raft.Group(), GetGroup(token.MaxShardCount-1))
+	}
+	opened, err := openReplica(s, shard, raft)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replicas[shard] = opened
+	return opened, nil
+}
+
+// ID returns the random ID of the data directory, which is the store's Raft ID in every group.
+func (s *Store) ID() uint64 { return s.id }
+
+// Host returns the Raft host, for creating and moving replicas. The store runs and closes it.
+func (s *Store) Host() *multiraft.Host { return s.host }
+
+// RegisterServices adds the Raft, shard and feed services to the node listener's server, which
+// authorizes their callers.
+func (s *Store) RegisterServices(server grpc.ServiceRegistrar) {
+	s.host.RegisterServices(server)
+	nodepb.RegisterShardServiceServer(server, &shardService{store: s})
+	nodepb.RegisterFeedServiceServer(server, &feedService{store: s})
+}
+
+// Run operates the replicas until ctx ends (nil) or the store fails. It is called once.
+func (s *Store) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { s.stop(errStopped) })()
+	var group sync.WaitGroup
+	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
+	s.stop(s.runMaintenance())
+	group.Wait()
+	if cause := context.Cause(s.running); !errors.Is(cause, errStopped) {
+		return cause
+	}
+	return nil
+}
+
+// runMaintenance flushes the state database and advances the log truncation limits.
+func (s *Store) runMaintenance() error {
+	ticker := time.NewTicker(min(maintenanceInterval, s.options.FlushInterval))
+	defer ticker.Stop()
+	for lastFlushTime := s.options.Clock.Monotonic(); ; {
+		select {
+		case <-s.running.Done():
+			return errStopped
+		case <-ticker.C:
+		}
+		now := s.options.Clock.Monotonic()
+		if now-lastFlushTime >= s.options.FlushInterval {
+			if err := s.db.Flush(); err != nil {
+				return err
+			}
+			lastFlushTime = now
+		}
+		s.advanceTruncationLimits()
+		s.revocationLimiter.evictFullBuckets(now)
+	}
+}
+
+// Close flushes and closes the store. It is called once, after Run has returned, if Run was called. It
+// waits for the calls that stream rows, so the gRPC server must be stopped first.
+func (s *Store) Close() error {
+	s.stop(errStopped)
+	return errors.Join(s.host.Close(), s.openViews.Acquire(context.Background(), maxOpenViews), s.db.Close())
+}
+
+// SetApplyDelay makes committed entries reach the state database delay after their commit. Replication,
+// votes and the validity stream are not delayed. It is a fault injection hook.
+func (s *Store) SetApplyDelay(delay time.Duration) { s.applyDelay.set(delay) }
+
+func (s *Store) listReplicas() []*replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	replicas := make([]*replica, 0, len(s.replicas))
+	for _, shard := range slices.Sorted(maps.Keys(s.replicas)) {
+		replicas = append(replicas, s.replicas[shard])
+	}
+	return replicas
+}
+
+func (s *Store) removeReplica(shard uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.replicas, shard)
+}
+
+// findReplica returns the shard's replica if it may serve, and otherwise an UNAVAILABLE error.
+func (s *Store) findReplica(shard uint32) (*replica, error) {
+	s.mutex.RLock()
+	found := s.replicas[shard]
+	s.mutex.RUnlock()
+	if found == nil || !found.canServe() {
+		return nil, status.Errorf(codes.Unavailable, "shard=%d has no initialized and verified replica on this store", shard)
+	}
+	return found, nil
+}
+
+// findLeader returns the shard's running leader, or an UNAVAILABLE error.
+func (s *Store) findLeader(shard uint32) (*leader, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if found := s.replicas[shard]; found != nil {
+		if running := found.leader.Load(); running != nil {
+			return running, nil
+		}
+	}
+	return nil, buildNotLeaderError(shard)
+}
+
+func buildNotLeaderError(shard uint32) error {
+	return status.Errorf(codes.Unavailable, "shard=%d is not led by this store", shard)
+}
