@@ -71,6 +71,11 @@ func (r *replica) AppliedState() multiraft.AppliedState { return r.initialRaftSt
 func (r *replica) Apply(raftEntries []multiraft.Entry, raftState multiraft.AppliedState) error {
 	var entries []*logentry.Entry
 	for _, raftEntry := range raftEntries {
+		if raftEntry.Term > r.ledTerm {
+			// The report of the new term may come later. An old leader does not know the leases of a newer
+			// one, so it must never release that one's entries.
+			r.endTerm()
+		}
 		accepted, err := r.commitEntry(raftEntry)
 		if err != nil {
 			return fmt.Errorf("apply: shard=%d index=%d: %w", r.shard, raftEntry.Index, err)
