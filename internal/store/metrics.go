@@ -16,10 +16,9 @@ const metricPrefix = "tessaly_store_"
 
 // metrics holds what the store counts as it happens.
 type metrics struct {
-	taskDurations      [priorityCount]prometheus.Observer
-	taskRefusals       [priorityCount]prometheus.Counter
-	skippedProposals   prometheus.Counter
-	backlogBudgetBytes prometheus.Gauge
+	taskDurations    [priorityCount]prometheus.Observer
+	taskRefusals     [priorityCount]prometheus.Counter
+	skippedProposals prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,9 +34,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	result := &metrics{
 		skippedProposals: factory.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "skipped_proposals_total", Help: "Committed proposals that did not extend the hash chain.",
-		}),
-		backlogBudgetBytes: factory.NewGauge(prometheus.GaugeOpts{
-			Name: metricPrefix + "backlog_budget_bytes", Help: "Log that may be kept for the vault, given the free disk space.",
 		}),
 	}
 	for priority := range priorityCount {
@@ -69,7 +65,8 @@ func newShardGauge(name, help string, read func(ShardStatus) float64) gauge[Shar
 type storeSample struct {
 	Status
 	statedb.Statistics
-	admittedBytes int64
+	admittedBytes      int64
+	backlogBudgetBytes int64
 }
 
 func newStoreGauge(name, help string, read func(storeSample) float64) gauge[storeSample] {
@@ -89,6 +86,7 @@ var shardGauges = []gauge[ShardStatus]{
 var storeGauges = []gauge[storeSample]{
 	newStoreGauge("gateways", "Open Follow streams.", func(s storeSample) float64 { return float64(s.GatewayCount) }),
 	newStoreGauge("admitted_bytes", "Writes that wait for evaluation or release.", func(s storeSample) float64 { return float64(s.admittedBytes) }),
+	newStoreGauge("backlog_budget_bytes", "Log that may be kept for the vault.", func(s storeSample) float64 { return float64(s.backlogBudgetBytes) }),
 	newStoreGauge("state_disk_bytes", "Disk space of the state database.", func(s storeSample) float64 { return float64(s.DiskBytes) }),
 	newStoreGauge("state_compaction_debt_bytes", "Compaction work that is due.", func(s storeSample) float64 { return float64(s.CompactionDebtBytes) }),
 	newStoreGauge("state_read_amplification", "Sorted runs that a look-up may consult.", func(s storeSample) float64 { return float64(s.ReadAmplification) }),
@@ -112,7 +110,7 @@ func (c statusCollector) Collect(samples chan<- prometheus.Metric) {
 		return
 	}
 	defer c.store.openViews.Release(1)
-	sample := storeSample{c.store.Status(), c.store.db.GetStatistics(), c.store.admittedBytes.Load()}
+	sample := storeSample{c.store.Status(), c.store.db.GetStatistics(), c.store.admittedBytes.Load(), c.store.backlogBudgetBytes.Load()}
 	for _, metric := range storeGauges {
 		samples <- prometheus.MustNewConstMetric(metric.description, prometheus.GaugeValue, metric.read(sample))
 	}

@@ -69,6 +69,19 @@ type retention struct {
 	archivedSequence uint64
 }
 
+// HasUnarchivedLog reports whether the shard's replica keeps entries for the vault that are within the
+// backlog budget. Removing the replica would discard them.
+func (s *Store) HasUnarchivedLog(shard uint32) bool {
+	found := s.getReplica(shard)
+	if found == nil || s.options.ArchiveCopyCount == 0 {
+		return false
+	}
+	committed := found.committed.Load()
+	firstIndex := max(found.getFirstIndex(), found.raft.FindRetentionIndex(s.backlogBudgetBytes.Load())+1)
+	return firstIndex <= committed.GetIndex() &&
+		s.archive.findArchivedSequence(shard, s.options.ArchiveCopyCount) < committed.GetPosition().GetSequence()
+}
+
 // advanceTruncationLimits updates every replica's limit. After an error the log is kept for longer.
 func (s *Store) advanceTruncationLimits() {
 	budgetBytes, err := s.computeBacklogBudget(s.host.Status().LogBytes)
@@ -76,7 +89,7 @@ func (s *Store) advanceTruncationLimits() {
 		s.options.Logger.Error("backlog budget ignores the free disk space", "error", err)
 		budgetBytes = s.options.BacklogBudgetBytes
 	}
-	s.metrics.backlogBudgetBytes.Set(float64(budgetBytes))
+	s.backlogBudgetBytes.Store(budgetBytes)
 	for _, replica := range s.listReplicas() {
 		if err := replica.advanceTruncationLimit(budgetBytes); err != nil && s.running.Err() == nil {
 			replica.logger.Error("truncation limit did not advance", "error", err)

@@ -24,7 +24,6 @@ type ShardStatus struct {
 	// ReleasedSequence is zero unless Leading.
 	ReleasedSequence uint64
 	// ArchivedSequence is what Options.ArchiveCopyCount vault copies have acknowledged to this process.
-	// Removing a replica discards its log, including the entries after that sequence.
 	ArchivedSequence uint64
 	// BacklogBytes estimates the retained log after ArchivedSequence. It is zero without a vault.
 	BacklogBytes int64

@@ -51,6 +51,8 @@ type Store struct {
 
 	archive           archiveAcknowledgements
 	revocationLimiter revocationLimiter
+	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
+	backlogBudgetBytes atomic.Int64
 	// admittedBytes is the size of the requests that wait for evaluation or release, over all shards.
 	admittedBytes atomic.Int64
 	// applyQueueBytes bounds the committed entries that wait for the state database, over all shards.
@@ -90,6 +92,7 @@ func Open(options Options) (*Store, error) {
 		openViews:       semaphore.NewWeighted(maxOpenViews),
 		replicas:        make(map[uint32]*replica),
 	}
+	s.backlogBudgetBytes.Store(options.BacklogBudgetBytes)
 	s.running, s.stop = context.WithCancelCause(context.Background())
 	if err := s.openHost(); err != nil {
 		s.stop(err)
@@ -213,11 +216,16 @@ func (s *Store) removeReplica(shard uint32) {
 	delete(s.replicas, shard)
 }
 
+// getReplica returns nil if the store has no replica of the shard.
+func (s *Store) getReplica(shard uint32) *replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.replicas[shard]
+}
+
 // findReplica returns the shard's replica if it may serve, and otherwise an UNAVAILABLE error.
 func (s *Store) findReplica(shard uint32) (*replica, error) {
-	s.mutex.RLock()
-	found := s.replicas[shard]
-	s.mutex.RUnlock()
+	found := s.getReplica(shard)
 	if found == nil || !found.canServe() {
 		return nil, status.Errorf(codes.Unavailable, "shard=%d has no initialized and verified replica on this store", shard)
 	}
@@ -226,9 +234,7 @@ func (s *Store) findReplica(shard uint32) (*replica, error) {
 
 // findLeader returns the shard's running leader, or an UNAVAILABLE error.
 func (s *Store) findLeader(shard uint32) (*leader, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if found := s.replicas[shard]; found != nil {
+	if found := s.getReplica(shard); found != nil {
 		if running := found.leader.Load(); running != nil {
 			return running, nil
 		}
