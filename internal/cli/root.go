@@ -69,6 +69,7 @@ Exit codes:
 		newAccountCommand(app),
 		newTokenCommand(app),
 		newDevCommand(app),
+		newBenchCommand(app),
 	)
 	prepareCommands(app, root)
 	return root

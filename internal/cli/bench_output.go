@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessaly/registry/internal/loadgen/benchmark"
+)
+
+// benchOutput selects the optional parts of a JSON report.
+type benchOutput struct {
+	includeTimeSeries bool
+	includeSamples    bool
+}
+
+func (o *benchOutput) registerFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&o.includeTimeSeries, "time-series", false, "add the figures of each second to the JSON report")
+	command.Flags().BoolVar(&o.includeSamples, "samples", false, "add the histograms that 'bench merge' needs (the default with several workers)")
+}
+
+// printBenchReport returns an error if any answer was wrong.
+func printBenchReport(app *application, report *benchmark.Report, output benchOutput) error {
+	if !output.includeTimeSeries {
+		report.TimeSeries = nil
+	}
+	if !output.includeSamples {
+		report.Samples = nil
+	}
+	for _, example := range report.FailureExamples {
+		app.printProgress("failed %s", example)
+	}
+	for _, example := range report.WrongExamples {
+		app.printProgress("wrong answer %s", example)
+	}
+	if err := app.printResult(report, func(output io.Writer) { printFields(output, buildBenchFields(report)...) }); err != nil {
+		return err
+	}
+	if report.WrongCount > 0 {
+		return withExitCode(exitFailure, fmt.Errorf("verification failed: wrong_count=%d, expected 0", report.WrongCount))
+	}
+	return nil
+}
+
+func buildBenchFields(report *benchmark.Report) []field {
+	var fields []field
+	add := func(name, format string, args ...any) {
+		fields = append(fields, field{name, fmt.Sprintf(format, args...)})
+	}
+	add("load", "%d accounts, %d tokens, %d s, protocol %s, %d connections, %s path",
+		report.AccountCount, report.TokenCount, report.DurationSeconds, report.Protocol, report.ConnectionCount, report.Path)
+	if report.CheckCount > 0 {
+		add("checks", "%.0f/s, %.1f%% invalid, %.1f%% recently written", report.ChecksPerSecond, 100*report.InvalidFraction, 100*report.RecentFraction)
+		add("check latency", "%s, worst second's p99 %.2f ms", formatPercentiles(report.CheckP50, report.CheckP99, report.CheckP999), report.WorstSecondP99)
+	}
+	if report.WriteCount > 0 {
+		add("writes", "%.0f/s", report.WritesPerSecond)
+		add("write latency", "%s", formatPercentiles(report.WriteP50, report.WriteP99, report.WriteP999))
+		add("revoke latency", "%s", formatPercentiles(report.RevokeP50, report.RevokeP99, report.RevokeP999))
+	}
+	add("wrong", "%d", report.WrongCount)
+	add("failed", "%d checks, %d writes", report.FailedCheckCount, report.FailedWriteCount)
+	add("server CPU", "%.1f cores, %.1f µs per check, %.0f µs per write", report.ServerCores, report.ServerPerCheck, report.ServerPerWrite)
+	add("gateway memory", "%s", formatMemory(report.MemoryFigures))
+	add("generator", "%.1f cores, scheduling lag %s", report.GeneratorCores,
+		formatPercentiles(report.SchedulingLagP50, report.SchedulingLagP99, report.SchedulingLagP999))
+	if report.PreloadSeconds > 0 {
+		add("preload", "%.1f s", report.PreloadSeconds)
+	}
+	if fault := report.Fault; fault != nil {
+		surviving := fault.Surviving
+		add("fault", "%s, failed gateways %v", fault.Kind, fault.FailedGateways)
+		add("surviving checks", "%d failed, %s", surviving.FailedCheckCount, formatPercentiles(surviving.CheckP50, surviving.CheckP99, surviving.CheckP999))
+		add("surviving writes", "%d failed, longest stall %.0f ms, revoke p99 %.2f ms", surviving.FailedWriteCount, fault.LongestWriteStall, surviving.RevokeP99)
+		if fault.MinorityLastAnswer != nil {
+			add("minority's last answer", "after %.0f ms", *fault.MinorityLastAnswer)
+		}
+		if fault.MinorityFirstRefusal != nil {
+			add("minority's first refusal", "after %.0f ms", *fault.MinorityFirstRefusal)
+		}
+	}
+	if start := report.ColdStart; start != nil {
+		add("cold start", "%s ready in %.1f s, %s", start.Node, start.ReadySeconds, formatMemory(start.MemoryFigures))
+	}
+	return fields
+}
+
+func formatPercentiles(p50, p99, p999 float64) string {
+	return fmt.Sprintf("p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms", p50, p99, p999)
+}
+
+func formatMemory(memory benchmark.MemoryFigures) string {
+	return fmt.Sprintf("index %.0f B per token, process %.0f B per token", memory.IndexBytesPerToken, memory.ResidentBytesPerToken)
+}

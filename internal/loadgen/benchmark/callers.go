@@ -1,0 +1,139 @@
+package benchmark
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/loadgen"
+)
+
+// defaultConnectionsPerGateway applies when CallerOptions.ConnectionCount is zero.
+var defaultConnectionsPerGateway = map[Protocol]int{
+	ProtocolClient: client.DefaultStreamsPerGateway,
+	ProtocolGRPC:   8,
+	ProtocolHTTP:   512,
+}
+
+// CallerSet has one caller for each gateway that receives traffic.
+type CallerSet struct {
+	// Callers is the argument for loadgen.Start. Callers[i] checks through Gateways[i].
+	Callers  []loadgen.Caller
+	Gateways []*tessalyv1.Endpoint
+	// ConnectionCount is the total of check connections.
+	ConnectionCount int
+
+	target       *Target
+	adminAccount string
+	closers      []io.Closer
+}
+
+// OpenCallers connects the callers for a dataset. Unless options say otherwise, they authenticate with
+// a new admin token that is limited to the dataset's prefix, as an ordinary service would.
+func (t *Target) OpenCallers(ctx context.Context, dataset loadgen.Dataset, options CallerOptions) (*CallerSet, error) {
+	gateways, err := t.selectGateways(options)
+	if err != nil {
+		return nil, err
+	}
+	connectionCount := defaultConnectionsPerGateway[options.Protocol]
+	if options.ConnectionCount > 0 {
+		connectionCount = divideRoundingUp(options.ConnectionCount, len(gateways))
+	}
+	set := &CallerSet{Gateways: gateways, ConnectionCount: connectionCount * len(gateways), target: t}
+	identity := t.profile
+	if !options.UseProfileIdentity {
+		if identity, err = set.createAdminIdentity(ctx, dataset.Prefix); err != nil {
+			return nil, errors.Join(fmt.Errorf("create the callers' admin token (--profile-identity needs none): %w", err), set.Close())
+		}
+	}
+	for _, gateway := range gateways {
+		if err := set.addCaller(ctx, gateway, identity, options, connectionCount); err != nil {
+			return nil, errors.Join(fmt.Errorf("connect to gateway=%s: %w", gateway.Name, err), set.Close())
+		}
+	}
+	return set, nil
+}
+
+func (s *CallerSet) createAdminIdentity(ctx context.Context, prefix string) (client.Options, error) {
+	// The name is outside the prefix, so a restore of the dataset does not remove it.
+	name := "bench-caller/" + strings.ToLower(rand.Text())
+	scopes := []string{"tessaly:check:" + prefix, "tessaly:write:" + prefix, "tessaly:revoke:" + prefix}
+	if _, err := s.target.control.Write(ctx, client.CreateAccount{Name: name, Scopes: scopes}); err != nil {
+		return client.Options{}, err
+	}
+	s.adminAccount = name
+	issued, err := s.target.control.Write(ctx, client.IssueToken{
+		Account: name, Scopes: scopes, TTL: 3 * MaxDuration, RevocationsPerMinute: math.MaxInt32,
+	})
+	anonymousTLS := s.target.profile.TLS.Clone()
+	anonymousTLS.Certificates, anonymousTLS.GetClientCertificate = nil, nil
+	return client.Options{TLS: anonymousTLS, AdminToken: issued.Token}, err
+}
+
+// addCaller gives writes their own connections, so that documents do not delay checks. Writes always
+// fail over, which resolves those that were in flight through a failed gateway.
+func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, identity client.Options, options CallerOptions, connectionCount int) error {
+	writer, err := client.New(buildClientOptions(identity, gateway.Zone, s.Gateways...))
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, writer)
+	checker, err := s.openChecker(ctx, gateway, identity, options, connectionCount)
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, checker)
+	s.Callers = append(s.Callers, loadgen.Caller{Checker: checker, Write: func(ctx context.Context, operation client.Operation) error {
+		_, err := writer.Write(ctx, operation)
+		return err
+	}})
+	return nil
+}
+
+type closableChecker interface {
+	loadgen.Checker
+	io.Closer
+}
+
+func (s *CallerSet) openChecker(
+	ctx context.Context, gateway *tessalyv1.Endpoint, identity client.Options, options CallerOptions, connectionCount int,
+) (closableChecker, error) {
+	unary := loadgen.UnaryOptions{ConnectionCount: connectionCount, OmitSendTime: options.Path == PathBarrier}
+	switch options.Protocol {
+	case ProtocolGRPC:
+		unary.Address, unary.TLS, unary.AdminToken = gateway.GrpcAddress, identity.TLS, identity.AdminToken
+		return loadgen.OpenGRPCChecker(ctx, unary)
+	case ProtocolHTTP:
+		// The Authorization header carries the checked token, so the caller needs the profile's certificate.
+		unary.Address, unary.TLS = gateway.HttpAddress, s.target.profile.TLS
+		return loadgen.OpenHTTPChecker(ctx, unary)
+	}
+	clientOptions := buildClientOptions(identity, gateway.Zone, gateway)
+	if options.Failover {
+		clientOptions = buildClientOptions(identity, gateway.Zone, s.target.endpoints...)
+	}
+	clientOptions.CheckTimeout, clientOptions.StreamsPerGateway = loadgen.RequestTimeout, connectionCount
+	clientOptions.OmitSendTime = unary.OmitSendTime
+	checker, err := client.New(clientOptions)
+	return loadgen.ClientChecker{Client: checker}, err
+}
+
+// Close closes the connections and deletes the admin account. The load must have stopped.
+func (s *CallerSet) Close() error {
+	for _, closer := range s.closers {
+		_ = closer.Close() // A connection to a failed gateway may report its failure again.
+	}
+	if s.adminAccount == "" {
+		return nil
+	}
+	if _, err := s.target.control.Write(context.Background(), client.DeleteAccount{Name: s.adminAccount}); err != nil {
+		return fmt.Errorf("delete account=%s: %w", s.adminAccount, err)
+	}
+	return nil
+}

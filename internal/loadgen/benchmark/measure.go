@@ -1,0 +1,164 @@
+package benchmark
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessaly/registry/internal/loadgen"
+)
+
+const (
+	// settleDuration separates the last write from the check-only period.
+	settleDuration       = 2 * time.Second
+	maxCheckOnlyDuration = 5 * time.Second
+)
+
+// period is a range of offsets from the start of the load, with the CPU time used in it.
+type period struct {
+	start, end time.Duration
+	cpuTime    CPUTime
+}
+
+// measurement is one load: a warm-up, the measured period and, if that had writes, a check-only period
+// that separates the CPU cost of checks from that of writes.
+type measurement struct {
+	options *Options
+	target  *Target
+	callers *CallerSet
+
+	load        *loadgen.Load
+	measured    period
+	checkOnly   period
+	failedNodes []string
+}
+
+func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, error) {
+	options := m.options
+	workload := options.Workload
+	workload.CheckRate, workload.WriteRate = options.computeShare(workload.CheckRate), options.computeShare(workload.WriteRate)
+	workload.Concurrency = options.computeShare(workload.Concurrency)
+	m.measured.start = roundUpToSecond(options.WarmUp)
+	m.measured.end = m.measured.start + roundUpToSecond(options.Duration)
+
+	defer reduceGarbageCollection()()
+	if !options.StartTime.IsZero() && time.Until(options.StartTime) < 0 {
+		return nil, fmt.Errorf("start_at=%s passed before this worker was ready", options.StartTime.Format(time.RFC3339))
+	}
+	var err error
+	if m.load, err = loadgen.Start(model, workload, m.callers.Callers, options.StartTime); err != nil {
+		return nil, err
+	}
+	options.printProgress("warming up for %s from %s, then measuring for %s",
+		m.measured.start, m.load.StartTime().Format(time.RFC3339), m.measured.end-m.measured.start)
+	err = m.observePeriods(ctx)
+	result := m.load.Stop()
+	if err != nil {
+		return nil, err
+	}
+	return m.buildReport(model.Dataset(), result), nil
+}
+
+func (m *measurement) observePeriods(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := m.measureCPU(groupContext, &m.measured); err != nil {
+			return err
+		}
+		m.load.StopWrites()
+		if workload := m.options.Workload; workload.WriteRate == 0 || workload.CheckRate == 0 {
+			return nil
+		}
+		m.checkOnly.start = m.measured.end + settleDuration
+		m.checkOnly.end = m.checkOnly.start + min(m.measured.end-m.measured.start, maxCheckOnlyDuration)
+		m.options.printProgress("measuring CPU per check without writes")
+		return m.measureCPU(groupContext, &m.checkOnly)
+	})
+	if m.options.Fault != "" {
+		group.Go(func() error { return m.injectFault(groupContext) })
+	}
+	if m.options.ProfileDirectory != "" {
+		group.Go(func() error { return m.captureProfiles(groupContext) })
+	}
+	return group.Wait()
+}
+
+func (m *measurement) sleepUntilOffset(ctx context.Context, offset time.Duration) error {
+	return sleepUntil(ctx, m.load.StartTime().Add(offset))
+}
+
+func (m *measurement) measureCPU(ctx context.Context, interval *period) error {
+	var readings [2]cpuReading
+	for index, offset := range []time.Duration{interval.start, interval.end} {
+		err := m.sleepUntilOffset(ctx, offset)
+		if err == nil {
+			readings[index], err = m.target.readCPU(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	interval.cpuTime = readings[1].subtract(readings[0])
+	return nil
+}
+
+func (m *measurement) getFaultOffset() time.Duration {
+	return m.measured.start + roundUpToSecond(m.options.FaultOffset)
+}
+
+func (m *measurement) injectFault(ctx context.Context) (err error) {
+	if err := m.sleepUntilOffset(ctx, m.getFaultOffset()); err != nil {
+		return err
+	}
+	if m.failedNodes, err = m.target.injectFault(ctx, m.options.Fault, m.callers); err != nil {
+		return fmt.Errorf("inject fault=%s: %w", m.options.Fault, err)
+	}
+	return nil
+}
+
+// captureProfiles only prints a failure, because a node that a fault has killed cannot deliver its profile.
+func (m *measurement) captureProfiles(ctx context.Context) error {
+	if err := m.sleepUntilOffset(ctx, m.measured.start); err != nil {
+		return err
+	}
+	if err := m.target.captureProfiles(ctx, m.options.ProfileDirectory, m.measured.end-m.measured.start); err != nil {
+		m.options.printProgress("warning: %v", err)
+	}
+	return nil
+}
+
+func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Result) *Report {
+	options, series := m.options, result.Series()
+	report := &Report{
+		Version: reportVersion,
+		Settings: Settings{
+			Protocol:        options.Callers.Protocol,
+			Path:            options.Callers.Path,
+			Seed:            dataset.Seed,
+			AccountCount:    dataset.AccountCount,
+			TokenCount:      dataset.TokenCount,
+			ConnectionCount: m.callers.ConnectionCount,
+			DocumentBytes:   options.Workload.DocumentBytes,
+			DurationSeconds: int((m.measured.end - m.measured.start) / time.Second),
+			WorkerIndexes:   []int{options.WorkerIndex},
+		},
+		WrongExamples:   result.WrongExamples,
+		FailureExamples: result.FailureExamples,
+	}
+	if options.Workload.WriteRate == 0 {
+		m.checkOnly = m.measured
+	}
+	report.setFigures(&Samples{
+		Series:           series.Slice(m.measured.start, m.measured.end),
+		CPUTime:          m.measured.cpuTime,
+		CheckOnlyCount:   series.Slice(m.checkOnly.start, m.checkOnly.end).Sum().CheckLatency.Count(),
+		CheckOnlyCPUTime: m.checkOnly.cpuTime,
+		TotalWrongCount:  series.Sum().WrongCount,
+	})
+	if options.Fault != "" {
+		report.Fault = computeFaultFigures(options.Fault, m.failedNodes, m.callers, result, m.getFaultOffset(), m.measured.end)
+	}
+	return report
+}

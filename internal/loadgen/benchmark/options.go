@@ -1,0 +1,196 @@
+// Package benchmark runs a load against a cluster, its own or an existing one, and reports the figures.
+package benchmark
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loadgen"
+)
+
+// Protocol is how checks reach a gateway.
+type Protocol string
+
+// The protocols.
+const (
+	ProtocolClient Protocol = "client" // The Go client's batched streams.
+	ProtocolGRPC   Protocol = "grpc"   // One unary call per check.
+	ProtocolHTTP   Protocol = "http"   // One GET /v1/auth per check.
+)
+
+// Path is how a gateway proves that its answer is fresh.
+type Path string
+
+// The paths.
+const (
+	PathLease   Path = "lease"
+	PathBarrier Path = "barrier"
+)
+
+const (
+	// MaxConnectionCount bounds CallerOptions.ConnectionCount.
+	MaxConnectionCount = 10_000
+	// MaxDuration bounds the warm-up, and separately the measured period.
+	MaxDuration = 45 * time.Minute
+)
+
+// ErrInvalidOptions is wrapped by the errors of Options.Validate.
+var ErrInvalidOptions = errors.New("invalid options")
+
+// CallerOptions selects how traffic reaches the gateways.
+type CallerOptions struct {
+	Protocol Protocol
+	Path     Path
+	// ConnectionCount is the total of check connections. Zero selects a default for the protocol.
+	ConnectionCount int
+	// Zone, unless empty, limits the traffic to that zone's gateways.
+	Zone string
+	// GatewayAddress, unless empty, limits the traffic to the gateway with that gRPC address.
+	GatewayAddress string
+	// Failover lets the Go client send checks to any gateway, preferring its zone. Otherwise each caller
+	// uses one gateway, so that a failure can be attributed to it.
+	Failover bool
+	// UseProfileIdentity sends the traffic as the profile's identity instead of a new admin token.
+	UseProfileIdentity bool
+}
+
+// DatasetOptions describes the data to load.
+type DatasetOptions struct {
+	Seed         uint64
+	AccountCount int
+	TokenCount   int
+	// DocumentBytes is the mean size of a preloaded document.
+	DocumentBytes int
+}
+
+// Options describes one benchmark. Counts, rates and connections are totals over all workers.
+type Options struct {
+	// Profile selects an existing cluster. If it is nil, Cluster describes a temporary local one.
+	Profile *client.Options
+	Cluster devcluster.Options
+	// CoresPerGateway, unless zero, confines each gateway that receives traffic to its own cores.
+	CoresPerGateway int
+
+	Dataset DatasetOptions
+	// StateFile, unless empty, names a dataset that is already loaded, instead of Dataset.
+	StateFile string
+	Callers   CallerOptions
+	Workload  loadgen.Workload
+
+	// WarmUp and Duration are rounded up to whole seconds.
+	WarmUp   time.Duration
+	Duration time.Duration
+	// StartTime, unless zero, is when the warm-up starts.
+	StartTime time.Time
+	// This process is worker WorkerIndex of WorkerCount, and takes an equal share of the totals.
+	WorkerIndex int
+	WorkerCount int
+
+	// Fault, unless empty, is injected FaultOffset after the warm-up and stays until the end.
+	Fault       Fault
+	FaultOffset time.Duration
+	// ColdStart restarts one gateway after the load and measures its start.
+	ColdStart bool
+	// ProfileDirectory, unless empty, receives CPU profiles of the measured period.
+	ProfileDirectory string
+
+	// Progress receives a line for each step, and a progress bar if IsTerminal.
+	Progress   io.Writer
+	IsTerminal bool
+}
+
+// StandardOptions returns the standard load on a local cluster.
+func StandardOptions() Options {
+	return Options{
+		Cluster:     devcluster.Options{NodesPerZone: 1, ShardCount: devcluster.DefaultShardCount, ZoneRTT: devcluster.DefaultZoneRTT},
+		Dataset:     DatasetOptions{Seed: 1, AccountCount: 2_000_000, TokenCount: 30_000_000},
+		Callers:     CallerOptions{Protocol: ProtocolClient, Path: PathLease},
+		Workload:    loadgen.StandardWorkload(),
+		WarmUp:      5 * time.Second,
+		Duration:    time.Minute,
+		WorkerCount: 1,
+		FaultOffset: 10 * time.Second,
+		Progress:    io.Discard,
+	}
+}
+
+// Validate reports the first option that is out of range or contradicts another.
+func (o *Options) Validate() error {
+	for _, validate := range []func() error{o.Workload.Validate, o.Callers.validate, o.validateSizes, o.validateCluster} {
+		if err := validate(); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+		}
+	}
+	return nil
+}
+
+func (o CallerOptions) validate() error {
+	switch {
+	case !slices.Contains([]Protocol{ProtocolClient, ProtocolGRPC, ProtocolHTTP}, o.Protocol):
+		return fmt.Errorf("protocol=%q, expected client, grpc or http", o.Protocol)
+	case o.Path != PathLease && o.Path != PathBarrier:
+		return fmt.Errorf("path=%q, expected lease or barrier", o.Path)
+	case o.ConnectionCount < 0 || o.ConnectionCount > MaxConnectionCount:
+		return fmt.Errorf("connections=%d, expected 0 to %d", o.ConnectionCount, MaxConnectionCount)
+	case o.Failover && o.Protocol != ProtocolClient:
+		return fmt.Errorf("protocol=%s, expected client for failover", o.Protocol)
+	}
+	return nil
+}
+
+func (o *Options) validateSizes() error {
+	switch {
+	case o.WorkerIndex < 0 || o.WorkerIndex >= o.WorkerCount:
+		return fmt.Errorf("worker_index=%d worker_count=%d, expected 0 <= worker_index < worker_count", o.WorkerIndex, o.WorkerCount)
+	case o.Duration <= 0 || o.Duration > MaxDuration:
+		return fmt.Errorf("duration=%s, expected more than 0 and at most %s", o.Duration, MaxDuration)
+	case o.WarmUp < 0 || o.WarmUp > MaxDuration:
+		return fmt.Errorf("warm_up=%s, expected 0 to %s", o.WarmUp, MaxDuration)
+	case o.Dataset.DocumentBytes < 0 || o.Dataset.DocumentBytes > loadgen.MaxDocumentBytes:
+		return fmt.Errorf("preload_document_bytes=%d, expected 0 to %d", o.Dataset.DocumentBytes, loadgen.MaxDocumentBytes)
+	case o.CoresPerGateway < 0:
+		return fmt.Errorf("gateway_cores=%d, expected 0 or more", o.CoresPerGateway)
+	}
+	return loadgen.Dataset{AccountCount: o.computeShare(o.Dataset.AccountCount), TokenCount: o.computeShare(o.Dataset.TokenCount)}.Validate()
+}
+
+func (o *Options) validateCluster() error {
+	switch {
+	case o.Profile != nil && (o.Fault != "" || o.ColdStart || o.CoresPerGateway != 0):
+		return errors.New("fault, cold_start and gateway_cores need the benchmark's own cluster; omit --config")
+	case o.Profile == nil && (o.StateFile != "" || o.WorkerCount > 1):
+		return errors.New("state_file and worker_count need an existing cluster; pass --config")
+	case o.Fault == "":
+		return nil
+	case !slices.Contains(Faults, o.Fault):
+		return fmt.Errorf("fault=%q, expected one of %v", o.Fault, Faults)
+	case o.FaultOffset < 0 || roundUpToSecond(o.FaultOffset) >= roundUpToSecond(o.Duration):
+		return fmt.Errorf("fault_at=%s, expected 0 to 1s less than duration=%s", o.FaultOffset, o.Duration)
+	case o.ColdStart:
+		return errors.New("fault and cold_start exclude each other")
+	}
+	return nil
+}
+
+// computeShare returns this worker's part of a total, rounded up. Zero and loadgen.Peak stay as they are.
+func (o *Options) computeShare(total int) int {
+	if total <= 0 {
+		return total
+	}
+	return divideRoundingUp(total, o.WorkerCount)
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+func roundUpToSecond(duration time.Duration) time.Duration {
+	return (duration + time.Second - 1).Truncate(time.Second)
+}
+
+func (o *Options) printProgress(format string, args ...any) {
+	_, _ = fmt.Fprintf(o.Progress, format+"\n", args...)
+}

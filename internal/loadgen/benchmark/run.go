@@ -1,0 +1,141 @@
+package benchmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loadgen"
+)
+
+// Run runs one benchmark. A report may accompany an error, if a step after the measurement failed.
+// Wrong answers are not an error; the report counts them.
+func Run(ctx context.Context, options Options) (report *Report, err error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	target, closeTarget, err := openSelectedTarget(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, closeTarget()) }()
+
+	if options.StateFile != "" {
+		model, err := loadgen.AcquireModel(options.StateFile)
+		if err != nil {
+			return nil, err
+		}
+		report, err = measureModel(ctx, &options, target, model)
+		return report, errors.Join(err, model.Save(options.StateFile))
+	}
+	startTime := time.Now()
+	model, err := target.Preload(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	preloadDuration := time.Since(startTime)
+	if report, err = measureModel(ctx, &options, target, model); report != nil {
+		report.PreloadSeconds = divide(float64(preloadDuration), float64(time.Second))
+	}
+	return report, err
+}
+
+// LoadReport is the result of Load.
+type LoadReport struct {
+	Prefix         string  `json:"prefix"`
+	AccountCount   int     `json:"account_count"`
+	TokenCount     int     `json:"token_count"`
+	PreloadSeconds float64 `json:"preload_seconds"`
+}
+
+// Load preloads a dataset into an existing cluster and describes it in options.StateFile, for later runs.
+func Load(ctx context.Context, options Options) (*LoadReport, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	// An unwritable path must fail before the preload, and an existing file may describe another dataset.
+	placeholder, err := os.OpenFile(options.StateFile, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("%w: create state file: %w", ErrInvalidOptions, err)
+	}
+	if err := errors.Join(placeholder.Close(), os.Remove(options.StateFile)); err != nil {
+		return nil, err
+	}
+	target, err := OpenTarget(ctx, *options.Profile)
+	if err != nil {
+		return nil, err
+	}
+	defer target.Close()
+	startTime := time.Now()
+	model, err := target.Preload(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	dataset := model.Dataset()
+	return &LoadReport{
+		Prefix: dataset.Prefix, AccountCount: dataset.AccountCount, TokenCount: dataset.TokenCount,
+		PreloadSeconds: divide(float64(time.Since(startTime)), float64(time.Second)),
+	}, model.Save(options.StateFile)
+}
+
+// openSelectedTarget starts a temporary cluster unless options select an existing one.
+func openSelectedTarget(ctx context.Context, options *Options) (target *Target, closeTarget func() error, err error) {
+	if options.Profile != nil {
+		if target, err = OpenTarget(ctx, *options.Profile); err != nil {
+			return nil, nil, err
+		}
+		return target, target.Close, nil
+	}
+	clusterOptions := options.Cluster
+	clusterOptions.DisableLeases, clusterOptions.Progress = options.Callers.Path == PathBarrier, options.Progress
+	cluster, err := devcluster.UpTemporary(ctx, clusterOptions)
+	if err != nil {
+		return nil, nil, fmt.Errorf("start local cluster: %w", err)
+	}
+	if target, err = OpenLocalTarget(ctx, cluster); err != nil {
+		return nil, nil, errors.Join(err, cluster.Destroy())
+	}
+	return target, func() error { return errors.Join(target.Close(), cluster.Destroy()) }, nil
+}
+
+func measureModel(ctx context.Context, options *Options, target *Target, model *loadgen.Model) (report *Report, err error) {
+	callerOptions := options.Callers
+	callerOptions.ConnectionCount = options.computeShare(callerOptions.ConnectionCount)
+	callers, err := target.OpenCallers(ctx, model.Dataset(), callerOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, callers.Close()) }()
+	if options.CoresPerGateway > 0 {
+		restoreAffinity, pinErr := target.pinGateways(callers.Gateways, options.CoresPerGateway)
+		if pinErr != nil {
+			return nil, pinErr
+		}
+		defer func() { err = errors.Join(err, restoreAffinity()) }()
+	}
+
+	if report, err = (&measurement{options: options, target: target, callers: callers}).run(ctx, model); err != nil {
+		return report, err
+	}
+	if report.MemoryFigures, err = target.readMemory(ctx, callers); err != nil {
+		return report, err
+	}
+	if options.ColdStart {
+		name := callers.Gateways[len(callers.Gateways)-1].Name
+		options.printProgress("restarting %s", name)
+		report.ColdStart, err = target.measureColdStart(ctx, name)
+	}
+	return report, err
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,96 @@
+package benchmark
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/tessaly/registry/internal/devcluster"
+)
+
+// collectionIntervalBytes is the allocation between two garbage collections of the generator.
+const collectionIntervalBytes = 1 << 30
+
+// cpuReading is the CPU time that each process has used since it started. Servers are keyed by name.
+type cpuReading struct {
+	gatewaysAndStores map[string]float64
+	vaults            map[string]float64
+	generator         float64
+}
+
+// readCPU omits the vault of an existing cluster, which no live node can ask.
+func (t *Target) readCPU(ctx context.Context) (cpuReading, error) {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		return cpuReading{}, fmt.Errorf("read the generator's CPU time: %w", err)
+	}
+	reading := cpuReading{
+		gatewaysAndStores: map[string]float64{},
+		vaults:            map[string]float64{},
+		generator:         time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+	}
+	if t.cluster == nil {
+		nodes, err := t.listNodeStatuses(ctx)
+		for _, node := range nodes {
+			if node.Reachable {
+				reading.gatewaysAndStores[node.Name] = node.GetProcess().GetCpuSeconds()
+			}
+		}
+		return reading, err
+	}
+	usages, err := t.cluster.ReadUsage()
+	for _, node := range t.cluster.Manifest().Nodes {
+		if usage, isRunning := usages[node.Name]; isRunning && node.HasRole(devcluster.RoleVault) {
+			reading.vaults[node.Name] = usage.CPUTime.Seconds()
+		} else if isRunning {
+			reading.gatewaysAndStores[node.Name] = usage.CPUTime.Seconds()
+		}
+	}
+	return reading, err
+}
+
+// subtract returns the CPU time since an earlier reading, of the processes that are in both.
+func (r cpuReading) subtract(earlier cpuReading) CPUTime {
+	sumIncreases := func(before, after map[string]float64) (sum float64) {
+		for name, seconds := range after {
+			if earlierSeconds, found := before[name]; found {
+				sum += max(seconds-earlierSeconds, 0)
+			}
+		}
+		return sum
+	}
+	return CPUTime{
+		GatewayAndStore: sumIncreases(earlier.gatewaysAndStores, r.gatewaysAndStores),
+		Vault:           sumIncreases(earlier.vaults, r.vaults),
+		Generator:       r.generator - earlier.generator,
+	}
+}
+
+// readMemory describes the gateways that received traffic.
+func (t *Target) readMemory(ctx context.Context, callers *CallerSet) (MemoryFigures, error) {
+	hasTraffic := map[string]bool{}
+	for _, gateway := range callers.Gateways {
+		hasTraffic[gateway.Name] = true
+	}
+	var figures MemoryFigures
+	nodes, err := t.listNodeStatuses(ctx)
+	for _, node := range nodes {
+		if hasTraffic[node.Name] {
+			figures.keepLarger(computeMemoryFigures(node))
+		}
+	}
+	return figures, err
+}
+
+// reduceGarbageCollection makes collections of this process rare, because each adds to the measured
+// latencies. It returns a function that undoes the change.
+func reduceGarbageCollection() (restore func()) {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	previous := debug.SetGCPercent(int(max(100, 100*collectionIntervalBytes/statistics.HeapAlloc)))
+	return func() { debug.SetGCPercent(previous) }
+}
