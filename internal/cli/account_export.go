@@ -45,7 +45,9 @@ An export is not a backup: it is not a snapshot, and it has no tokens, revocatio
 			}
 			return app.runWithClient(func(registryClient *client.Client) error {
 				exporter := &accountExporter{client: registryClient, progress: newCountProgress(app, "exported")}
-				export := func(output io.Writer) error { return exporter.exportAccounts(command.Context(), flags.keyRange, output) }
+				export := func(output io.Writer) error {
+					return exporter.exportAccounts(command.Context(), flags.keyRange, output)
+				}
 				if toStdout {
 					if err := export(app.stdout); err != nil {
 						return err

@@ -68,6 +68,8 @@ Exit codes:
 	root.AddCommand(
 		newAccountCommand(app),
 		newTokenCommand(app),
+		newServeCommand(app),
+		newClusterCommand(app),
 		newDevCommand(app),
 		newBenchCommand(app),
 	)

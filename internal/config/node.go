@@ -86,8 +86,10 @@ type Lease struct {
 
 // Store configures a store's state database and limits.
 type Store struct {
-	BlockCacheSize   ByteSize `toml:"block_cache_size"`
-	MemtableSize     ByteSize `toml:"memtable_size"`
+	BlockCacheSize ByteSize `toml:"block_cache_size"`
+	MemtableSize   ByteSize `toml:"memtable_size"`
+	// FlushInterval bounds how much log a restart applies again, and how long truncation waits.
+	FlushInterval    Duration `toml:"flush_interval"`
 	MaxTokenLifetime Duration `toml:"max_token_lifetime"`
 }
 
@@ -125,7 +127,10 @@ func DefaultNode() Node {
 		Roles: []string{RoleGateway, RoleStore},
 		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB},
 		Lease: Lease{Duration: Duration{750 * time.Millisecond}, Margin: Duration{250 * time.Millisecond}, MaxHolders: 16},
-		Store: Store{BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MaxTokenLifetime: Duration{90 * 24 * time.Hour}},
+		Store: Store{
+			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB,
+			FlushInterval: Duration{30 * time.Second}, MaxTokenLifetime: Duration{90 * 24 * time.Hour},
+		},
 		Vault: Vault{BacklogBudget: 32 * GiB},
 
 		Placement: Placement{ReplaceStoreAfter: Duration{5 * time.Minute}},
@@ -224,6 +229,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("store.block_cache_size=%s, expected at least 1MiB", n.Store.BlockCacheSize)
 	case n.Store.MemtableSize < 256*KiB || n.Store.MemtableSize > GiB:
 		return fmt.Errorf("store.memtable_size=%s, expected 256KiB to 1GiB", n.Store.MemtableSize)
+	case n.Store.FlushInterval.Duration < 10*time.Millisecond:
+		return fmt.Errorf("store.flush_interval=%s, expected at least 10ms", n.Store.FlushInterval)
 	case n.Store.MaxTokenLifetime.Duration < time.Second:
 		return fmt.Errorf("store.max_token_lifetime=%s, expected at least 1s", n.Store.MaxTokenLifetime)
 	case n.Vault.Expected && n.HasRole(RoleStore) && n.TLS.VaultCAFile == "":

@@ -97,13 +97,13 @@ func (b *leaderBalancer) balanceLeaders(_ context.Context, view *clusterView) er
 // Raft's match index does not show a slow apply, but a leader with one delays every write of its shard.
 func (b *leaderBalancer) measureLag() (isLeaderLagging bool) {
 	now := b.manager.options.Clock.Monotonic()
-	commitIndexes := map[uint32]uint64{}
+	commitIndexes, shards := map[uint32]uint64{}, b.manager.options.DescribeShards()
 	for _, status := range b.manager.listReplicas() {
 		if status.Group == MetadataGroup || !status.Configuration.HasVoter(b.manager.options.Self.StoreId) {
 			continue
 		}
 		commitIndexes[status.Group] = status.CommitIndex
-		if status.AppliedIndex < b.commitIndexes[status.Group] {
+		if shards[status.Group].AppliedIndex < b.commitIndexes[status.Group] {
 			b.laggingUntil = now + recoveryDuration
 			isLeaderLagging = isLeaderLagging || status.IsLeader
 		}

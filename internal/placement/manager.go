@@ -33,12 +33,12 @@ type Options struct {
 	// moves them.
 	ReplaceStoreAfter time.Duration
 
-	// Host, CanLead and CanRemoveReplica are nil if the node is not a store.
+	// Host, CanLead and DescribeShards are nil if the node is not a store.
 	Host *multiraft.Host
 	// CanLead is the hook of the same name in multiraft.Options.
 	CanLead func() bool
-	// CanRemoveReplica reports whether the vault no longer needs the log of a replica that has moved.
-	CanRemoveReplica func(group uint32) bool
+	// DescribeShards returns the state of the store's shard replicas by group.
+	DescribeShards func() map[uint32]ShardState
 
 	Credentials *pki.Credentials
 	Topology    *topology.Cache
@@ -46,6 +46,14 @@ type Options struct {
 	Monitor     *peers.Monitor
 	Clock       *clock.Clock
 	Logger      *slog.Logger
+}
+
+// ShardState is what a store knows about a replica and the Raft host does not.
+type ShardState struct {
+	// AppliedIndex is the last Raft index that has reached the state database.
+	AppliedIndex uint64
+	// HasUnarchivedLog delays the removal of a replica that has moved until the vault has its entries.
+	HasUnarchivedLog bool
 }
 
 // Manager performs one node's part of membership and placement.

@@ -100,7 +100,7 @@ func hasMoved(view *clusterView, storeID uint64, status multiraft.Status) bool {
 func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) error {
 	for _, replica := range m.options.Host.Replicas() {
 		group := replica.Group()
-		if !hasMoved(view, m.options.Self.StoreId, replica.Status()) || !m.options.CanRemoveReplica(group) {
+		if !hasMoved(view, m.options.Self.StoreId, replica.Status()) || m.options.DescribeShards()[group].HasUnarchivedLog {
 			continue
 		}
 		m.options.Logger.Info("removing a replica that has moved", "group", group)

@@ -24,6 +24,9 @@ const (
 	operatorName     = "operator"
 )
 
+// ErrInvalidNode means that the description of a node is wrong.
+var ErrInvalidNode = errors.New("invalid node")
+
 // Directory is the output directory of InitializeCluster. Its methods return the paths in it.
 type Directory string
 
@@ -73,15 +76,12 @@ type Cluster struct {
 // InitializeCluster writes a new CA, a directory for each node, and an operator's certificate and
 // profile. It writes nothing if the description is invalid or the directory already holds a CA.
 func InitializeCluster(directory Directory, cluster Cluster) (*pki.Authority, error) {
-	nodes, err := completeNodes(cluster)
+	nodes, err := completeNodes(cluster, nil)
 	if err != nil {
 		return nil, err
 	}
-	var vaultCA []byte
-	if cluster.VaultCAFile != "" {
-		if vaultCA, err = readCAFile(cluster.VaultCAFile); err != nil {
-			return nil, err
-		}
+	if !slices.ContainsFunc(nodes, func(node config.Node) bool { return node.HasRole(config.RoleGateway) }) {
+		return nil, fmt.Errorf("none of the %d nodes has the role %q", len(nodes), config.RoleGateway)
 	}
 	for _, path := range []string{directory.CAFile(), directory.CAKeyFile()} {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -92,10 +92,8 @@ func InitializeCluster(directory Directory, cluster Cluster) (*pki.Authority, er
 	if err != nil {
 		return nil, err
 	}
-	for index := range nodes {
-		if err := writeNode(directory, authority, &nodes[index], cluster.Hosts, vaultCA); err != nil {
-			return nil, err
-		}
+	if err := writeNodes(directory, authority, nodes, cluster); err != nil {
+		return nil, err
 	}
 	if err := writeOperator(directory, authority, nodes); err != nil {
 		return nil, err
@@ -104,21 +102,66 @@ func InitializeCluster(directory Directory, cluster Cluster) (*pki.Authority, er
 	return authority, authority.WriteFiles(directory.CAFile(), directory.CAKeyFile())
 }
 
-func readCAFile(path string) ([]byte, error) {
-	if _, err := pki.Load(pki.Files{VaultCAFile: path}); err != nil {
+// PrepareNodes writes the directories of further nodes of an initialized cluster, with the existing nodes
+// as their peers. It ignores cluster.ID. cluster.VaultCAFile defaults to that of an existing store.
+func PrepareNodes(directory Directory, cluster Cluster) (*pki.Authority, error) {
+	authority, err := directory.LoadAuthority()
+	if err != nil {
 		return nil, err
 	}
-	return os.ReadFile(path)
+	entries, err := os.ReadDir(directory.NodeDirectory(""))
+	if err != nil {
+		return nil, err
+	}
+	var existing []config.Node
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			continue
+		}
+		node, err := config.LoadNode(directory.NodeConfigFile(entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		existing = append(existing, *node)
+		cluster.VaultCAFile = cmp.Or(cluster.VaultCAFile, node.TLS.VaultCAFile)
+	}
+	nodes, err := completeNodes(cluster, existing)
+	if err != nil {
+		return nil, err
+	}
+	return authority, writeNodes(directory, authority, nodes, cluster)
 }
 
-// completeNodes returns validated copies of the nodes with their TLS files and peers set.
-func completeNodes(cluster Cluster) ([]config.Node, error) {
-	addresses := map[string]string{}
-	for _, node := range cluster.Nodes {
-		if _, found := addresses[node.Name]; found {
-			return nil, fmt.Errorf("node name=%q appears twice", node.Name)
+func writeNodes(directory Directory, authority *pki.Authority, nodes []config.Node, cluster Cluster) (err error) {
+	var vaultCA []byte
+	if cluster.VaultCAFile != "" {
+		if _, err := pki.Load(pki.Files{VaultCAFile: cluster.VaultCAFile}); err != nil {
+			return err
 		}
-		addresses[node.Name] = node.AdvertisedAddresses().NodeAddress
+		if vaultCA, err = os.ReadFile(cluster.VaultCAFile); err != nil {
+			return err
+		}
+	}
+	for index := range nodes {
+		if err := writeNode(directory, authority, &nodes[index], cluster.Hosts, vaultCA); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeNodes returns validated copies of the new nodes with their TLS files and peers set.
+func completeNodes(cluster Cluster, existing []config.Node) ([]config.Node, error) {
+	addresses, owners := map[string]string{}, map[string]string{}
+	for _, node := range slices.Concat(existing, cluster.Nodes) {
+		address := node.AdvertisedAddresses().NodeAddress
+		if _, found := addresses[node.Name]; found {
+			return nil, fmt.Errorf("%w %q: another node has the same name", ErrInvalidNode, node.Name)
+		}
+		if owner, found := owners[address]; found {
+			return nil, fmt.Errorf("%w %q: node %q also has node_address=%q", ErrInvalidNode, node.Name, owner, address)
+		}
+		addresses[node.Name], owners[address] = address, node.Name
 	}
 	nodes := slices.Clone(cluster.Nodes)
 	for index := range nodes {
@@ -132,11 +175,8 @@ func completeNodes(cluster Cluster) ([]config.Node, error) {
 			node.Peers = addresses
 		}
 		if err := node.Validate(); err != nil {
-			return nil, fmt.Errorf("node %q: %w", node.Name, err)
+			return nil, fmt.Errorf("%w %q: %w", ErrInvalidNode, node.Name, err)
 		}
-	}
-	if !slices.ContainsFunc(nodes, func(node config.Node) bool { return node.HasRole(config.RoleGateway) }) {
-		return nil, fmt.Errorf("none of the %d nodes has the role %q", len(nodes), config.RoleGateway)
 	}
 	return nodes, nil
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
@@ -44,7 +45,7 @@ const (
 )
 
 // vaultServices are the services on the node listener that vault nodes, and only they, may call.
-var vaultServices = []string{nodeServicePrefix + "FeedService", nodeServicePrefix + "RestoreTargetService"}
+var vaultServices = []string{nodepb.FeedService_ServiceDesc.ServiceName, nodepb.RestoreApplyService_ServiceDesc.ServiceName}
 
 // NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing
 // services, and nodes only the other services of package tessaly.node.v1.

@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/config"
+)
+
+const drainPollInterval = 500 * time.Millisecond
+
+// membershipOutput is the JSON result of a membership change.
+type membershipOutput struct {
+	Name            string `json:"name"`
+	State           string `json:"state"`
+	TopologyVersion uint64 `json:"topology_version"`
+}
+
+func (app *application) printMembershipChange(name, state string, response *tessalyv1.ChangeMembershipResponse) error {
+	return app.printResult(membershipOutput{name, state, response.TopologyVersion}, func(output io.Writer) {
+		fmt.Fprintf(output, "node %s: %s\n", name, state)
+	})
+}
+
+func newAddNodeCommand(app *application) *cobra.Command {
+	var address string
+	command := &cobra.Command{
+		Use:   "add-node NAME --address HOST:PORT",
+		Short: "Make a running node a member",
+		Long: `Make a running node a member; 'tessaly cluster prepare-node' writes its files. Replicas and leaders then
+move to a new store in the background. A member that returns with an empty disk needs no command.`,
+		Example: `  tessaly cluster add-node a2 --address 10.0.1.2:7402`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if err := config.ValidateDialAddress("--address", address); err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			return app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
+				response, err := cluster.AddNode(command.Context(), &tessalyv1.AddNodeRequest{Name: args[0], NodeAddress: address})
+				if err != nil {
+					return err
+				}
+				return app.printMembershipChange(args[0], "added", response)
+			})
+		},
+	}
+	command.Flags().StringVar(&address, "address", "", "the node's node_address, as `HOST:PORT`")
+	return command
+}
+
+func newDrainNodeCommand(app *application) *cobra.Command {
+	request := &tessalyv1.DrainNodeRequest{}
+	var detach bool
+	command := &cobra.Command{
+		Use:   "drain-node NAME",
+		Short: "Move every replica off a store",
+		Long: `Move every replica off a store, which may be down, and wait until it has none. The move continues if the
+command is interrupted. It is refused if fewer than three zones would keep a store, so add a replacement first.`,
+		Example: `  tessaly cluster drain-node a1
+  tessaly cluster drain-node a1 --cancel`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			request.Name = args[0]
+			return app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
+				response, err := cluster.DrainNode(command.Context(), request)
+				switch {
+				case err != nil:
+					return err
+				case request.Cancel:
+					return app.printMembershipChange(request.Name, "active", response)
+				case detach:
+					return app.printMembershipChange(request.Name, "draining", response)
+				}
+				if err := waitUntilDrained(command.Context(), app, cluster, request.Name); err != nil {
+					return err
+				}
+				return app.printMembershipChange(request.Name, "drained", response)
+			})
+		},
+	}
+	command.Flags().BoolVar(&request.Cancel, "cancel", false, "let the store hold replicas again")
+	command.Flags().BoolVar(&detach, "detach", false, "return without waiting")
+	return command
+}
+
+func waitUntilDrained(ctx context.Context, app *application, cluster tessalyv1.ClusterServiceClient, name string) error {
+	for printedCount := -1; ; {
+		status, err := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
+		if err != nil {
+			return err
+		}
+		count := countRemainingGroups(status, name)
+		if count == 0 {
+			return nil
+		}
+		if count != printedCount {
+			printedCount = count
+			app.printProgress("node %s: %d groups remain", name, count)
+		}
+		select {
+		case <-time.After(drainPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting, but the drain of node %q continues: %w", name, ctx.Err())
+		}
+	}
+}
+
+// countRemainingGroups counts the groups that may still include the node, or of which it still keeps a
+// replica, as it does until the vault has archived that replica's log.
+func countRemainingGroups(status *tessalyv1.ClusterStatus, name string) int {
+	remaining := map[uint32]bool{}
+	for index, group := range append([]*tessalyv1.GroupStatus{status.Metadata}, status.Shards...) {
+		if group.GetLeader() == "" || slices.Contains(slices.Concat(group.Placement, group.Voters, group.Learners), name) {
+			remaining[uint32(index)] = true
+		}
+	}
+	for _, replica := range findNodeStatus(status, name).GetStore().GetReplicas() {
+		remaining[replica.Group] = true
+	}
+	return len(remaining)
+}
+
+func findNodeStatus(status *tessalyv1.ClusterStatus, name string) *tessalyv1.NodeStatus {
+	for _, node := range status.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
+func newRemoveNodeCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove-node NAME",
+		Short: "Remove a gateway or a drained store",
+		Long: `Remove a gateway or a drained store from the membership. Its certificate stays valid until it expires or
+is added to the deny list of every node.`,
+		Example: `  tessaly cluster drain-node a1
+  tessaly cluster remove-node a1 --yes`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if err := app.confirm(command.Context(), "Remove node %q from the cluster?", args[0]); err != nil {
+				return err
+			}
+			return app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
+				response, err := cluster.RemoveNode(command.Context(), &tessalyv1.RemoveNodeRequest{Name: args[0]})
+				if err != nil {
+					return err
+				}
+				return app.printMembershipChange(args[0], "removed", response)
+			})
+		},
+	}
+}
+
+func newTrustDiskCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "trust-disk NAME",
+		Short: "Let a restarted store vote without proof that its disk is current",
+		Long: `After a reboot, a store votes only once the other voters have confirmed that its disk is not an older
+copy. If one of them is down, this command overrides the wait. If the disk was restored from a backup or a
+snapshot, acknowledged writes can be lost and revoked tokens can become valid again.`,
+		Example: `  tessaly cluster trust-disk b1 --yes`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return runTrustDisk(command.Context(), app, args[0])
+		},
+	}
+}
+
+func runTrustDisk(ctx context.Context, app *application, name string) error {
+	if err := app.confirm(ctx, "Is the disk of node %q certainly the one that it last wrote to, and not a restored copy?", name); err != nil {
+		return err
+	}
+	if app.endpoint == "" {
+		status, err := app.fetchClusterStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if app.endpoint = findNodeStatus(status, name).GetGrpcAddress(); app.endpoint == "" {
+			return fmt.Errorf("node %q is not a member of the cluster", name)
+		}
+	}
+	return app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
+		response, err := cluster.ForceVerification(ctx, &tessalyv1.ForceVerificationRequest{Name: name})
+		if err != nil {
+			return err
+		}
+		return app.printResult(map[string]any{"name": name, "groups": append([]uint32{}, response.Groups...)}, func(output io.Writer) {
+			fmt.Fprintf(output, "node %s: %d waiting replicas now trust their disk\n", name, len(response.Groups))
+		})
+	})
+}

@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/placement"
+)
+
+// clusterStatusOutput is the JSON form of a ClusterStatus. Unlike protojson it prints integers as numbers.
+type clusterStatusOutput struct {
+	ClusterID       string             `json:"cluster_id"`
+	TopologyVersion uint64             `json:"topology_version"`
+	Healthy         bool               `json:"healthy"`
+	Nodes           []nodeStatusOutput `json:"nodes"`
+	Shards          []groupOutput      `json:"shards"`
+	Metadata        *groupOutput       `json:"metadata"`
+}
+
+type nodeStatusOutput struct {
+	Name               string   `json:"name"`
+	Zone               string   `json:"zone"`
+	Roles              []string `json:"roles"`
+	GRPCAddress        string   `json:"grpc_address"`
+	HTTPAddress        string   `json:"http_address"`
+	NodeAddress        string   `json:"node_address"`
+	Reachable          bool     `json:"reachable"`
+	Ready              bool     `json:"ready"`
+	Draining           bool     `json:"draining"`
+	Problems           []string `json:"problems"`
+	CPUSeconds         float64  `json:"cpu_seconds"`
+	ResidentBytes      uint64   `json:"resident_bytes"`
+	ClockOffsetSeconds float64  `json:"clock_offset_seconds"`
+	// The counts of replicas and leaders exclude the metadata group.
+	ReplicaCount     int    `json:"replica_count"`
+	LeaderCount      int    `json:"leader_count"`
+	LogBytes         uint64 `json:"log_bytes"`
+	AccountCount     uint64 `json:"account_count"`
+	TokenCount       uint64 `json:"token_count"`
+	IndexBytes       uint64 `json:"index_bytes"`
+	LeasedShardCount uint32 `json:"leased_shard_count"`
+}
+
+type groupOutput struct {
+	Leader       string   `json:"leader"`
+	Term         uint64   `json:"term"`
+	Voters       []string `json:"voters"`
+	Learners     []string `json:"learners"`
+	Placement    []string `json:"placement"`
+	AppliedIndex uint64   `json:"applied_index"`
+}
+
+func newClusterStatusCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show every node and shard",
+		Long: `Show every node and shard as one node can reach them. It needs no quorum. The exit code is 0 whenever a
+node answered; with --json, "healthy" says whether every shard has a leader and no node has a problem.`,
+		Example: `  tessaly cluster status
+  tessaly cluster status --json | jq .healthy`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			status, err := app.fetchClusterStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			result := newClusterStatusOutput(status)
+			return app.printResult(result, result.printText)
+		},
+	}
+}
+
+func (app *application) fetchClusterStatus(ctx context.Context) (status *tessalyv1.ClusterStatus, err error) {
+	err = app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
+		status, err = cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
+		return err
+	})
+	return status, err
+}
+
+func newClusterStatusOutput(status *tessalyv1.ClusterStatus) *clusterStatusOutput {
+	result := &clusterStatusOutput{
+		ClusterID: status.ClusterId, TopologyVersion: status.TopologyVersion, Healthy: status.Metadata.GetLeader() != "", Shards: []groupOutput{},
+	}
+	for _, node := range status.Nodes {
+		result.Nodes = append(result.Nodes, newNodeStatusOutput(node))
+		result.Healthy = result.Healthy && len(node.Problems) == 0
+	}
+	for _, shard := range status.Shards {
+		result.Shards = append(result.Shards, newGroupOutput(shard))
+		result.Healthy = result.Healthy && shard.Leader != ""
+	}
+	if status.Metadata != nil {
+		result.Metadata = new(newGroupOutput(status.Metadata))
+	}
+	return result
+}
+
+func newNodeStatusOutput(node *tessalyv1.NodeStatus) nodeStatusOutput {
+	result := nodeStatusOutput{
+		Name: node.Name, Zone: node.Zone, Roles: append([]string{}, node.Roles...), Problems: append([]string{}, node.Problems...),
+		GRPCAddress: node.GrpcAddress, HTTPAddress: node.HttpAddress, NodeAddress: node.NodeAddress,
+		Reachable: node.Reachable, Ready: node.Ready, Draining: node.Draining, ClockOffsetSeconds: node.ClockOffsetSeconds,
+		CPUSeconds: node.Process.GetCpuSeconds(), ResidentBytes: node.Process.GetResidentBytes(), LogBytes: node.Store.GetLogBytes(),
+		AccountCount: node.Gateway.GetAccountCount(), TokenCount: node.Gateway.GetTokenCount(),
+		IndexBytes: node.Gateway.GetIndexBytes(), LeasedShardCount: node.Gateway.GetLeasedShardCount(),
+	}
+	for _, replica := range node.Store.GetReplicas() {
+		if replica.Group == placement.MetadataGroup {
+			continue
+		}
+		result.ReplicaCount++
+		if replica.Leading {
+			result.LeaderCount++
+		}
+	}
+	return result
+}
+
+func newGroupOutput(group *tessalyv1.GroupStatus) groupOutput {
+	return groupOutput{
+		Leader: group.Leader, Term: group.Term, AppliedIndex: group.AppliedIndex,
+		Voters: append([]string{}, group.Voters...), Learners: append([]string{}, group.Learners...), Placement: append([]string{}, group.Placement...),
+	}
+}
+
+func (s *clusterStatusOutput) printText(output io.Writer) {
+	state := "healthy"
+	if s.TopologyVersion == 0 {
+		state = "not bootstrapped"
+	} else if !s.Healthy {
+		state = "degraded"
+	}
+	printFields(output, field{"cluster", s.ClusterID}, field{"state", state})
+
+	var nodeRows, problemRows, groupRows [][]string
+	for _, node := range s.Nodes {
+		nodeRows = append(nodeRows, node.formatRow())
+		for _, problem := range node.Problems {
+			problemRows = append(problemRows, []string{node.Name + ":", problem})
+		}
+	}
+	fmt.Fprintln(output)
+	printTable(output, []string{"NODE", "ZONE", "ROLES", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "TOKENS", "LEASES", "MEMORY"}, nodeRows)
+	if s.Metadata != nil {
+		for shard, group := range s.Shards {
+			groupRows = append(groupRows, group.formatRow(strconv.Itoa(shard)))
+		}
+		fmt.Fprintln(output)
+		printTable(output, []string{"SHARD", "LEADER", "TERM", "APPLIED", "VOTERS", "JOINING"}, append(groupRows, s.Metadata.formatRow("metadata")))
+	}
+	if len(problemRows) > 0 {
+		fmt.Fprintln(output)
+		printTable(output, nil, problemRows)
+	}
+}
+
+func (n nodeStatusOutput) formatRow() []string {
+	row := []string{n.Name, n.Zone, strings.Join(n.Roles, ","), n.GRPCAddress}
+	state := "ready"
+	switch {
+	case !n.Reachable:
+		return append(row, "unreachable", "", "", "", "", "")
+	case !n.Ready:
+		state = "not ready"
+	case n.Draining:
+		state = "draining"
+	}
+	return append(row, state, fmt.Sprint(n.ReplicaCount), fmt.Sprint(n.LeaderCount), fmt.Sprint(n.TokenCount),
+		fmt.Sprint(n.LeasedShardCount), fmt.Sprintf("%d MiB", n.ResidentBytes>>20))
+}
+
+func (g groupOutput) formatRow(name string) []string {
+	joining := slices.DeleteFunc(slices.Clone(g.Placement), func(node string) bool { return slices.Contains(g.Voters, node) })
+	return []string{name, g.Leader, fmt.Sprint(g.Term), fmt.Sprint(g.AppliedIndex), strings.Join(g.Voters, ","), strings.Join(joining, ",")}
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+)
+
+const (
+	reasonInvalid     = tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT
+	reasonUnavailable = tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+)
+
+type clusterService struct {
+	tessalyv1.UnimplementedClusterServiceServer
+	node *node
+}
+
+// authorizeOperator needs no registry data, so operators can act on a cluster that has no quorum.
+func (n *node) authorizeOperator(ctx context.Context) (pki.Identity, error) {
+	identity, err := n.credentials.IdentifyCaller(ctx)
+	switch {
+	case err != nil && !errors.Is(err, pki.ErrNoCertificate):
+		return identity, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, "%v", err)
+	case identity.Role != pki.RoleOperator:
+		return identity, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "this method requires an operator certificate")
+	}
+	return identity, nil
+}
+
+func (s *clusterService) ListEndpoints(ctx context.Context, _ *tessalyv1.ListEndpointsRequest) (*tessalyv1.ListEndpointsResponse, error) {
+	var err error
+	if s.node.gateway != nil {
+		_, err = s.node.gateway.Authenticate(ctx)
+	} else {
+		_, err = s.node.authorizeOperator(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	current := s.node.topology.Get()
+	if current == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", s.node.self.Name)
+	}
+	response := &tessalyv1.ListEndpointsResponse{}
+	for _, member := range current.Nodes {
+		if member.Gateway {
+			response.Endpoints = append(response.Endpoints,
+				&tessalyv1.Endpoint{Name: member.Name, Zone: member.Zone, GrpcAddress: member.GrpcAddress, HttpAddress: member.HttpAddress})
+		}
+	}
+	return response, nil
+}
+
+func (s *clusterService) GetNodeStatus(ctx context.Context, _ *tessalyv1.GetNodeStatusRequest) (*tessalyv1.NodeStatus, error) {
+	if _, err := s.node.authorizeOperator(ctx); err != nil {
+		return nil, err
+	}
+	return s.node.buildNodeStatus(), nil
+}
+
+func (s *clusterService) GetClusterStatus(ctx context.Context, _ *tessalyv1.GetClusterStatusRequest) (*tessalyv1.ClusterStatus, error) {
+	if _, err := s.node.authorizeOperator(ctx); err != nil {
+		return nil, err
+	}
+	return s.node.buildClusterStatus(ctx), nil
+}
+
+func (s *clusterService) Bootstrap(ctx context.Context, request *tessalyv1.BootstrapRequest) (*tessalyv1.BootstrapResponse, error) {
+	if _, err := s.node.authorizeOperator(ctx); err != nil {
+		return nil, err
+	}
+	return s.node.placement.Bootstrap(ctx, request.ShardCount)
+}
+
+func (s *clusterService) AddNode(ctx context.Context, request *tessalyv1.AddNodeRequest) (*tessalyv1.ChangeMembershipResponse, error) {
+	return s.changeMembership(ctx, "add", request.Name, func() (*nodepb.Topology, error) { return s.node.placement.AddNode(ctx, request) })
+}
+
+func (s *clusterService) DrainNode(ctx context.Context, request *tessalyv1.DrainNodeRequest) (*tessalyv1.ChangeMembershipResponse, error) {
+	action := "drain"
+	if request.Cancel {
+		action = "cancel drain"
+	}
+	return s.changeMembership(ctx, action, request.Name, func() (*nodepb.Topology, error) { return s.node.placement.DrainNode(ctx, request) })
+}
+
+func (s *clusterService) RemoveNode(ctx context.Context, request *tessalyv1.RemoveNodeRequest) (*tessalyv1.ChangeMembershipResponse, error) {
+	return s.changeMembership(ctx, "remove", request.Name, func() (*nodepb.Topology, error) { return s.node.placement.RemoveNode(ctx, request) })
+}
+
+func (s *clusterService) changeMembership(
+	ctx context.Context, action, name string, change func() (*nodepb.Topology, error),
+) (*tessalyv1.ChangeMembershipResponse, error) {
+	operator, err := s.node.authorizeOperator(ctx)
+	if err != nil {
+		return nil, err
+	}
+	changed, err := change()
+	if err != nil {
+		return nil, err
+	}
+	s.node.logger.Info("changed the membership", "operator", operator.Name, "action", action, "member", name, "topology_version", changed.Version)
+	return &tessalyv1.ChangeMembershipResponse{TopologyVersion: changed.Version}, nil
+}
+
+func (s *clusterService) ForceVerification(ctx context.Context, request *tessalyv1.ForceVerificationRequest) (*tessalyv1.ForceVerificationResponse, error) {
+	operator, err := s.node.authorizeOperator(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.Name != s.node.self.Name {
+		return nil, apierror.New(reasonInvalid, "name=%q, but the called node is %q", request.Name, s.node.self.Name)
+	}
+	if err := s.node.requireStore(); err != nil {
+		return nil, err
+	}
+	response := &tessalyv1.ForceVerificationResponse{}
+	for _, replica := range s.node.host.Replicas() {
+		if replica.IsVerified() {
+			continue
+		}
+		s.node.logger.Warn("trusting the disk without evidence", "operator", operator.Name, "group", replica.Group())
+		if err := replica.ForceVerification(); err != nil {
+			return nil, apierror.New(reasonUnavailable, "force verification: group=%d: %v", replica.Group(), err)
+		}
+		response.Groups = append(response.Groups, replica.Group())
+	}
+	return response, nil
+}
+
+func (n *node) requireStore() error {
+	if n.store == nil {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION, "node %q is not a store", n.self.Name)
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	httpReadTimeout    = 10 * time.Second
+	httpIdleTimeout    = 2 * time.Minute
+	maxHTTPHeaderBytes = 64 << 10
+	// maxConcurrentScrapes bounds the work that callers of /metrics, who need no credential, can cause.
+	maxConcurrentScrapes = 4
+)
+
+func (n *node) newHTTPServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	mux.HandleFunc("GET /readyz", n.handleReadiness)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
+	if n.config.Testing.FaultInjection {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	return &http.Server{
+		Handler:           mux,
+		TLSConfig:         n.credentials.PublicServerConfig(),
+		ReadHeaderTimeout: httpReadTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		MaxHeaderBytes:    maxHTTPHeaderBytes,
+		// Load balancers that probe the port would otherwise fill the log with handshake errors.
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func (n *node) handleReadiness(response http.ResponseWriter, _ *http.Request) {
+	if problems := n.listReadinessProblems(); len(problems) > 0 {
+		http.Error(response, strings.Join(problems, "\n"), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(response, "ok")
+}

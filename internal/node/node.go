@@ -1,0 +1,175 @@
+// Package node assembles one process from its configuration: a gateway, a store or both, with membership,
+// placement and the three listeners.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/gateway"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/peers"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/store"
+	"github.com/tessaly/registry/internal/topology"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+// node is one process's components.
+type node struct {
+	config    *config.Node
+	self      *nodepb.Node
+	logger    *slog.Logger
+	clock     *clock.Clock
+	metrics   *prometheus.Registry
+	startTime time.Duration
+
+	credentials *pki.Credentials
+	directory   *dataDirectory
+	topology    *topology.Cache
+	pool        *transport.Pool
+	monitor     *peers.Monitor
+	placement   *placement.Manager
+	// gateway is nil without the gateway role; store and host are nil without the store role.
+	gateway *gateway.Gateway
+	store   *store.Store
+	host    *multiraft.Host
+
+	nodeListener, grpcListener, httpListener net.Listener
+
+	stopping atomic.Bool
+	// closers release the node's resources in reverse order.
+	closers []func() error
+}
+
+// Run serves until ctx ends, and then shuts down gracefully and returns nil. It returns an error if the
+// node cannot start, or after it has stopped because a component failed.
+func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (err error) {
+	n := &node{config: configuration, logger: logger.With("node", configuration.Name), clock: &clock.Clock{}, metrics: prometheus.NewRegistry()}
+	n.startTime = n.clock.Monotonic()
+	defer func() {
+		for _, closeResource := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeResource())
+		}
+	}()
+	for _, open := range []func() error{n.loadCredentials, n.openDirectory, n.openListeners, n.connectPeers, n.openStore, n.createGateway} {
+		if err := open(); err != nil {
+			return err
+		}
+	}
+	n.createPlacement()
+	n.registerMetrics()
+	return n.serve(ctx)
+}
+
+func (n *node) loadCredentials() (err error) {
+	if n.credentials, err = pki.Load(n.config.TLS.Files()); err != nil {
+		return err
+	}
+	if identity := n.credentials.Identity(); identity.Role != pki.RoleNode || identity.Name != n.config.Name {
+		return fmt.Errorf("tls.certificate_file=%s has identity=%s, expected %s:%s", n.config.TLS.CertificateFile, identity, pki.RoleNode, n.config.Name)
+	}
+	if err := n.credentials.VerifyOwnCertificate(); err != nil {
+		return fmt.Errorf("tls.certificate_file=%s: %w", n.config.TLS.CertificateFile, err)
+	}
+	return nil
+}
+
+func (n *node) openDirectory() (err error) {
+	if n.directory, err = openDataDirectory(n.config.DataDirectory, n.credentials.Identity().ClusterID, n.config.Name); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.directory.lock.Close)
+	if n.topology, err = topology.OpenCache(n.directory.locate(topologyFileName)); err != nil {
+		return fmt.Errorf("%w; %s", err, lostDiskAdvice)
+	}
+	advertised := n.config.AdvertisedAddresses()
+	n.self = &nodepb.Node{
+		Name: n.config.Name, Zone: n.config.Zone, Gateway: n.config.HasRole(config.RoleGateway),
+		NodeAddress: advertised.NodeAddress, GrpcAddress: advertised.GRPCAddress, HttpAddress: advertised.HTTPAddress,
+	}
+	if member, found := n.topology.NodeByName(n.self.Name); found && member.Zone != n.self.Zone {
+		return fmt.Errorf("zone=%q, expected %q: to change a member's zone, remove it and add it with an empty data directory", n.self.Zone, member.Zone)
+	}
+	return nil
+}
+
+func (n *node) openListeners() error {
+	for _, listener := range []struct {
+		key, address string
+		target       *net.Listener
+	}{
+		{"listen.node_address", n.config.Listen.NodeAddress, &n.nodeListener},
+		{"listen.grpc_address", n.config.Listen.GRPCAddress, &n.grpcListener},
+		{"listen.http_address", n.config.Listen.HTTPAddress, &n.httpListener},
+	} {
+		opened, err := net.Listen("tcp", listener.address)
+		if err != nil {
+			return fmt.Errorf("%s: %w", listener.key, err)
+		}
+		*listener.target = opened
+		n.closers = append(n.closers, func() error {
+			_ = opened.Close() // Its server has closed it already, unless the start failed.
+			return nil
+		})
+	}
+	return nil
+}
+
+// listDialAddresses returns the configured peers, and this node at its own listener.
+func (n *node) listDialAddresses() map[string]string {
+	addresses := map[string]string{}
+	maps.Copy(addresses, n.config.Peers)
+	addresses[n.self.Name] = n.nodeListener.Addr().String()
+	return addresses
+}
+
+func (n *node) connectPeers() error {
+	addresses := n.listDialAddresses()
+	n.pool = transport.NewPool(n.credentials, n.topology, addresses)
+	n.closers = append(n.closers, n.pool.Close)
+	n.monitor = peers.NewMonitor(peers.Options{
+		Name: n.self.Name, ConfiguredPeers: slices.Collect(maps.Keys(addresses)),
+		Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger,
+	})
+	return nil
+}
+
+func (n *node) createGateway() (err error) {
+	if !n.self.Gateway {
+		return nil
+	}
+	n.gateway, err = gateway.New(gateway.Options{
+		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
+		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
+		TrustOwnClock:        n.config.Gateway.TrustOwnClock,
+		DisableLeases:        n.config.Gateway.DisableLeases,
+	})
+	return err
+}
+
+func (n *node) createPlacement() {
+	options := placement.Options{
+		Self:              n.self,
+		ConfiguredMembers: slices.Sorted(maps.Keys(n.listDialAddresses())),
+		ReplaceStoreAfter: n.config.Placement.ReplaceStoreAfter.Duration,
+		Credentials:       n.credentials, Topology: n.topology, Pool: n.pool, Monitor: n.monitor, Clock: n.clock, Logger: n.logger,
+	}
+	if n.store != nil {
+		options.Host, options.CanLead, options.DescribeShards = n.host, n.canLead, n.describeShards
+	}
+	n.placement = placement.NewManager(options)
+}

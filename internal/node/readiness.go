@@ -1,0 +1,128 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/placement"
+)
+
+// readinessLogInterval is how often the node looks for a change of its problems to log.
+const readinessLogInterval = time.Second
+
+// listReadinessProblems returns why callers should avoid this node. A node with a gateway is ready when
+// that gateway is fresh, whatever the state of its own store, because the other stores can serve it.
+func (n *node) listReadinessProblems() []string {
+	if problem := n.findMembershipProblem(); problem != "" {
+		return []string{problem}
+	}
+	if n.gateway == nil {
+		return n.listStoreProblems()
+	}
+	if !n.gateway.Status().Ready {
+		return []string{"the gateway has not loaded every shard, or cannot prove that it is fresh"}
+	}
+	return nil
+}
+
+// listProblems returns everything that an operator should know, readiness problems included.
+func (n *node) listProblems() []string {
+	problems := n.listReadinessProblems()
+	if n.gateway != nil && n.findMembershipProblem() == "" {
+		problems = append(problems, n.listStoreProblems()...)
+	}
+	if !n.monitor.IsClockSynchronized() {
+		problems = append(problems, fmt.Sprintf("the wall clock differs from the majority's by more than %s", clock.MaxSkew))
+	}
+	return problems
+}
+
+func (n *node) findMembershipProblem() string {
+	_, isMember := n.topology.NodeByName(n.self.Name)
+	switch {
+	case n.stopping.Load():
+		return "the node is stopping"
+	case n.topology.Get() == nil:
+		return "no peer has a topology; for a new cluster, run 'tessaly cluster bootstrap'"
+	case !isMember:
+		return fmt.Sprintf("the node is not a member; run 'tessaly cluster add-node %s --address %s'", n.self.Name, n.self.NodeAddress)
+	}
+	return ""
+}
+
+func (n *node) listStoreProblems() []string {
+	if n.store == nil {
+		return nil
+	}
+	if _, found := n.topology.NodeByStoreID(n.self.StoreId); !found {
+		return []string{"the store has a new data directory, and waits for the metadata group to admit it"}
+	}
+	var problems []string
+	if n.host.Status().DiskStalled {
+		problems = append(problems, "the disk is stalled")
+	}
+	return append(problems, n.listReplicaProblems()...)
+}
+
+// listReplicaProblems examines the groups whose placement includes this store.
+func (n *node) listReplicaProblems() []string {
+	var unverified, leaderless, joining []int
+	var awaited []uint64
+	for group, placed := range placement.ListGroups(n.topology.Get()) {
+		if !slices.Contains(placed.StoreIds, n.self.StoreId) {
+			continue
+		}
+		replica := n.host.Replica(uint32(group))
+		if replica == nil {
+			joining = append(joining, group)
+			continue
+		}
+		switch status := replica.Status(); {
+		case !status.Verified:
+			unverified, awaited = append(unverified, group), append(awaited, status.AwaitedStores...)
+		case !status.Configuration.HasVoter(n.self.StoreId):
+			joining = append(joining, group)
+		case status.LeaderID == 0:
+			leaderless = append(leaderless, group)
+		}
+	}
+	var problems []string
+	if len(unverified) > 0 {
+		names := slices.Compact(placement.NameStores(n.topology, awaited))
+		problems = append(problems, fmt.Sprintf("groups %v wait for stores %v to confirm that this disk is not an older copy", unverified, names))
+	}
+	if len(joining) > 0 {
+		problems = append(problems, fmt.Sprintf("the store is still joining groups %v", joining))
+	}
+	if len(leaderless) > 0 {
+		problems = append(problems, fmt.Sprintf("groups %v have no reachable leader", leaderless))
+	}
+	return problems
+}
+
+// logReadiness logs each change of the node's problems until ctx ends.
+func (n *node) logReadiness(ctx context.Context) {
+	ticker := time.NewTicker(readinessLogInterval)
+	defer ticker.Stop()
+	var logged []string
+	for isFirst := true; ; isFirst = false {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		problems := n.listProblems()
+		switch {
+		case n.stopping.Load() || !isFirst && slices.Equal(problems, logged):
+		case len(problems) == 0:
+			n.logger.Info("healthy")
+		default:
+			n.logger.Warn("not healthy", "problems", strings.Join(problems, "; "))
+		}
+		logged = problems
+	}
+}

@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// handoverTimeout bounds the wait for other stores to take over this store's leaderships.
+	handoverTimeout = 2 * time.Second
+	// callDrainTimeout bounds the wait for public calls in progress. Check streams never end by themselves,
+	// so a gateway with connected clients always waits this long.
+	callDrainTimeout = 250 * time.Millisecond
+	// closeTimeout bounds the wait for the last responses after the gateway has stopped.
+	closeTimeout = time.Second
+)
+
+// stage is a set of goroutines that stop together.
+type stage struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	// failures receives the first error of any stage.
+	failures chan<- error
+}
+
+func newStage(failures chan<- error) *stage {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &stage{ctx: ctx, cancel: cancel, failures: failures}
+}
+
+func (s *stage) start(name string, run func(ctx context.Context) error) {
+	s.tasks.Go(func() {
+		err := run(s.ctx)
+		if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, grpc.ErrServerStopped) {
+			return
+		}
+		select {
+		case s.failures <- fmt.Errorf("%s: %w", name, err):
+		default:
+		}
+	})
+}
+
+func (s *stage) stop() {
+	s.cancel()
+	s.tasks.Wait()
+}
+
+// serve runs every component, and stops them in an order that costs callers no failed request: callers move
+// away first, then leaders, then the gateway returns its leases while the stores can still receive them.
+func (n *node) serve(ctx context.Context) (err error) {
+	nodeServer, publicServer, httpServer := n.newNodeServer(), n.newPublicServer(), n.newHTTPServer()
+	failures := make(chan error, 1)
+	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
+
+	servers.start("node listener", func(context.Context) error { return nodeServer.Serve(n.nodeListener) })
+	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(n.grpcListener) })
+	servers.start("HTTP listener", func(context.Context) error { return httpServer.ServeTLS(n.httpListener, "", "") })
+	storage.tasks.Go(func() { n.credentials.Watch(storage.ctx, n.logger) })
+	storage.tasks.Go(func() { n.monitor.Run(storage.ctx) })
+	if n.store != nil {
+		storage.start("store", n.store.Run)
+	}
+	front.start("placement", n.placement.Run)
+	front.tasks.Go(func() { n.logReadiness(front.ctx) })
+	if n.gateway != nil {
+		front.start("gateway", n.gateway.Run)
+	}
+	n.logger.Info("started", "zone", n.self.Zone, "roles", n.config.Roles, "cluster_id", n.credentials.Identity().ClusterID,
+		"node_address", n.self.NodeAddress, "grpc_address", n.self.GrpcAddress, "http_address", n.self.HttpAddress)
+
+	select {
+	case <-ctx.Done():
+		n.logger.Info("stopping")
+	case err = <-failures:
+		n.logger.Error("stopping after a failure", "error", err)
+	}
+	n.stopping.Store(true)
+	drained := make(chan struct{})
+	servers.tasks.Go(func() {
+		defer close(drained)
+		publicServer.GracefulStop()
+	})
+	if err == nil {
+		n.waitForHandover()
+	}
+	waitForClose(drained, callDrainTimeout)
+	front.stop()
+	waitForClose(drained, closeTimeout)
+	publicServer.Stop()
+	err = errors.Join(err, httpServer.Close())
+	storage.cancel()
+	nodeServer.Stop()
+	storage.stop()
+	servers.stop()
+	return err
+}
+
+func (n *node) waitForHandover() {
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	n.placement.WaitForHandover(ctx)
+}
+
+func waitForClose(closed <-chan struct{}, timeout time.Duration) {
+	select {
+	case <-closed:
+	case <-time.After(timeout):
+	}
+}
+
+func (n *node) newNodeServer() *grpc.Server {
+	server := transport.NewNodeServer(n.credentials)
+	n.placement.RegisterServices(server)
+	nodepb.RegisterNodeStatusServiceServer(server, &nodeStatusService{node: n})
+	if n.store != nil {
+		n.store.RegisterServices(server)
+	}
+	return server
+}
+
+func (n *node) newPublicServer() *grpc.Server {
+	server := transport.NewPublicServer(n.credentials)
+	tessalyv1.RegisterClusterServiceServer(server, &clusterService{node: n})
+	if n.gateway != nil {
+		n.gateway.RegisterServices(server)
+	}
+	if n.config.Testing.FaultInjection {
+		n.logger.Warn("testing.fault_injection is on; do not use this configuration in production")
+		nodepb.RegisterTestingServiceServer(server, &testingService{node: n})
+	}
+	return server
+}

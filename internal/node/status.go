@@ -1,0 +1,173 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+// peerStatusTimeout bounds the wait for one node's status. It is below a client's timeout for one attempt.
+const peerStatusTimeout = time.Second
+
+type nodeStatusService struct {
+	nodepb.UnimplementedNodeStatusServiceServer
+	node *node
+}
+
+func (s *nodeStatusService) GetNodeStatus(context.Context, *tessalyv1.GetNodeStatusRequest) (*tessalyv1.NodeStatus, error) {
+	return s.node.buildNodeStatus(), nil
+}
+
+// describeMember returns the part of a status that the topology knows.
+func describeMember(member *nodepb.Node) *tessalyv1.NodeStatus {
+	described := &tessalyv1.NodeStatus{
+		Name: member.Name, Zone: member.Zone, StoreId: member.StoreId, Draining: member.Draining,
+		NodeAddress: member.NodeAddress, GrpcAddress: member.GrpcAddress, HttpAddress: member.HttpAddress,
+	}
+	if member.Gateway {
+		described.Roles = append(described.Roles, config.RoleGateway)
+	}
+	if member.StoreId != 0 {
+		described.Roles = append(described.Roles, config.RoleStore)
+	}
+	return described
+}
+
+func (n *node) buildNodeStatus() *tessalyv1.NodeStatus {
+	result := describeMember(n.self)
+	member, _ := n.topology.NodeByName(n.self.Name)
+	result.Draining = member.GetDraining()
+	result.Reachable = true
+	result.Ready = len(n.listReadinessProblems()) == 0
+	result.Problems = n.listProblems()
+	result.TopologyVersion = n.topology.Get().GetVersion()
+	result.ClockOffsetSeconds = n.monitor.ClockOffset().Seconds()
+	result.Process = n.buildProcessStatus()
+	if n.gateway != nil {
+		state := n.gateway.Status()
+		result.Gateway = &tessalyv1.GatewayStatus{
+			Ready: state.Ready, TokenCount: state.TokenCount, AccountCount: state.AccountCount,
+			IndexBytes: state.IndexBytes, LeasedShardCount: state.LeasedShardCount,
+		}
+	}
+	if n.store != nil {
+		result.Store = n.buildStoreStatus()
+	}
+	return result
+}
+
+// buildProcessStatus leaves the resident size at zero on a system without /proc.
+func (n *node) buildProcessStatus() *tessalyv1.ProcessStatus {
+	result := &tessalyv1.ProcessStatus{UptimeSeconds: (n.clock.Monotonic() - n.startTime).Seconds()}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		result.CpuSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	if process, err := procfs.Self(); err == nil {
+		if stat, err := process.Stat(); err == nil {
+			result.ResidentBytes = uint64(stat.ResidentMemory())
+		}
+	}
+	return result
+}
+
+func (n *node) buildStoreStatus() *tessalyv1.StoreStatus {
+	host := n.host.Status()
+	result := &tessalyv1.StoreStatus{LogBytes: uint64(host.LogBytes), DiskStalled: host.DiskStalled}
+	shards := n.describeShards()
+	for _, replica := range n.host.Replicas() {
+		state := replica.Status()
+		if shard, found := shards[state.Group]; found {
+			state.AppliedIndex = shard.AppliedIndex
+		}
+		result.Replicas = append(result.Replicas, &tessalyv1.ReplicaStatus{
+			Group: state.Group, Leading: state.IsLeader, Term: state.Term, Verified: state.Verified,
+			FirstIndex: state.FirstIndex, LastIndex: state.LastIndex, CommitIndex: state.CommitIndex, AppliedIndex: state.AppliedIndex,
+			Leader:        placement.NameStore(n.topology, state.LeaderID),
+			Voters:        placement.NameStores(n.topology, state.Configuration.Voters),
+			Learners:      placement.NameStores(n.topology, state.Configuration.Learners),
+			AwaitedStores: placement.NameStores(n.topology, state.AwaitedStores),
+		})
+	}
+	return result
+}
+
+// buildClusterStatus asks every member, or before the bootstrap every configured peer, at once.
+func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus {
+	current := n.topology.Get()
+	members := current.GetNodes()
+	if current == nil {
+		addresses := n.listDialAddresses()
+		for _, name := range slices.Sorted(maps.Keys(addresses)) {
+			members = append(members, &nodepb.Node{Name: name, NodeAddress: addresses[name]})
+		}
+	}
+	result := &tessalyv1.ClusterStatus{
+		ClusterId: n.credentials.Identity().ClusterID, TopologyVersion: current.GetVersion(), Nodes: make([]*tessalyv1.NodeStatus, len(members)),
+	}
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			var err error
+			if result.Nodes[index], err = n.fetchNodeStatus(ctx, member.Name); err != nil {
+				result.Nodes[index] = describeMember(member)
+				result.Nodes[index].Problems = []string{"unreachable: " + status.Convert(err).Message()}
+			}
+		})
+	}
+	calls.Wait()
+	if current != nil {
+		groups := n.summarizeGroups(placement.ListGroups(current), result.Nodes)
+		result.Metadata, result.Shards = groups[placement.MetadataGroup], groups[placement.MetadataGroup+1:]
+	}
+	return result
+}
+
+func (n *node) fetchNodeStatus(ctx context.Context, name string) (*tessalyv1.NodeStatus, error) {
+	if name == n.self.Name {
+		return n.buildNodeStatus(), nil
+	}
+	connection, err := n.pool.DialNode(name, transport.LaneControl)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
+	defer cancel()
+	return nodepb.NewNodeStatusServiceClient(connection).GetNodeStatus(ctx, &tessalyv1.GetNodeStatusRequest{})
+}
+
+// summarizeGroups describes each group by its replica in the highest term, preferably the leader.
+func (n *node) summarizeGroups(placements []*nodepb.GroupPlacement, nodes []*tessalyv1.NodeStatus) []*tessalyv1.GroupStatus {
+	newest := map[uint32]*tessalyv1.ReplicaStatus{}
+	for _, reported := range nodes {
+		for _, replica := range reported.GetStore().GetReplicas() {
+			if best := newest[replica.Group]; best == nil || replica.Term > best.Term || replica.Term == best.Term && replica.Leading {
+				newest[replica.Group] = replica
+			}
+		}
+	}
+	groups := make([]*tessalyv1.GroupStatus, len(placements))
+	for group, placed := range placements {
+		replica := newest[uint32(group)]
+		groups[group] = &tessalyv1.GroupStatus{
+			Term: replica.GetTerm(), Voters: replica.GetVoters(), Learners: replica.GetLearners(), AppliedIndex: replica.GetAppliedIndex(),
+			Placement: placement.NameStores(n.topology, placed.StoreIds),
+		}
+		if replica.GetLeading() {
+			groups[group].Leader = replica.Leader
+		}
+	}
+	return groups
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/store"
+)
+
+// archiveCopyCount vault copies must have an entry before a store may discard it.
+const archiveCopyCount = 2
+
+func (n *node) openStore() (err error) {
+	if !n.config.HasRole(config.RoleStore) {
+		return nil
+	}
+	n.store, err = store.Open(n.buildStoreOptions())
+	if errors.Is(err, multiraft.ErrCorrupt) {
+		return fmt.Errorf("%w; %s", err, lostDiskAdvice)
+	}
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.store.Close)
+	n.host, n.self.StoreId = n.store.Host(), n.store.ID()
+	return nil
+}
+
+func (n *node) buildStoreOptions() store.Options {
+	lease := n.config.Lease
+	options := store.Options{
+		DataDirectory:  n.config.DataDirectory,
+		ClusterID:      n.credentials.Identity().ClusterID,
+		Topology:       n.topology,
+		IdentifyCaller: n.credentials.IdentifyCaller,
+		OpenMetadataStateMachine: func(*multiraft.Replica) (multiraft.StateMachine, error) {
+			return placement.OpenMetadataState(n.topology, n.directory.locate(metadataFileName))
+		},
+		Raft: multiraft.Options{
+			RuntimeDirectory: n.config.RuntimeDirectory,
+			Dialer:           n.pool,
+			AuthorizeStore:   n.authorizeStore,
+			ValidateVoters:   func(_ uint32, voters []uint64) error { return placement.ValidateVoters(n.topology, voters) },
+			CanLead:          n.canLead,
+			ElectionTimeout:  n.config.Raft.ElectionTimeout.Duration,
+			RetainedLogBytes: int64(n.config.Raft.RetainedLogSize),
+			SegmentSize:      int64(n.config.Raft.SegmentSize),
+		},
+		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration},
+		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
+		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
+		CacheBytes:         int64(n.config.Store.BlockCacheSize),
+		MemTableBytes:      int64(n.config.Store.MemtableSize),
+		FlushInterval:      n.config.Store.FlushInterval.Duration,
+		Clock:              n.clock,
+		Logger:             n.logger,
+		Metrics:            n.metrics,
+	}
+	if n.config.Vault.Expected {
+		options.ArchiveCopyCount = archiveCopyCount
+	}
+	return options
+}
+
+// authorizeStore keeps a node from sending Raft messages in the name of another node's store, or of its own
+// former data directory.
+func (n *node) authorizeStore(ctx context.Context, storeID uint64) error {
+	caller, err := n.credentials.IdentifyCaller(ctx)
+	if err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	if owner, found := n.topology.NodeByStoreID(storeID); !found || owner.Name != caller.Name {
+		return status.Errorf(codes.PermissionDenied, "node %q does not have store_id=%016x in topology version %d",
+			caller.Name, storeID, n.topology.Get().GetVersion())
+	}
+	return nil
+}
+
+// canLead is false on a store with a wrong clock, because a leader's clock sets commit times and expiry.
+func (n *node) canLead() bool { return !n.stopping.Load() && n.monitor.IsClockSynchronized() }
+
+// describeShards returns the state of the store's shard replicas by Raft group.
+func (n *node) describeShards() map[uint32]placement.ShardState {
+	states := map[uint32]placement.ShardState{}
+	for _, shard := range n.store.Status().Shards {
+		states[store.GetGroup(shard.Shard)] = placement.ShardState{AppliedIndex: shard.AppliedIndex, HasUnarchivedLog: n.store.HasUnarchivedLog(shard.Shard)}
+	}
+	return states
+}
