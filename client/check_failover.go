@@ -163,8 +163,9 @@ func (s *checkStream) takeOverdueChecks(now time.Duration) (expired, hedges []pe
 		if age < scanInterval {
 			continue
 		}
-		for index := 0; index < len(batch.checks); index++ {
-			switch check := &batch.checks[index]; {
+		slots := batch.checks // Removing the last check truncates batch.checks.
+		for index := range slots {
+			switch check := &slots[index]; {
 			case check.handler == nil:
 			case check.isObsolete():
 				s.removeCheck(batch, index)

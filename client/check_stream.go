@@ -281,8 +281,8 @@ func (s *checkStream) evictChecks(failure *Error) {
 	var checks []pendingCheck
 	s.mutex.Lock()
 	for _, batch := range s.batches {
-		for index := 0; index < len(batch.checks); index++ {
-			if batch.checks[index].handler != nil {
+		for index, check := range batch.checks {
+			if check.handler != nil {
 				checks = append(checks, s.removeCheck(batch, index))
 			}
 		}

@@ -121,6 +121,8 @@ func convertError(err error) *Error {
 	switch {
 	case isCertificateRejected(callStatus):
 		failure.Reason = ReasonUnauthenticated
+	case isMessageTooLarge(callStatus):
+		failure.Reason = ReasonInvalidArgument
 	case failure.Reason == reasonUnspecified:
 		failure.Reason = ReasonUnavailable
 	}
@@ -132,6 +134,24 @@ func convertError(err error) *Error {
 func isCertificateRejected(callStatus *status.Status) bool {
 	_, alert, isAlert := strings.Cut(callStatus.Message(), "remote error: tls: ")
 	return callStatus.Code() == codes.Unavailable && len(callStatus.Details()) == 0 && isAlert && strings.Contains(alert, "certificate")
+}
+
+// isMessageTooLarge reports whether gRPC refused a message for its size. The status has the same code
+// as overload, but a retry cannot succeed.
+func isMessageTooLarge(callStatus *status.Status) bool {
+	return callStatus.Code() == codes.ResourceExhausted && len(callStatus.Details()) == 0 &&
+		strings.Contains(callStatus.Message(), "message larger than max")
+}
+
+// isRecorded reports whether a rejection comes from a shard, which stores it under the request ID.
+// It is then the result of every attempt, including one that is still on its way.
+func (e *Error) isRecorded() bool {
+	switch e.Reason {
+	case ReasonNotFound, ReasonAlreadyExists, ReasonRevisionMismatch, ReasonFailedPrecondition:
+		return true
+	default:
+		return false
+	}
 }
 
 // isRetryable reports whether another attempt may succeed.

@@ -19,6 +19,10 @@ const (
 	DefaultMaxOutstandingChecks = 1 << 18
 )
 
+// MaxRequestTimeout keeps every retry well within the 10 minutes for which a shard remembers a
+// request ID.
+const MaxRequestTimeout = 5 * time.Minute
+
 // Endpoint is the public gRPC listener of one gateway.
 type Endpoint struct {
 	// Address has the form host:port.
@@ -44,7 +48,8 @@ type Options struct {
 
 	// CheckTimeout limits one check, including failover.
 	CheckTimeout time.Duration
-	// RequestTimeout limits one write, read or page of a listing, including retries.
+	// RequestTimeout limits one write, read or page of a listing, including retries. It must be at most
+	// MaxRequestTimeout.
 	RequestTimeout time.Duration
 	// HedgeDelay is how long a gateway may be silent before its checks are also sent to another.
 	HedgeDelay time.Duration
@@ -74,6 +79,9 @@ func (o Options) resolve() (Options, error) {
 	}
 	if strings.ContainsFunc(o.AdminToken, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return o, errors.New("option AdminToken contains whitespace or a character outside printable ASCII")
+	}
+	if o.RequestTimeout > MaxRequestTimeout {
+		return o, fmt.Errorf("option RequestTimeout=%s, expected at most %s", o.RequestTimeout, MaxRequestTimeout)
 	}
 	err := errors.Join(
 		applyDefault("CheckTimeout", &o.CheckTimeout, DefaultCheckTimeout),

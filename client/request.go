@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -66,7 +67,7 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 			failure = newError(latest.Reason, "gateway=%s: %s", g.endpoint.Address, latest.Message)
 		}
 		now := c.readElapsed()
-		if latest.Reason == ReasonUnavailable && ctx.Err() != context.Canceled { //nolint:errorlint // Err is never wrapped.
+		if latest.Reason == ReasonUnavailable && !errors.Is(ctx.Err(), context.Canceled) {
 			g.avoidRequestsUntil.Store(int64(now + max(minAvoidance, failureAvoidance*(now-startTime))))
 		}
 		if now-startTime >= attemptTimeout {

@@ -144,7 +144,7 @@ func sendBatch(ctx context.Context, connection *attempt, request *tessalyv1.Batc
 type writeState struct {
 	prepared  preparedOperation
 	committed *tessalyv1.WriteResult
-	// rejection is the latest failure that a retry would not change.
+	// rejection is the latest failure that a retry would not change, preferring a recorded one.
 	rejection *Error
 	// hasUnknownAttempt is set once an attempt may have reached a gateway without an answer.
 	hasUnknownAttempt bool
@@ -153,14 +153,14 @@ type writeState struct {
 func (s *writeState) recordFailure(failure *Error, mayHaveArrived bool) {
 	if failure.Reason == ReasonUnavailable {
 		s.hasUnknownAttempt = s.hasUnknownAttempt || mayHaveArrived
-	} else if !failure.isRetryable() {
+	} else if !failure.isRetryable() && (s.rejection == nil || !s.rejection.isRecorded()) {
 		s.rejection = failure
 	}
 }
 
-// buildResult decides the outcome, given the error of the last attempt. A rejection does not settle
-// an earlier attempt without an answer: that attempt may have committed before the caller lost its
-// permission, or may still be on its way. So the outcome then stays unknown.
+// buildResult decides the outcome, given the error of the last attempt. Only a recorded rejection
+// settles an attempt without an answer. After any other the outcome stays unknown: that attempt may
+// have committed before the caller lost its permission or reached its rate limit.
 func (s *writeState) buildResult(requestID string, lastFailure *Error) (WriteResult, error) {
 	result := WriteResult{TokenID: s.prepared.tokenID, Token: s.prepared.secret}
 	if s.committed != nil {
@@ -169,7 +169,7 @@ func (s *writeState) buildResult(requestID string, lastFailure *Error) (WriteRes
 	}
 	failure := *cmp.Or(s.rejection, lastFailure)
 	failure.RequestID = requestID
-	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable {
+	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable && !failure.isRecorded() {
 		failure.Reason, failure.Message = ReasonUnavailable, "an attempt got no answer, and another was rejected: "+failure.Message
 	}
 	if failure.Reason != ReasonUnavailable {

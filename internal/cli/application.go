@@ -70,7 +70,7 @@ func (app *application) loadClientOptions() (client.Options, error) {
 		options.Endpoints = []client.Endpoint{{Address: app.endpoint}}
 		options.DiscoverEndpoints = false
 	}
-	options.RequestTimeout = app.timeout
+	options.RequestTimeout = min(app.timeout, client.MaxRequestTimeout)
 	return options, nil
 }
 
