@@ -402,7 +402,7 @@ type ApplyRestoreStepsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	// At most 10,000 steps and 4 MiB. The steps of a job are strictly ordered: by account name; within an
+	// At most 1,000 steps and 4 MiB. The steps of a job are strictly ordered: by account name; within an
 	// account remove_token, then restore_account, then restore_token; and tokens by UID and ID, as their
 	// keys are. A batch may end after any step. registry.CompareRestoreSteps is this order.
 	Steps         []*RestoreStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`

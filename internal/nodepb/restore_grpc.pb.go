@@ -219,7 +219,7 @@ const (
 type RestoreApplyServiceClient interface {
 	GetRestoreJobs(ctx context.Context, in *GetRestoreJobsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	// ReadLiveRows streams one restorable kind of row from any replica, in key order. Each document is
-	// replaced by the SHA-256 of its stored form. Streams of different kinds need no common position: what
+	// replaced by its logentry.ComputeDigest. Streams of different kinds need no common position: what
 	// changes after the fence is protected from the job anyway.
 	ReadLiveRows(ctx context.Context, in *ReadLiveRowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
 	// ApplyRestoreSteps commits a batch as one entry and advances the job's cursor. Steps at or before the
@@ -306,7 +306,7 @@ func (c *restoreApplyServiceClient) CancelRestoreJob(ctx context.Context, in *Ca
 type RestoreApplyServiceServer interface {
 	GetRestoreJobs(context.Context, *GetRestoreJobsRequest) (*RestoreJobsResponse, error)
 	// ReadLiveRows streams one restorable kind of row from any replica, in key order. Each document is
-	// replaced by the SHA-256 of its stored form. Streams of different kinds need no common position: what
+	// replaced by its logentry.ComputeDigest. Streams of different kinds need no common position: what
 	// changes after the fence is protected from the job anyway.
 	ReadLiveRows(*ReadLiveRowsRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
 	// ApplyRestoreSteps commits a batch as one entry and advances the job's cursor. Steps at or before the

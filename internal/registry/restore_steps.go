@@ -3,7 +3,6 @@ package registry
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -13,8 +12,9 @@ import (
 )
 
 // The limits of one nodepb.ApplyRestoreStepsRequest. The size is the sum of the steps' encoded sizes.
+// The shard's other writes wait while a batch is evaluated, so a batch is smaller than a client's.
 const (
-	MaxRestoreBatchSteps = 10_000
+	MaxRestoreBatchSteps = 1000
 	MaxRestoreBatchSize  = 4 << 20
 )
 
@@ -26,9 +26,6 @@ const (
 	stageRestoreAccount
 	stageRestoreTokens
 )
-
-// HashDocument returns the value that stands for a stored document in a stream of live rows.
-func HashDocument(stored []byte) [sha256.Size]byte { return sha256.Sum256(stored) }
 
 // CompareRestoreSteps returns the order in which the steps of a job must be sent.
 func CompareRestoreSteps(a, b *nodepb.RestoreStep) int {
