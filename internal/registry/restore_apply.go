@@ -113,17 +113,15 @@ func (a *stepApplier) skipIfReplaced(targetUID uint64) bool {
 	case wasTarget && a.live == nil:
 		a.reportKeptWrite("", keptDeletion)
 	default:
-		if a.report.ConflictCount++; len(a.report.GetConflicts()) < MaxReportEntries {
-			a.report.Conflicts = append(a.report.Conflicts, a.name)
-		}
+		a.report.ConflictCount++
+		a.report.Conflicts = appendEntries(a.report.GetConflicts(), a.name)
 	}
 	return true
 }
 
 func (a *stepApplier) reportKeptWrite(tokenID, field string) {
-	if a.report.KeptWriteCount++; len(a.report.GetKeptWrites()) < MaxReportEntries {
-		a.report.KeptWrites = append(a.report.KeptWrites, &tessalyv1.KeptWrite{Account: a.name, TokenId: tokenID, Field: field})
-	}
+	a.report.KeptWriteCount++
+	a.report.KeptWrites = appendEntries(a.report.GetKeptWrites(), &tessalyv1.KeptWrite{Account: a.name, TokenId: tokenID, Field: field})
 }
 
 func (a *stepApplier) removeToken(action *nodepb.TokenRemoval) {

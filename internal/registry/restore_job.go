@@ -22,7 +22,7 @@ const (
 	MaxBlockedPrincipals  = 64
 	MaxPrincipalLength    = 255
 	MaxCancelReasonLength = 1024
-	// MaxReportEntries bounds each list of one shard's report. The counts are always complete.
+	// MaxReportEntries bounds each list of a report. The counts are always complete.
 	MaxReportEntries = 1000
 )
 

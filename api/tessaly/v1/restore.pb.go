@@ -169,10 +169,10 @@ type RestoreReport struct {
 	// The size of the keys and values that were written, with documents in their stored form.
 	RestoredBytes uint64 `protobuf:"varint,8,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// Accounts that were left as they are, because the restore would have changed the UID under a name
-	// that was written after the fence. Each shard lists its first 1,000.
+	// that was written after the fence. At most 1,000 are listed.
 	ConflictCount uint64   `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
 	Conflicts     []string `protobuf:"bytes,10,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	// Writes after the fence that took precedence over the restore. Each shard lists its first 1,000.
+	// Writes after the fence that took precedence over the restore. At most 1,000 are listed.
 	KeptWriteCount uint64       `protobuf:"varint,11,opt,name=kept_write_count,json=keptWriteCount,proto3" json:"kept_write_count,omitempty"`
 	KeptWrites     []*KeptWrite `protobuf:"bytes,12,rep,name=kept_writes,json=keptWrites,proto3" json:"kept_writes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
