@@ -39,8 +39,6 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "measured period, rounded up to whole seconds")
 	flags.DurationVar(&options.WarmUp, "warm-up", options.WarmUp, "unmeasured load before the measured period")
 	flags.IntVar(&options.Workload.DocumentBytes, "document-bytes", options.Workload.DocumentBytes, "mean document size of a write; 0 sends none")
-	flags.DurationVar(&options.Workload.RewriteInterval, "rewrite-interval", options.Workload.RewriteInterval,
-		"least time between writes to one token, or validity changes of one account")
 	s.registerDatasetFlags(command)
 	flags.StringVar(&s.startAt, "start-at", "", "RFC 3339 `time` at which the warm-up starts")
 

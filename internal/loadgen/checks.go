@@ -168,7 +168,7 @@ func (s *checkSender) chooseToken(now time.Duration) (key tokenKey, isRecent boo
 	if s.invalidCredit >= 1 {
 		return s.chooseInvalidToken(position, state, now)
 	}
-	wasUpdated := state&documentUpdateFlag != 0 && state.wasWrittenWithin(recentWindow, now)
+	wasUpdated := state&documentUpdateFlag != 0 && state.wasWrittenRecently(now)
 	return getCurrentToken(position, state), wasUpdated || state.phase() == phaseRevokeSent
 }
 
@@ -179,7 +179,7 @@ func (s *checkSender) chooseInvalidToken(position int, state keyState, now time.
 	current := getCurrentToken(position, state)
 	switch choice := s.random.IntN(3); {
 	case choice == 0 && current.serial > 0:
-		wasRevoked := state.phase() == phaseIdle && state&documentUpdateFlag == 0 && state.wasWrittenWithin(recentWindow, now)
+		wasRevoked := state.phase() == phaseIdle && state&documentUpdateFlag == 0 && state.wasWrittenRecently(now)
 		return tokenKey{position: position, serial: current.serial - 1}, wasRevoked
 	case choice == 0:
 		return tokenKey{class: classRevoked, position: poolPosition}, false

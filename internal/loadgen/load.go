@@ -44,14 +44,11 @@ type Workload struct {
 	Concurrency int
 	// DocumentBytes is the mean size of the document of an issue or update. Zero sends none.
 	DocumentBytes int
-	// RewriteInterval is the least time between two writes to one token, or two validity changes of one
-	// account. Without it the most popular token would be replaced dozens of times per second.
-	RewriteInterval time.Duration
 }
 
 // StandardWorkload returns the traffic that the registry is specified for.
 func StandardWorkload() Workload {
-	return Workload{CheckRate: 180_000, WriteRate: 6_000, DocumentBytes: 12 << 10, RewriteInterval: 10 * time.Second}
+	return Workload{CheckRate: 180_000, WriteRate: 6_000, DocumentBytes: 12 << 10}
 }
 
 // Validate reports the first field that is out of range.
@@ -63,8 +60,6 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("concurrency=%d, expected 1 to %d", w.Concurrency, maxInFlightWrites)
 	case w.DocumentBytes < 0 || w.DocumentBytes > MaxDocumentBytes:
 		return fmt.Errorf("document_bytes=%d, expected 0 to %d", w.DocumentBytes, MaxDocumentBytes)
-	case w.RewriteInterval < 0:
-		return fmt.Errorf("rewrite_interval=%s, expected 0 or more", w.RewriteInterval)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/token"
 )
 
-// contendedWorkload rewrites popular keys without pause, so that many checks overlap a write.
+// contendedWorkload has a high share of writes, so that many checks overlap one.
 var contendedWorkload = Workload{CheckRate: 5_000, WriteRate: 1_000, DocumentBytes: 100}
 
 func TestCorrectRegistryHasNoWrongAnswer(t *testing.T) {

@@ -31,10 +31,10 @@ func (s keyState) step() uint64 { return uint64(s >> 32) }
 
 func (s keyState) phase() uint64 { return s.step() % stepsPerGeneration }
 
-// wasWrittenWithin reports whether the last write is less than interval before now.
-func (s keyState) wasWrittenWithin(interval, now time.Duration) bool {
+// wasWrittenRecently reports whether the last write is less than recentWindow before now.
+func (s keyState) wasWrittenRecently(now time.Duration) bool {
 	writeTime := time.Duration(s%documentUpdateFlag) * time.Millisecond
-	return writeTime != 0 && max(now-writeTime, 0) < interval
+	return writeTime != 0 && now-writeTime < recentWindow
 }
 
 func packKeyState(step uint64, writeTime time.Duration) keyState {

@@ -39,7 +39,8 @@ type writePlanner struct {
 	documents documentSource
 
 	// replaceable holds the positions whose next generation is issued. It is kept at replaceableTarget,
-	// about a second of revocations, so that revocations keep their schedule when issues stall.
+	// about a second of revocations, so that revocations keep their schedule when issues stall. That
+	// also limits the most popular token to about one replacement per second.
 	replaceable       chan int
 	replaceableTarget int
 	disabledAccounts  chan int
@@ -120,53 +121,44 @@ func (p *writePlanner) planWrite(now time.Duration) (plannedWrite, bool) {
 	}
 }
 
-// keySelector returns the state of the key that a write at position would change, and whether the write
-// may start now.
-type keySelector func(position int) (state keyState, isWritable bool)
-
-// drawPosition returns a popular position whose key is writable and was not written within the rewrite
-// interval. In a dataset too small for that, it returns any position whose key is writable.
-func (p *writePlanner) drawPosition(now time.Duration, selectKey keySelector) (int, bool) {
+// drawPosition returns a popular position that is writable. If the popular ones all have a write in
+// flight, it returns any writable position.
+func (p *writePlanner) drawPosition(now time.Duration, isWritable func(position int) bool) (int, bool) {
 	for range maxDrawCount {
-		position := p.load.popularity.samplePosition(p.random, now)
-		if state, isWritable := selectKey(position); isWritable && !state.wasWrittenWithin(p.load.workload.RewriteInterval, now) {
+		if position := p.load.popularity.samplePosition(p.random, now); isWritable(position) {
 			return position, true
 		}
 	}
 	for range maxDrawCount {
-		position := p.random.IntN(p.model.dataset.TokenCount)
-		if _, isWritable := selectKey(position); isWritable {
+		if position := p.random.IntN(p.model.dataset.TokenCount); isWritable(position) {
 			return position, true
 		}
 	}
 	return 0, false
 }
 
-func (p *writePlanner) isAccountIdleAndEnabled(account int) bool {
+func (p *writePlanner) isTokenIdle(position int) bool {
+	return p.model.positions.get(position).phase() == phaseIdle
+}
+
+func (p *writePlanner) isAccountIdleAndEnabled(position int) bool {
+	account := p.model.getAccount(position)
 	step := p.model.accounts.get(account).step()
 	return step%stepsPerVersion == 0 && !isDisabledVersion(account, step/stepsPerVersion)
 }
 
-func (p *writePlanner) selectForTokenUpdate(position int) (state keyState, isWritable bool) {
-	state = p.model.positions.get(position)
-	return state, state.phase() == phaseIdle
+func (p *writePlanner) canIssueNextGeneration(position int) bool {
+	return p.isTokenIdle(position) && p.isAccountIdleAndEnabled(position)
 }
 
-func (p *writePlanner) selectForNextGeneration(position int) (state keyState, isWritable bool) {
-	state, isWritable = p.selectForTokenUpdate(position)
-	return state, isWritable && p.isAccountIdleAndEnabled(p.model.getAccount(position))
-}
-
-func (p *writePlanner) selectForAdditionalToken(position int) (state keyState, isWritable bool) {
-	return 0, p.isAccountIdleAndEnabled(p.model.getAccount(position))
-}
-
-// selectForAccountChange excludes a disabled account, because disabledAccounts owns its next change.
-func (p *writePlanner) selectForAccountChange(position int) (state keyState, isWritable bool) {
+// canChangeAccount excludes a disabled account, because disabledAccounts owns its next change.
+func (p *writePlanner) canChangeAccount(position int) bool {
+	if !p.isAccountIdleAndEnabled(position) {
+		return false
+	}
 	account := p.model.getAccount(position)
-	state = p.model.accounts.get(account)
-	wouldRejectIssue := isDisabledVersion(account, state.step()/stepsPerVersion+1) && p.issuesInFlight[account].Load() > 0
-	return state, p.isAccountIdleAndEnabled(account) && !wouldRejectIssue
+	nextVersion := p.model.accounts.get(account).step()/stepsPerVersion + 1
+	return !isDisabledVersion(account, nextVersion) || p.issuesInFlight[account].Load() == 0
 }
 
 // planIssue issues the next generation of a position if revocations need one, else an additional token.
@@ -192,13 +184,13 @@ func (p *writePlanner) planIssue(now time.Duration) (plannedWrite, bool) {
 
 func (p *writePlanner) chooseNewToken(now time.Duration) (key tokenKey, found bool) {
 	if len(p.replaceable) < p.replaceableTarget {
-		if position, found := p.drawPosition(now, p.selectForNextGeneration); found {
+		if position, found := p.drawPosition(now, p.canIssueNextGeneration); found {
 			key = getCurrentToken(position, p.model.positions.get(position))
 			key.serial++
 			return key, true
 		}
 	}
-	position, found := p.drawPosition(now, p.selectForAdditionalToken)
+	position, found := p.drawPosition(now, p.isAccountIdleAndEnabled)
 	return tokenKey{class: classAdditional, position: position, serial: p.model.lastSerial.Add(1)}, found
 }
 
@@ -215,7 +207,7 @@ func (p *writePlanner) planRevocation(position int, now time.Duration) plannedWr
 func (p *writePlanner) planDocumentUpdate(now time.Duration) plannedWrite {
 	document := p.documents.sampleDocument(p.random)
 	if p.random.IntN(2) == 0 {
-		if position, found := p.drawPosition(now, p.selectForTokenUpdate); found {
+		if position, found := p.drawPosition(now, p.isTokenIdle); found {
 			key := getCurrentToken(position, p.model.positions.get(position))
 			p.model.positions.recordDocumentUpdate(position, now)
 			operation := client.UpdateToken{TokenID: p.model.buildTokenID(key), Document: document}
@@ -230,7 +222,7 @@ func (p *writePlanner) planDocumentUpdate(now time.Duration) plannedWrite {
 func (p *writePlanner) planAccountChange(now time.Duration) (plannedWrite, bool) {
 	account, wasDisabled := poll(p.disabledAccounts)
 	if !wasDisabled {
-		position, found := p.drawPosition(now, p.selectForAccountChange)
+		position, found := p.drawPosition(now, p.canChangeAccount)
 		if !found {
 			return plannedWrite{}, false
 		}
