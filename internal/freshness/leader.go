@@ -201,7 +201,8 @@ func (l *Leader) admitHolder(now time.Duration, holder *holderState) bool {
 // proposed roster commits (rules 6, 8 and 10).
 func (l *Leader) isOnRoster(id HolderID) bool {
 	covers := func(roster *Roster) bool {
-		return slices.Contains(roster.Holders, id) && roster.LeaseBound >= l.config.leaseBound()
+		// Members beyond a lowered MaxHolders get no renewal, so that they can be removed.
+		return slices.Contains(roster.Holders[:min(len(roster.Holders), l.config.MaxHolders)], id) && roster.LeaseBound >= l.config.leaseBound()
 	}
 	return covers(&l.roster) && (l.proposedRoster == nil || covers(l.proposedRoster))
 }
@@ -220,7 +221,7 @@ func (l *Leader) ProposeRoster(now time.Duration) (Roster, bool) {
 	var candidates []HolderID
 	for _, id := range slices.Sorted(maps.Keys(l.holders)) {
 		holder, isMember := l.holders[id], slices.Contains(l.roster.Holders, id)
-		isActive := now < holder.activeUntil && l.config.LeaseDuration > 0
+		isActive := now < holder.activeUntil && l.config.LeaseDuration > 0 && len(next.Holders) < l.config.MaxHolders
 		switch {
 		case isMember && (isActive || now < holder.leaseEnd):
 			// Rule 8: a member stays until its granted or assumed lease has ended.

@@ -1,0 +1,76 @@
+package freshness_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mutant removes one rule by replacing a piece of the package's source.
+type mutant struct {
+	name, file, original, replacement string
+}
+
+var mutants = []mutant{
+	{"rule 1, grant requested before the arrival", "holder.go", "waiter.firstRequest <= request.number && ", "waiter.firstRequest != noFloor && "},
+	{"rule 1, floor not tested", "query.go", "candidate.floor > h.received ||", "candidate.floor == noFloor ||"},
+	{"rule 1, lease used before its sequence is received", "holder.go", "if h.received >= h.nextLease.sequence {", "{"},
+	{"rule 2, pending keys ignored", "query.go", "return candidate.blockedOn == 0", "return true"},
+	{"rule 2, account not a dependency", "pending.go", "range keys {", "range keys[:1] {"},
+	{"rule 2, changes visible before their release", "pending.go", "if change.Sequence <= released {", "if len(p.queue) == 0 {"},
+	{"rule 3, record read reveals an unreleased entry", "query.go", "blockedOn: sequence}", "blockedOn: 0}"},
+	{"rule 3, write acknowledged before its release", "leader.go", "l.released = max(l.released, limit)", "l.released = max(l.committed, limit)"},
+	{"rule 4, grant omits the inherited log", "leader.go", "max(l.inherited, l.released)", "l.released"},
+	{"rule 4, grant omits released entries", "leader.go", "max(l.inherited, l.released)", "l.inherited"},
+	{"rule 4, reply for another process accepted", "holder.go", "grant.Holder != h.id || ", ""},
+	{"rule 5, no margin", "leader.go", "arrivalTime+l.config.leaseBound()", "arrivalTime+l.config.LeaseDuration"},
+	{"rule 6, lease without the roster", "leader.go", " && l.isOnRoster(request.Holder)", ""},
+	{"rule 6, ID reused after a restart", "holder.go", "id:               id,", "id: id >> 32,"},
+	{"rule 6, snapshot not pending", "query.go", "max(candidate.blockedOn, h.snapshotSequence)", "candidate.blockedOn"},
+	{"rule 7, no assumed lease", "leader.go", "leaseEnd: leader.assumedLeaseEnd, ", ""},
+	{"rule 8, removal during a lease", "leader.go", "(isActive || now < holder.leaseEnd)", "isActive"},
+	{"rule 8, lease after a proposed removal", "leader.go", " && (l.proposedRoster == nil || covers(l.proposedRoster))", ""},
+	{"rule 9, lease used after its return", "holder.go", "h.isClosed, h.lease, h.nextLease = true, lease{}, lease{}", "h.isClosed = true"},
+	{"rule 10, bound lowered during a lease", "leader.go", "if now < l.assumedLeaseEnd {", "if false {"},
+	{"rule 10, lease longer than the bound", "leader.go", " && roster.LeaseBound >= l.config.leaseBound()", ""},
+	{"rule 11, wall clock only", "holder.go", "now.Monotonic < h.lease.end.Monotonic && ", ""},
+	{"rule 11, monotonic clock only", "holder.go", " && now.Wall < h.lease.end.Wall", ""},
+	{"caller's send time ignored", "holder.go", " && sendTime < h.lease.end.Wall", ""},
+}
+
+// TestSimulationDetectsRemovedRules compiles the package with each mutant in a build overlay, and requires
+// the simulation to report a reply that is not linearizable. The shipped code needs no switch for this.
+func TestSimulationDetectsRemovedRules(t *testing.T) {
+	for _, removed := range mutants {
+		t.Run(removed.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, removed),
+				"-vet=off", "-count=1", "-run", "^TestSimulationSafety$", ".")
+			command.Env = append(os.Environ(), "TESSALY_SEED=", "TESSALY_SEED_COUNT=1000")
+			output, err := command.CombinedOutput()
+			require.Error(t, err, "the simulation passed without the rule")
+			require.Contains(t, string(output), "not linearizable")
+			_, seed, _ := strings.Cut(string(output), "TESSALY_SEED=")
+			t.Logf("detected by seed %s", strings.Fields(seed)[0])
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, removed mutant) string {
+	source, err := os.ReadFile(removed.file)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), removed.original), "occurrences of %q in %s", removed.original, removed.file)
+
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, removed.file), filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), removed.original, removed.replacement, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{removed.file: mutatedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}

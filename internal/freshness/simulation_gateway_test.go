@@ -1,0 +1,227 @@
+package freshness_test
+
+import (
+	"time"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/freshness"
+)
+
+const wallOrigin = int64(1000 * time.Hour)
+
+// simulatedGateway plays the gateway's part around freshness.Holder.
+type simulatedGateway struct {
+	world       *world
+	number      int
+	incarnation int
+	table       *table
+	holder      *freshness.Holder[change]
+	leader      *simulatedLeader
+
+	// The clocks run at clockRate, and lag by the time that faults have removed.
+	clockRate             float64
+	monotonicLag, wallLag time.Duration
+	pausedUntil           time.Duration
+	isolatedUntil         time.Duration
+	isolatedWith          *simulatedLeader
+}
+
+func newSimulatedGateway(w *world, number int) *simulatedGateway {
+	// A clock that is 4% slow uses most of the margin of the longest lease.
+	gateway := &simulatedGateway{world: w, number: number, clockRate: pickOne(w, 1, 1, 0.96)}
+	gateway.start()
+	w.repeat(20*time.Millisecond, func() bool {
+		if w.now >= gateway.pausedUntil {
+			gateway.tick()
+		}
+		return true
+	})
+	return gateway
+}
+
+// start loads a snapshot from a replica that may lag, or that may have applied unreleased entries.
+func (g *simulatedGateway) start() {
+	last := g.world.history.lastSequence()
+	sequence := last - min(last, pickOne[uint64](g.world, 0, 0, 1, 30))
+	g.table, _ = g.world.history.buildState(sequence)
+	g.incarnation++
+	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table, sequence)
+	g.leader = nil
+}
+
+func (g *simulatedGateway) readClocks() freshness.Instant {
+	elapsed := time.Duration(float64(g.world.now) * g.clockRate)
+	if g.world.callersHaveClocks {
+		return freshness.Instant{Monotonic: elapsed - g.monotonicLag, Wall: wallOrigin + int64(g.world.now-g.wallLag)}
+	}
+	return freshness.Instant{Monotonic: elapsed - g.monotonicLag, Wall: wallOrigin + int64(elapsed-g.wallLag)}
+}
+
+// execute runs action now, or in random order with the other delayed actions when a pause ends.
+func (g *simulatedGateway) execute(action func()) {
+	if remaining := g.pausedUntil - g.world.now; remaining > 0 {
+		g.world.schedule(remaining+g.world.drawDuration(time.Millisecond), func() { g.execute(action) })
+		return
+	}
+	action()
+}
+
+func (g *simulatedGateway) deliver(from *simulatedLeader, action func()) {
+	g.world.transmit(g, from, func() { g.execute(action) })
+}
+
+func (g *simulatedGateway) send(action func(*simulatedLeader)) {
+	if leader := g.leader; leader != nil {
+		g.world.transmit(g, leader, func() {
+			if leader.protocol != nil {
+				action(leader)
+			}
+		})
+	}
+}
+
+func (g *simulatedGateway) injectFault() {
+	w := g.world
+	if w.now < g.pausedUntil {
+		return
+	}
+	duration := w.drawFaultDuration()
+	switch w.random.IntN(6) {
+	case 0:
+		g.isolatedUntil, g.isolatedWith = w.now+duration, nil
+	case 1:
+		w.cutZone(g, duration)
+	case 2:
+		g.start()
+	case 3:
+		// A graceful stop. Checks keep arriving at the closed holder until the restart.
+		closed := g.holder
+		closed.Close()
+		g.send(func(leader *simulatedLeader) { leader.protocol.ReturnLease(w.now, closed.ID()) })
+		g.isolatedUntil, g.isolatedWith = w.now+duration, nil
+		w.schedule(duration, g.start)
+	default:
+		g.pause(duration)
+	}
+}
+
+// pause stops the process, and with it neither clock, one, or both. The wall clock is corrected later.
+func (g *simulatedGateway) pause(duration time.Duration) {
+	w := g.world
+	g.pausedUntil = w.now + duration
+	stopsMonotonic, stopsWall := pickOne(w, true, false), pickOne(w, true, false)
+	if stopsMonotonic && (w.callersHaveClocks || !stopsWall && g.wallLag == 0) {
+		g.monotonicLag += time.Duration(float64(duration) * g.clockRate)
+	}
+	if stopsWall {
+		g.wallLag += duration
+		w.schedule(duration+w.drawFaultDuration(), func() { g.wallLag -= duration })
+	}
+}
+
+func (g *simulatedGateway) tick() {
+	if current := g.world.currentLeader(); g.leader != current && current.protocol != nil &&
+		g.world.now >= g.isolatedUntil && g.world.random.IntN(2) == 0 {
+		g.leader = current
+	}
+	// Subscribing again at intervals stands for the reconnection that follows a loss on a real stream.
+	if g.world.random.IntN(4) == 0 {
+		g.subscribe()
+	}
+	g.requestGrant()
+	g.holder.Tick(g.readClocks())
+}
+
+func (g *simulatedGateway) subscribe() {
+	id, received := g.holder.ID(), g.holder.Received()
+	g.send(func(leader *simulatedLeader) { leader.subscribe(g, id, received) })
+}
+
+func (g *simulatedGateway) requestGrant() {
+	if now := g.readClocks(); g.holder.NeedsRequest(now) {
+		request := g.holder.CreateRequest(now, true)
+		g.send(func(leader *simulatedLeader) { leader.handleGrantRequest(g, request) })
+	}
+}
+
+func (g *simulatedGateway) receiveUpdate(from *simulatedLeader, update freshness.Update[change]) {
+	previous := g.holder.Received()
+	if !g.holder.Receive(update) {
+		if from == g.leader {
+			g.subscribe()
+		}
+	} else if id, received := g.holder.ID(), g.holder.Received(); received > previous {
+		g.send(func(leader *simulatedLeader) { leader.acknowledge(id, received) })
+	}
+}
+
+// query adapts functions to freshness.Query.
+type query struct {
+	world  *world
+	read   func() freshness.Dependencies
+	answer func(floor uint64)
+}
+
+func (q query) Read() freshness.Dependencies { return q.read() }
+func (q query) Answer(floor uint64)          { q.answer(floor) }
+func (q query) Refuse()                      { q.world.refusals++ }
+
+func readNothing() freshness.Dependencies { return freshness.Dependencies{} }
+
+func (g *simulatedGateway) startCheck() {
+	w := g.world
+	revealedAtStart, token, sendTime := w.history.revealed, w.random.IntN(tokenCount), int64(1)
+	if w.callersHaveClocks {
+		sendTime = wallOrigin + int64(w.now-w.drawDuration(clock.MaxSkew))
+	}
+	if w.hasFaults() && w.random.IntN(8) == 0 {
+		sendTime = 0
+	}
+	g.execute(func() {
+		var rows []change
+		state := g.table
+		read := func() (dependencies freshness.Dependencies) {
+			rows = state.readToken(token)
+			for index, row := range rows {
+				dependencies[index] = state.KeyOf(row)
+			}
+			return dependencies
+		}
+		finish := func(name string, count *int) {
+			*count++
+			first, last := w.history.findInterval(rows)
+			w.finishOperation(name, revealedAtStart, first, last)
+		}
+		check := query{w, read, func(uint64) { finish("check that waited", &w.barrierAnswers) }}
+		if g.holder.TryLease(g.readClocks(), sendTime, check) {
+			finish("check under a lease", &w.leaseAnswers)
+			return
+		}
+		g.holder.Submit(g.readClocks(), sendTime, check)
+		g.requestGrant()
+	})
+}
+
+// startRecordRead obtains a barrier, reads a replica that has applied at least that much, and waits for
+// the release of what it read.
+func (g *simulatedGateway) startRecordRead() {
+	w := g.world
+	revealedAtStart := w.history.revealed
+	readReplica := func(floor uint64) {
+		w.schedule(w.drawDelay(), func() {
+			sequence := pickOne(w, floor, w.history.lastSequence())
+			g.execute(func() {
+				g.holder.AwaitRelease(g.readClocks(), sequence, query{w, readNothing, func(uint64) {
+					state, _ := w.history.buildState(sequence)
+					row := w.random.IntN(len(state))
+					first, last := w.history.findInterval([]change{{row, state[row]}})
+					w.finishOperation("record read", revealedAtStart, first, last)
+				}})
+			})
+		})
+	}
+	g.execute(func() {
+		g.holder.Submit(g.readClocks(), 0, query{w, readNothing, readReplica})
+		g.requestGrant()
+	})
+}

@@ -1,0 +1,76 @@
+package freshness_test
+
+import (
+	"math"
+
+	"github.com/tessaly/registry/internal/freshness"
+)
+
+// change sets the version of one row to the sequence of its entry. Rows below tokenCount are tokens; the
+// others are accounts. Version zero is an absent row.
+type change struct {
+	row     int
+	version uint64
+}
+
+// table is the simulated index.
+type table [tokenCount + accountCount]uint64
+
+func (t *table) Apply(applied change) { t[applied.row] = applied.version }
+
+func (*table) KeyOf(keyed change) freshness.Key { return freshness.Key(keyed.row + 1) }
+
+// readToken returns the rows that a check reads: the token and, if it exists, its account.
+func (t *table) readToken(token int) []change {
+	if t[token] == 0 {
+		return []change{{token, 0}}
+	}
+	account := tokenCount + token%accountCount
+	return []change{{token, t[token]}, {account, t[account]}}
+}
+
+type logEntry struct {
+	changes []change
+	roster  *freshness.Roster
+}
+
+// history is the committed log. Because the order of the writes is known, the replies are linearizable
+// exactly if each can be given a sequence that it describes, no lower than those of the replies that
+// preceded its request. Giving each the lowest such sequence decides that.
+type history struct {
+	// entries[i] has sequence i. The first is empty.
+	entries []logEntry
+	// revealed is the highest sequence given to a reply so far.
+	revealed uint64
+}
+
+func newHistory() history { return history{entries: make([]logEntry, 1)} }
+
+func (h *history) lastSequence() uint64 { return uint64(len(h.entries) - 1) }
+
+func (h *history) buildState(sequence uint64) (state *table, roster freshness.Roster) {
+	state = new(table)
+	for _, entry := range h.entries[:sequence+1] {
+		for _, applied := range entry.changes {
+			state.Apply(applied)
+		}
+		if entry.roster != nil {
+			roster = *entry.roster
+		}
+	}
+	return state, roster
+}
+
+// findInterval returns the sequences at which all the rows had the given versions.
+func (h *history) findInterval(rows []change) (first, last uint64) {
+	last = math.MaxUint64
+	for _, row := range rows {
+		first = max(first, row.version)
+		for sequence := row.version + 1; sequence <= min(last, h.lastSequence()); sequence++ {
+			if changes := h.entries[sequence].changes; len(changes) > 0 && changes[0].row == row.row {
+				last = sequence - 1
+			}
+		}
+	}
+	return first, last
+}
