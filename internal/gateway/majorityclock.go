@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/tessaly/registry/internal/clock"
@@ -47,21 +46,7 @@ func (c *majorityClock) update(offsetsByZone map[string][]int64, now freshness.I
 	if reference == 0 {
 		reference = now.Wall - int64(now.Monotonic)
 	}
-	medians := make([]int64, 0, len(offsetsByZone))
-	for _, offsets := range offsetsByZone {
-		medians = append(medians, selectMedian(offsets, reference))
-	}
-	c.offset.Store(selectMedian(medians, reference))
-}
-
-// selectMedian returns the middle value or, of two middle values, the one nearer to reference.
-func selectMedian(values []int64, reference int64) int64 {
-	slices.Sort(values)
-	lower, upper := values[(len(values)-1)/2], values[len(values)/2]
-	if reference-lower < upper-reference {
-		return lower
-	}
-	return upper
+	c.offset.Store(clock.SelectMajority(offsetsByZone, reference))
 }
 
 // correct returns the time for expiry, and whether the gateway's own wall clock agrees with the majority's.
