@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/provision"
+	"github.com/tessaly/registry/internal/vault"
 )
 
 // manifestVersion is the format version of cluster.json.
@@ -45,9 +46,10 @@ type Node struct {
 	Zone  string `json:"zone"`
 	Roles []Role `json:"roles"`
 	// PID is zero while the node is stopped.
-	PID           int    `json:"pid"`
-	GRPCAddress   string `json:"grpc_address"`
-	HTTPAddress   string `json:"http_address"`
+	PID         int    `json:"pid"`
+	GRPCAddress string `json:"grpc_address"`
+	HTTPAddress string `json:"http_address"`
+	// NodeAddress is the listener for other nodes. On a vault node it equals GRPCAddress.
 	NodeAddress   string `json:"node_address"`
 	DataDirectory string `json:"data_directory"`
 	LogFile       string `json:"log_file"`
@@ -66,6 +68,8 @@ type Manifest struct {
 	CAFile                  string        `json:"ca_file"`
 	OperatorCertificateFile string        `json:"operator_certificate_file"`
 	OperatorKeyFile         string        `json:"operator_key_file"`
+	VaultCAFile             string        `json:"vault_ca_file,omitempty"`
+	ClusterID               string        `json:"cluster_id"`
 	ShardCount              int           `json:"shard_count"`
 	ZoneRTT                 time.Duration `json:"zone_rtt_nanoseconds"`
 	Binary                  string        `json:"binary"`
@@ -126,7 +130,7 @@ func (c *Cluster) ClientConfigFile() string { return provision.Directory(c.direc
 
 // VaultClientConfigFile returns the path of the vault operator's profile.
 func (c *Cluster) VaultClientConfigFile() string {
-	return filepath.Join(c.directory, "vault-client.toml")
+	return vault.Directory(c.directory).ProfileFile()
 }
 
 // Manifest returns the description as of this value's last operation. The caller must not modify it.

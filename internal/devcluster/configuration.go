@@ -25,7 +25,7 @@ func (c *Cluster) writeLiveConfiguration(manifest *Manifest, options *Options, a
 		}
 	}
 	if _, err := os.Stat(directory.CAKeyFile()); errors.Is(err, fs.ErrNotExist) {
-		if _, err := provision.InitializeCluster(directory, provision.Cluster{Nodes: nodeConfigs}); err != nil {
+		if _, err := provision.InitializeCluster(directory, provision.Cluster{ID: manifest.ClusterID, Nodes: nodeConfigs, VaultCAFile: manifest.VaultCAFile}); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/provision"
+	"github.com/tessaly/registry/internal/vault"
 )
 
 // logTailBytes is how much of a log file an error message includes.
@@ -33,7 +34,7 @@ func (c *Cluster) startNode(manifest *Manifest, node *Node) (err error) {
 	directory := c.getNodeDirectory(node.Name)
 	arguments := []string{"serve", "--config", provision.Directory(c.directory).NodeConfigFile(node.Name)}
 	if node.HasRole(RoleVault) {
-		arguments = append([]string{"vault"}, arguments...)
+		arguments = []string{"vault", "serve", "--config", vault.Directory(c.directory).NodeConfigFile(node.Name)}
 	}
 	command := exec.Command(manifest.Binary, arguments...)
 	command.Env = append(os.Environ(), manifest.Environment...)

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -14,6 +15,15 @@ var loopbackAddress = [4]byte{127, 0, 0, 1}
 // also stay reserved while a node is down.
 type portReservations struct {
 	sockets []*os.File
+}
+
+func (r *portReservations) reserveNodeAddresses(node *Node) error {
+	err := errors.Join(r.reserveAddress(&node.GRPCAddress), r.reserveAddress(&node.HTTPAddress))
+	if node.HasRole(RoleVault) {
+		node.NodeAddress = node.GRPCAddress
+		return err
+	}
+	return errors.Join(err, r.reserveAddress(&node.NodeAddress))
 }
 
 // reserveAddress sets *address to a reserved loopback address. It keeps the previous port if it is free.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -55,12 +57,14 @@ func (c *Cluster) listRunningNames() []string {
 
 func (c *Cluster) checkReady(ctx context.Context, names []string) error {
 	for _, name := range names {
-		status, err := c.GetNodeStatus(ctx, name)
+		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		statusCode, body, err := c.GetHTTP(requestContext, name, "/readyz")
+		cancel()
 		if err != nil {
 			return err
 		}
-		if !status.GetReady() {
-			return fmt.Errorf("node=%s is not ready: problems=%q", name, status.GetProblems())
+		if statusCode != http.StatusOK {
+			return fmt.Errorf("node=%s is not ready: %s", name, strings.TrimSpace(body))
 		}
 	}
 	return nil

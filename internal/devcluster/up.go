@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+
+	"github.com/tessaly/registry/internal/pki"
 )
 
 // Up creates the cluster in options.Directory unless it exists, and starts every stopped node. It
@@ -78,7 +80,10 @@ func openOrCreate(options *Options) (*Cluster, error) {
 	}
 
 	options.reportProgress("Creating a cluster in %s", directory)
-	manifest := &Manifest{Version: manifestVersion, Nodes: c.planNodes(options), ShardCount: cmp.Or(options.ShardCount, DefaultShardCount)}
+	manifest := &Manifest{
+		Version: manifestVersion, ClusterID: pki.NewClusterID(),
+		Nodes: c.planNodes(options), ShardCount: cmp.Or(options.ShardCount, DefaultShardCount),
+	}
 	for _, node := range manifest.Nodes {
 		if err := os.MkdirAll(c.getNodeDirectory(node.Name), 0o700); err != nil {
 			return nil, err
@@ -119,15 +124,15 @@ func (c *Cluster) configure(manifest *Manifest, options *Options) (err error) {
 	reservations := &portReservations{}
 	defer reservations.close()
 	for index := range manifest.Nodes {
-		node := &manifest.Nodes[index]
-		for _, address := range []*string{&node.GRPCAddress, &node.HTTPAddress, &node.NodeAddress} {
-			if err := reservations.reserveAddress(address); err != nil {
-				return err
-			}
+		if err := reservations.reserveNodeAddresses(&manifest.Nodes[index]); err != nil {
+			return err
 		}
 	}
 	addresses, err := c.startProxy(manifest, reservations)
 	if err != nil {
+		return err
+	}
+	if err := c.writeVaultConfiguration(manifest, options, addresses); err != nil {
 		return err
 	}
 	return c.writeLiveConfiguration(manifest, options, addresses)
