@@ -71,6 +71,7 @@ Exit codes:
 		newServeCommand(app),
 		newClusterCommand(app),
 		newDevCommand(app),
+		newDemoCommand(app),
 		newBenchCommand(app),
 	)
 	prepareCommands(app, root)
