@@ -27,11 +27,12 @@ type application struct {
 	stdout io.Writer
 	stderr io.Writer
 
-	jsonOutput bool          // --json
-	configPath string        // --config; see getProfilePath
-	endpoint   string        // --endpoint
-	assumeYes  bool          // --yes
-	timeout    time.Duration // --timeout
+	jsonOutput      bool          // --json
+	configPath      string        // --config; see getProfilePath
+	vaultConfigPath string        // --vault-config; see openVaultClient
+	endpoint        string        // --endpoint
+	assumeYes       bool          // --yes
+	timeout         time.Duration // --timeout
 
 	hasStarted       bool // Arguments and flags were accepted, and the command began to run.
 	hasPrintedResult bool // stdout has its JSON document, so an error must not add another.
@@ -41,6 +42,7 @@ func (app *application) registerFlags(root *cobra.Command) {
 	flags := root.PersistentFlags()
 	flags.BoolVar(&app.jsonOutput, "json", false, "print one JSON document on stdout, also on failure")
 	flags.StringVar(&app.configPath, "config", "", "TOML configuration `file` (default $"+profileVariable+")")
+	flags.StringVar(&app.vaultConfigPath, "vault-config", "", "the vault operator's profile `file` (default $"+vaultProfileVariable+")")
 	flags.StringVar(&app.endpoint, "endpoint", "", "use only the gateway at this gRPC `address`, with no failover")
 	flags.BoolVarP(&app.assumeYes, "yes", "y", false, "skip confirmations")
 	flags.DurationVar(&app.timeout, "timeout", defaultTimeout, "timeout of each request, including its retries")

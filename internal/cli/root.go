@@ -70,6 +70,7 @@ Exit codes:
 		newTokenCommand(app),
 		newServeCommand(app),
 		newClusterCommand(app),
+		newVaultCommand(app),
 		newDevCommand(app),
 		newDemoCommand(app),
 		newBenchCommand(app),

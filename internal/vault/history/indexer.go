@@ -1,7 +1,6 @@
 package history
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,19 +18,16 @@ import (
 // activityPrefixDepth is the number of leading name components by which activity is counted.
 const activityPrefixDepth = 2
 
-// Digest identifies a row's value: the first 16 bytes of its SHA-256.
-type Digest [16]byte
-
-// ComputeDigest returns the digest of a row's value as stored, so of a compressed document.
-func ComputeDigest(value []byte) Digest {
-	hash := sha256.Sum256(value)
-	return Digest(hash[:])
-}
-
-// IsIndexed reports whether rows of a kind are part of the vault's state and images. Request results and the
-// lease roster mean nothing outside the cluster that wrote them, so only the entries keep them.
+// IsIndexed reports whether rows of a kind are part of the vault's state and images. The others mean nothing
+// outside the cluster that wrote them, and some are removed by range deletes, so only the entries keep them.
 func IsIndexed(kind logentry.Kind) bool {
-	return kind != logentry.KindRequest && kind != logentry.KindRoster
+	switch kind {
+	case logentry.KindRequest, logentry.KindQuota, logentry.KindRoster, logentry.KindSweepCursor,
+		logentry.KindRestoreFences, logentry.KindRestoreJob, logentry.KindFencedWrite:
+		return false
+	default:
+		return true
+	}
 }
 
 func isDocument(kind logentry.Kind) bool {
@@ -146,7 +142,7 @@ func (f *frameIndexer) emitVersion(item segment.Item, rowKey, rowValue []byte, a
 	}
 	record.Value, record.DocumentOffset, record.DocumentSize, record.DocumentDigest = rowValue, 0, 0, nil
 	if isDocument(kind) && len(rowValue) > 0 {
-		digest := ComputeDigest(rowValue)
+		digest := logentry.ComputeDigest(rowValue)
 		record.Value, record.DocumentOffset, record.DocumentSize, record.DocumentDigest = nil, findOffset(item, rowValue), uint32(len(rowValue)), digest[:]
 	}
 	size := record.SizeVT()

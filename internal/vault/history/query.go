@@ -34,15 +34,15 @@ type Version struct {
 	Value []byte
 
 	document       location
-	documentDigest Digest
+	documentDigest logentry.Digest
 }
 
-// GetDigest returns ComputeDigest of the value, without reading a document.
-func (v *Version) GetDigest() Digest {
-	if v.documentDigest != (Digest{}) {
+// GetDigest returns logentry.ComputeDigest of the value, without reading a document.
+func (v *Version) GetDigest() logentry.Digest {
+	if v.documentDigest != (logentry.Digest{}) {
 		return v.documentDigest
 	}
-	return ComputeDigest(v.Value)
+	return logentry.ComputeDigest(v.Value)
 }
 
 // Change is a restorable row that was written between two sequences, or differs between them.
@@ -65,7 +65,7 @@ func (c *Change) IsIdentical() bool {
 	if c.Before == nil || c.After == nil {
 		return c.Before == c.After
 	}
-	return c.Before.documentDigest == c.After.documentDigest && (c.Before.documentDigest != Digest{} || bytes.Equal(c.Before.Value, c.After.Value))
+	return c.Before.documentDigest == c.After.documentDigest && (c.Before.documentDigest != logentry.Digest{} || bytes.Equal(c.Before.Value, c.After.Value))
 }
 
 // ScanChanges yields the restorable rows of names that changed in (from, to], in the order of ScanState. Both

@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/keyring"
+)
+
+func newVaultInitCommand(app *application) *cobra.Command {
+	var directory string
+	var deployment vault.Deployment
+	var nodes []string
+	var stores map[string]string
+	command := &cobra.Command{
+		Use:   "init --dir DIR --cluster-id ID --node NAME,ZONE,HOST:PORT... --store NAME=HOST:PORT...",
+		Short: "Create the vault's CA, keys and configuration files",
+		Long: `Write a new vault CA, a keyring for each copy, a directory for each node, and the first vault operator's
+profile. The nodes of one zone form one copy. A node serves gRPC on PORT, and probes and metrics on PORT+1.
+
+Run this where no operator of the live cluster has access. Give the stores only DIR/vault-ca.crt.`,
+		Example: `  tessaly vault init --dir vault --cluster-id "$CLUSTER_ID" --live-ca cluster/ca.crt \
+    --node vault-a,a,10.0.1.9:7500 --node vault-b,b,10.0.2.9:7500 --node vault-c,c,10.0.3.9:7500 \
+    --store a1=10.0.1.1:7400 --store b1=10.0.2.1:7400 --store c1=10.0.3.1:7400`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) (err error) {
+			if deployment.Nodes, err = parseVaultNodes(nodes, stores); err != nil {
+				return err
+			}
+			output := vault.Directory(directory)
+			if err := vault.Initialize(output, deployment); err != nil {
+				return err
+			}
+			files := convertAll(deployment.Nodes, func(node vault.Config) string { return output.NodeConfigFile(node.Name) })
+			return app.printResult(map[string]any{"ca_file": output.CAFile(), "profile_file": output.ProfileFile(), "node_config_files": files}, func(writer io.Writer) {
+				printFields(writer, field{"vault CA", output.CAFile()}, field{"operator profile", output.ProfileFile()}, field{"nodes", formatList(files)})
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "dir", "", "output `directory`")
+	flags.StringVar(&deployment.ClusterID, "cluster-id", "", "the `ID` of the live cluster")
+	flags.StringVar(&deployment.LiveCAFile, "live-ca", "", "the live CA's certificate `file`; without it, copy that file to each node as live-ca.crt")
+	flags.StringArrayVar(&nodes, "node", nil, "a vault node as `NAME,ZONE,HOST:PORT`; repeatable")
+	flags.StringToStringVar(&stores, "store", nil, "a store and its node address as `NAME=HOST:PORT`; repeatable")
+	requireVaultFlags(command, "dir", "cluster-id", "node", "store")
+	return command
+}
+
+func parseVaultNodes(descriptions []string, stores map[string]string) ([]vault.Config, error) {
+	members, nodes := make([]vault.Member, len(descriptions)), make([]vault.Config, len(descriptions))
+	for index, description := range descriptions {
+		parts := strings.Split(description, ",")
+		host, portText, _ := net.SplitHostPort(parts[len(parts)-1])
+		port, err := strconv.Atoi(portText)
+		if len(parts) != 3 || err != nil {
+			return nil, newUsageError("--node=%q, expected NAME,ZONE,HOST:PORT", description)
+		}
+		members[index], nodes[index] = vault.Member{Name: parts[0], Zone: parts[1], Address: parts[2]}, vault.DefaultConfig()
+		nodes[index].Name, nodes[index].Nodes, nodes[index].Stores = parts[0], members, stores
+		nodes[index].Listen = vault.Listen{GRPCAddress: parts[2], HTTPAddress: net.JoinHostPort(host, strconv.Itoa(port+1))}
+	}
+	for index := range nodes {
+		if err := nodes[index].Validate(); err != nil {
+			return nil, withExitCode(exitUsage, err)
+		}
+	}
+	return nodes, nil
+}
+
+func newVaultKeyCommand(app *application) *cobra.Command {
+	rotate := &cobra.Command{
+		Use:   "rotate --config FILE",
+		Short: "Add new primary encryption and signing keys to a node's keyring",
+		Long: `Earlier keys stay, so all history stays readable. The node uses the new keys after a restart. Before that,
+export the keyring for escrow and copy the file to the other nodes of the copy.`,
+		Example: `  tessaly vault key rotate --config /etc/tessaly/vault.toml`,
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return app.writeKeyring(func(keys *keyring.Keyring, keysFile string) (*keyring.Keyring, string, error) {
+				rotated, err := keys.Rotate()
+				if err != nil {
+					return nil, "", err
+				}
+				return rotated, keysFile, rotated.Replace(keysFile)
+			})
+		},
+	}
+	export := &cobra.Command{
+		Use:   "export --config FILE OUTPUT_FILE",
+		Short: "Write a node's keyring to a new file, for escrow",
+		Long: `The file holds every secret key of the copy, unencrypted. With it and the object store, the history can be
+verified and a node rebuilt; without it, the history is lost. Keep it outside the registry and the vault's machines.`,
+		Example: `  tessaly vault key export --config /etc/tessaly/vault.toml /mnt/escrow/vault-a.json`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return app.writeKeyring(func(keys *keyring.Keyring, _ string) (*keyring.Keyring, string, error) {
+				return keys, args[0], keys.Create(args[0])
+			})
+		},
+	}
+	return newCommandGroup("key", "Rotate and export a node's keys", rotate, export)
+}
+
+// writeKeyring passes the keyring of the node in --config to write, and prints what that wrote.
+func (app *application) writeKeyring(write func(keys *keyring.Keyring, keysFile string) (written *keyring.Keyring, path string, err error)) error {
+	configuration, err := app.loadVaultNodeConfig()
+	if err != nil {
+		return err
+	}
+	keys, err := keyring.Load(configuration.KeysFile)
+	if err != nil {
+		return err
+	}
+	keys, path, err := write(keys, configuration.KeysFile)
+	if err != nil {
+		return err
+	}
+	encryptionID, signingID := keys.GetPrimaryKeyIDs()
+	return app.printResult(map[string]any{"keys_file": path, "encryption_key_id": encryptionID, "signing_key_id": signingID}, func(output io.Writer) {
+		printFields(output, field{"keys file", path}, field{"encryption key", fmt.Sprint(encryptionID)}, field{"signing key", fmt.Sprint(signingID)})
+	})
+}
+
+func newVaultCertificateCommand(app *application) *cobra.Command {
+	var directory, certificateFile, keyFile string
+	request := pki.Request{Identity: pki.Identity{Role: pki.RoleVaultOperator}}
+	issue := &cobra.Command{
+		Use:   "issue NAME --dir DIR --certificate-file FILE --key-file FILE",
+		Short: "Issue a certificate to a vault operator or, with --copy, to a vault node",
+		Example: `  tessaly vault certificate issue second-operator --dir vault --certificate-file second.crt --key-file second.key
+  tessaly vault certificate issue vault-a --copy a --host 10.0.1.9 --dir vault --certificate-file node.crt --key-file node.key`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			authority, err := pki.LoadAuthority(vault.Directory(directory).CAFile(), vault.Directory(directory).CAKeyFile())
+			if err != nil {
+				return err
+			}
+			if request.Identity.Name = args[0]; request.Identity.Copy != "" {
+				request.Identity.Role = pki.RoleVaultNode
+			}
+			pair, err := authority.Issue(request)
+			if err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			if err := pair.WriteFiles(certificateFile, keyFile); err != nil {
+				return err
+			}
+			serial, expiry := pki.FormatSerial(pair.Certificate), timestamp(pair.Certificate.NotAfter)
+			return app.printResult(map[string]any{"identity": request.Identity.String(), "serial": serial, "expire_time": expiry}, func(output io.Writer) {
+				printFields(output, field{"identity", request.Identity.String()}, field{"serial", serial}, field{"expires", expiry.String()})
+			})
+		},
+	}
+	flags := issue.Flags()
+	flags.StringVar(&directory, "dir", "", "the `directory` that 'tessaly vault init' wrote")
+	flags.StringVar(&certificateFile, "certificate-file", "", "output `file` for the certificate")
+	flags.StringVar(&keyFile, "key-file", "", "output `file` for the private key")
+	flags.StringVar(&request.Identity.Copy, "copy", "", "issue to a node of the copy in this `zone`")
+	flags.StringArrayVar(&request.Hosts, "host", nil, "a DNS name or IP `address` of the node; repeatable")
+	flags.DurationVar(&request.Lifetime, "lifetime", pki.DefaultLifetime, "validity period")
+	requireVaultFlags(issue, "dir", "certificate-file", "key-file")
+	return newCommandGroup("certificate", "Issue certificates of the vault CA", issue)
+}
+
+func requireVaultFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}

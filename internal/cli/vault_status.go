@@ -1,0 +1,226 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+)
+
+// vaultStatusOutput repeats the most complete copy at the top level.
+type vaultStatusOutput struct {
+	vaultCopyOutput
+	Copies []vaultCopyOutput `json:"copies"`
+}
+
+type vaultCopyOutput struct {
+	Copy                string                `json:"copy"`
+	Error               string                `json:"error,omitempty"`
+	ClusterID           string                `json:"cluster_id"`
+	ShardCount          uint32                `json:"shard_count"`
+	ArchivedThrough     timestamp             `json:"archived_through"`
+	LagSeconds          *float64              `json:"lag_seconds"`
+	Gaps                []vaultGapOutput      `json:"gaps"`
+	RestorableIntervals []vaultIntervalOutput `json:"restorable_intervals"`
+	Alarms              []vaultAlarmOutput    `json:"alarms"`
+	Shards              []vaultShardOutput    `json:"shards"`
+}
+
+type vaultGapOutput struct {
+	Shard         uint32    `json:"shard"`
+	Reason        string    `json:"reason"`
+	FirstSequence uint64    `json:"first_sequence"`
+	LastSequence  *uint64   `json:"last_sequence"`
+	Start         timestamp `json:"start"`
+	End           timestamp `json:"end"`
+	Permanent     bool      `json:"permanent"`
+}
+
+type vaultIntervalOutput struct {
+	Start timestamp `json:"start"`
+	End   timestamp `json:"end"`
+}
+
+type vaultAlarmOutput struct {
+	Type    string  `json:"type"`
+	Node    string  `json:"node"`
+	Shard   *uint32 `json:"shard"`
+	Message string  `json:"message"`
+}
+
+type vaultShardOutput struct {
+	Shard            uint32    `json:"shard"`
+	Node             string    `json:"node"`
+	Source           string    `json:"source"`
+	ArchivedSequence uint64    `json:"archived_sequence"`
+	ArchivedThrough  timestamp `json:"archived_through"`
+	Hash             string    `json:"hash"`
+	Epoch            uint32    `json:"epoch"`
+	RetentionDays    float64   `json:"retention_days"`
+	LegalHolds       []string  `json:"legal_holds"`
+	FutureEntryCount uint64    `json:"future_entry_count"`
+	LateEntryCount   uint64    `json:"late_entry_count"`
+}
+
+func newVaultStatusCommand(app *application) *cobra.Command {
+	var copyName string
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show what the vault has archived, and what it lacks",
+		Long: `Show the archived position, lag, restorable intervals and gaps of the most complete copy, then a line for
+each copy and every alarm. A gap without an end means that the feed is silent or behind. A permanent gap is one
+that no store and no other copy could fill. The command succeeds if any copy answers.`,
+		Example: `  tessaly vault status
+  tessaly vault status --copy a --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			client, err := app.openVaultClient(copyName)
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(command.Context(), app.timeout)
+			defer cancel()
+			results := callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.GetStatusResponse, error) {
+				return vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, &vaultv1.GetStatusRequest{})
+			})
+			best := slices.MinFunc(results, compareVaultCopies)
+			if best.err != nil {
+				return best.err
+			}
+			output := vaultStatusOutput{vaultCopyOutput: newVaultCopyOutput(best), Copies: convertAll(results, newVaultCopyOutput)}
+			return app.printResult(output, output.print)
+		},
+	}
+	registerCopyFlag(command, &copyName)
+	return command
+}
+
+// compareVaultCopies orders copies that answered first, then by fewer gaps, then by the newer position.
+func compareVaultCopies(left, right copyResult[*vaultv1.GetStatusResponse]) int {
+	countGaps := func(result copyResult[*vaultv1.GetStatusResponse]) int {
+		if result.err != nil {
+			return math.MaxInt
+		} else if result.value.GetArchivedThrough() == nil {
+			return math.MaxInt - 1
+		}
+		return len(result.value.GetGaps())
+	}
+	return cmp.Or(cmp.Compare(countGaps(left), countGaps(right)), right.value.GetArchivedThrough().AsTime().Compare(left.value.GetArchivedThrough().AsTime()))
+}
+
+func newVaultCopyOutput(result copyResult[*vaultv1.GetStatusResponse]) vaultCopyOutput {
+	status := result.value
+	output := vaultCopyOutput{
+		Copy: cmp.Or(status.GetCopy(), result.copyName), Error: formatError(result.err), ClusterID: status.GetClusterId(), ShardCount: status.GetShardCount(),
+		ArchivedThrough: convertTimestamp(status.GetArchivedThrough()), Gaps: convertAll(status.GetGaps(), newVaultGapOutput),
+		RestorableIntervals: convertAll(status.GetRestorableIntervals(), func(interval *vaultv1.Interval) vaultIntervalOutput {
+			return vaultIntervalOutput{Start: convertTimestamp(interval.GetStart()), End: convertTimestamp(interval.GetEnd())}
+		}),
+		Alarms: convertAll(status.GetAlarms(), func(alarm *vaultv1.Alarm) vaultAlarmOutput {
+			return vaultAlarmOutput{Type: formatEnum(alarm.GetType(), "ALARM_TYPE_"), Node: alarm.GetNode(), Shard: alarm.Shard, Message: alarm.GetMessage()}
+		}),
+		Shards: convertAll(status.GetShards(), func(shard *vaultv1.ShardStatus) vaultShardOutput {
+			return vaultShardOutput{
+				Shard: shard.GetShard(), Node: shard.GetNode(), Source: shard.GetSource(), ArchivedSequence: shard.GetArchivedSequence(),
+				ArchivedThrough: convertTimestamp(shard.GetArchivedThrough()), Hash: hex.EncodeToString(shard.GetHash()), Epoch: shard.GetEpoch(),
+				RetentionDays: shard.GetRetention().AsDuration().Hours() / hoursPerDay, LegalHolds: append([]string{}, shard.GetLegalHolds()...),
+				FutureEntryCount: shard.GetFutureEntryCount(), LateEntryCount: shard.GetLateEntryCount(),
+			}
+		}),
+	}
+	if status.GetLag() != nil {
+		output.LagSeconds = new(status.GetLag().AsDuration().Seconds())
+	}
+	return output
+}
+
+func newVaultGapOutput(gap *vaultv1.Gap) vaultGapOutput {
+	output := vaultGapOutput{
+		Shard: gap.GetShard(), Reason: formatEnum(gap.GetReason(), "GAP_REASON_"), FirstSequence: gap.GetFirstSequence(),
+		Start: convertTimestamp(gap.GetStart()), End: convertTimestamp(gap.GetEnd()), Permanent: gap.GetPermanent(),
+	}
+	if gap.GetLastSequence() != 0 {
+		output.LastSequence = new(gap.GetLastSequence())
+	}
+	return output
+}
+
+func (o vaultStatusOutput) print(output io.Writer) {
+	fields := []field{{"cluster", o.ClusterID}, {"copy", o.Copy}, {"archived through", cmp.Or(o.ArchivedThrough.String(), "nothing yet")}, {"lag", o.formatLag()}}
+	for _, interval := range o.RestorableIntervals {
+		fields = append(fields, field{"restorable", fmt.Sprintf("%s to %s", interval.Start, interval.End)})
+	}
+	printFields(output, append(fields, field{"gaps", strconv.Itoa(len(o.Gaps))})...)
+	printVaultGaps(output, o.Gaps)
+	var copies, alarms [][]string
+	for _, each := range o.Copies {
+		var retention, holds string
+		if len(each.Shards) > 0 {
+			retention, holds = fmt.Sprintf("%gd", each.Shards[0].RetentionDays), formatList(each.Shards[0].LegalHolds)
+		}
+		copies = append(copies, []string{each.Copy, each.ArchivedThrough.String(), each.formatLag(), strconv.Itoa(len(each.Gaps)), retention, holds, each.Error})
+		for _, alarm := range each.Alarms {
+			alarms = append(alarms, []string{alarm.Type, alarm.Node, formatOptional(alarm.Shard), alarm.Message})
+		}
+	}
+	fmt.Fprintln(output)
+	printTable(output, []string{"COPY", "ARCHIVED THROUGH", "LAG", "GAPS", "RETENTION", "HOLDS", "ERROR"}, copies)
+	if len(alarms) > 0 {
+		fmt.Fprintln(output)
+		printTable(output, []string{"ALARM", "NODE", "SHARD", "MESSAGE"}, alarms)
+	}
+}
+
+func (o vaultCopyOutput) formatLag() string {
+	if o.LagSeconds == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.1fs", *o.LagSeconds)
+}
+
+func printVaultGaps(output io.Writer, gaps []vaultGapOutput) {
+	if len(gaps) == 0 {
+		return
+	}
+	fmt.Fprintln(output)
+	printTable(output, []string{"SHARD", "FIRST", "LAST", "START", "END", "PERMANENT", "REASON"}, convertAll(gaps, func(gap vaultGapOutput) []string {
+		return []string{
+			fmt.Sprint(gap.Shard), fmt.Sprint(gap.FirstSequence), formatOptional(gap.LastSequence),
+			gap.Start.String(), gap.End.String(), strconv.FormatBool(gap.Permanent), gap.Reason,
+		}
+	}))
+}
+
+func formatOptional[T any](value *T) string {
+	if value == nil {
+		return ""
+	}
+	return fmt.Sprint(*value)
+}
+
+func convertTimestamp(instant *timestamppb.Timestamp) timestamp {
+	if instant == nil {
+		return timestamp{}
+	}
+	return timestamp(instant.AsTime())
+}
+
+// convertAll never returns nil, so that an empty list is [] in JSON.
+func convertAll[From, To any](values []From, convert func(From) To) []To {
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = convert(value)
+	}
+	return converted
+}

@@ -1,0 +1,80 @@
+package vault
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const (
+	operatorMethodPrefix = "/tessaly.vault.v1."
+	connectTimeout       = 2 * time.Second
+	keepaliveInterval    = 10 * time.Second
+)
+
+// Dial returns a connection to a vault node's gRPC listener. An empty name accepts any vault node.
+func Dial(credentials *pki.Credentials, name, address string) (*grpc.ClientConn, error) {
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.TransportCredentials(credentials.ClientConfig(pki.RoleVaultNode, name))),
+		grpc.WithNoProxy(),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: connectTimeout}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(transport.MaxMessageSize)))
+	if err != nil {
+		return nil, fmt.Errorf("dial vault node: address=%s: %w", address, err)
+	}
+	return connection, nil
+}
+
+// newGRPCServer returns a server whose handshake accepts only certificates of the vault CA.
+func newGRPCServer(credentials *pki.Credentials) *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(credentials.TransportCredentials(credentials.VaultServerConfig())),
+		grpc.ForceServerCodecV2(codec.Codec{}),
+		grpc.WaitForHandlers(true),
+		grpc.ConnectionTimeout(keepaliveInterval),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := authorizeCall(ctx, credentials, info.FullMethod); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := authorizeCall(stream.Context(), credentials, info.FullMethod); err != nil {
+				return err
+			}
+			return handler(service, stream)
+		}))
+}
+
+// authorizeCall opens the operator API to vault operators and to the nodes of this copy, which forward their
+// calls. A node of another copy can only read, so one stolen node key cannot change another copy's policy.
+func authorizeCall(ctx context.Context, credentials *pki.Credentials, fullMethod string) error {
+	caller, err := credentials.IdentifyCaller(ctx)
+	if err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	isNode := caller.Role == pki.RoleVaultNode
+	if strings.HasPrefix(fullMethod, operatorMethodPrefix) && (caller.Role == pki.RoleVaultOperator || isNode && caller.Copy == credentials.Identity().Copy) ||
+		strings.HasPrefix(fullMethod, "/"+vaultpb.PeerService_ServiceDesc.ServiceName+"/") && isNode {
+		return nil
+	}
+	return status.Errorf(codes.PermissionDenied, "identity=%s may not call %s", caller, fullMethod)
+}

@@ -1,0 +1,69 @@
+package vault
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/tessaly/registry/internal/pki"
+)
+
+// operatorHeader names the operator on whose behalf a node calls another node of its copy.
+const operatorHeader = "tessaly-vault-operator"
+
+// nodeResult is one node's part of an answer for the copy.
+type nodeResult[T any] struct {
+	node  string
+	value T
+	err   error
+}
+
+// listCopyNodes returns the nodes that a call must cover. A call that another node has forwarded covers this
+// node alone.
+func (s *Server) listCopyNodes(ctx context.Context) []Member {
+	self := s.config.GetSelf()
+	if caller, _ := s.credentials.IdentifyCaller(ctx); caller.Role != pki.RoleVaultOperator {
+		return []Member{self}
+	}
+	var members []Member
+	for _, member := range s.config.Nodes {
+		if member.Zone == self.Zone {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// getOperator returns the name of the operator who made the call, directly or through another node.
+func (s *Server) getOperator(ctx context.Context) string {
+	caller, _ := s.credentials.IdentifyCaller(ctx)
+	if forwarded := metadata.ValueFromIncomingContext(ctx, operatorHeader); caller.Role == pki.RoleVaultNode && len(forwarded) == 1 {
+		return forwarded[0]
+	}
+	return caller.Name
+}
+
+// callCopy runs local on this node and remote on the other nodes of listCopyNodes, in parallel.
+func callCopy[T any](ctx context.Context, s *Server, local func() (T, error), remote func(context.Context, grpc.ClientConnInterface) (T, error)) []nodeResult[T] {
+	members := s.listCopyNodes(ctx)
+	results := make([]nodeResult[T], len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			result := &results[index]
+			if result.node = member.Name; member.Name == s.config.Name {
+				result.value, result.err = local()
+			} else {
+				result.value, result.err = remote(metadata.AppendToOutgoingContext(ctx, operatorHeader, s.getOperator(ctx)), s.connections[member.Name])
+			}
+			if result.err != nil {
+				result.err = fmt.Errorf("node=%s: %w", member.Name, result.err)
+			}
+		})
+	}
+	calls.Wait()
+	return results
+}

@@ -1,0 +1,205 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+// shutdownTimeout bounds the sealing of the open segment. The next start recovers one that is left.
+const shutdownTimeout = 5 * time.Second
+
+var errNoReplica = errors.New("no reachable store has a replica")
+
+// follower extends one shard's head.
+type follower struct {
+	options *Options
+	shard   *history.Shard
+	// isForked is set from a store's contradiction of the chain until the head advances. It keeps the stores'
+	// later truncation from turning the fork into an ordinary gap.
+	isForked atomic.Bool
+	// needsImage is set when damage has left the head without a base, and no other copy can supply one.
+	needsImage atomic.Bool
+	// nextPermanentRetry belongs to the repair task.
+	nextPermanentRetry time.Duration
+
+	mutex       sync.Mutex
+	source      string
+	advanceTime time.Duration
+	problems    map[string]error
+}
+
+func newFollower(options *Options, shard *history.Shard) *follower {
+	return &follower{options: options, shard: shard, advanceTime: options.Clock.Monotonic(), problems: map[string]error{}}
+}
+
+func (f *follower) run(ctx context.Context) {
+	for more := true; more; more = sleep(ctx, f.options.FlushInterval) {
+		err := cmp.Or(f.shard.SealIfDue(ctx), f.applyRetention(ctx))
+		if err == nil {
+			err = f.advanceHead(ctx)
+		}
+		if ctx.Err() == nil && (!f.isForked.Load() || errors.Is(err, history.ErrFork) || f.shard.GetState().GetPendingEpoch() != nil) {
+			f.setProblem(TaskFollow, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	f.setProblem(TaskFollow, f.shard.Seal(ctx))
+}
+
+// advanceHead follows the first source that has the next entry, for as long as that works. If the stores have
+// truncated the entry and no reachable copy has it, it takes an image, which leaves a gap.
+func (f *follower) advanceHead(ctx context.Context) error {
+	if f.isImageRequested() {
+		return f.takeStoreImage(ctx)
+	}
+	var firstErr error
+	isTruncated := false
+	sources, _ := f.listSources()
+	for _, source := range sources {
+		before := f.shard.GetHead().GetSequence()
+		err := f.followSource(ctx, source)
+		if errors.Is(err, history.ErrFork) && !source.isPeer {
+			f.isForked.Store(true)
+			firstErr = fmt.Errorf("source=%s: %w", source.name, err)
+		}
+		if !isSourceFailure(err) {
+			return err
+		}
+		if f.shard.GetHead().GetSequence() > before || err == nil && !source.isPeer {
+			return nil
+		}
+		if !source.isPeer {
+			firstErr, isTruncated = cmp.Or(firstErr, fmt.Errorf("source=%s: %w", source.name, err)), isTruncated || isOutOfRange(err)
+		}
+	}
+	if isTruncated && !f.isForked.Load() {
+		return f.takeStoreImage(ctx)
+	}
+	return cmp.Or(firstErr, errNoReplica)
+}
+
+// followSource returns nil when the stream ends, a better source appears or an image is requested.
+func (f *follower) followSource(ctx context.Context, source entrySource) error {
+	preferred := f.findPreferredStore()
+	for entries, err := range pullFrames(ctx, source, f.shard.GetNumber(), f.shard.GetHead().GetSequence()+1, f.options.FlushInterval) {
+		if err == nil && len(entries) > 0 {
+			if err = f.shard.Append(ctx, entries); err == nil {
+				f.recordAdvance(source.name)
+			}
+		}
+		if err == nil {
+			err = f.shard.SealIfDue(ctx)
+		}
+		if current := f.findPreferredStore(); err != nil || f.isImageRequested() || current != nil && current != preferred {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *follower) isImageRequested() bool {
+	return f.needsImage.Load() || f.shard.GetState().GetPendingEpoch() != nil
+}
+
+func (f *follower) findPreferredStore() *Store {
+	if replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber()); len(replicas) > 0 {
+		return replicas[0].Store
+	}
+	return nil
+}
+
+// listSources returns the stores, best first, then the other copies. complete reports that no store or copy
+// is left out.
+func (f *follower) listSources() (sources []entrySource, complete bool) {
+	replicas, complete := f.options.Stores.ListReplicas(f.shard.GetNumber())
+	for _, replica := range replicas {
+		sources = append(sources, entrySource{name: replica.Store.Name, client: replica.Store.feed})
+	}
+	peers, allPeers := f.listPeers()
+	for _, peer := range peers {
+		sources = append(sources, entrySource{name: peer.Name, isPeer: true, client: peer.Client})
+	}
+	return sources, complete && allPeers
+}
+
+// listPeers leaves out the copies whose history contradicts this one.
+func (f *follower) listPeers() (peers []Peer, complete bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	complete = true
+	for _, peer := range f.options.Peers {
+		if f.problems[formatCompareTask(peer)] != nil {
+			complete = false
+		} else if peer.OwnsShard(f.shard.GetNumber()) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers, complete
+}
+
+func (f *follower) takeStoreImage(ctx context.Context) error {
+	replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber())
+	err := errNoReplica
+	for _, replica := range replicas {
+		err = pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
+			return replica.Store.feed.ReadImage(ctx, &nodepb.SnapshotRequest{Shard: f.shard.GetNumber()})
+		}, f.shard.AddHeadImage)
+		if err == nil {
+			f.options.Logger.Warn("took an image from a store", "shard", f.shard.GetNumber(), "store", replica.Store.Name, "head", f.shard.GetHead().GetSequence())
+			f.needsImage.Store(false)
+			f.recordAdvance(replica.Store.Name)
+			return nil
+		}
+		if err = fmt.Errorf("take image: store=%s: %w", replica.Store.Name, err); !isSourceFailure(err) {
+			break
+		}
+	}
+	return err
+}
+
+func (f *follower) recordAdvance(source string) {
+	f.isForked.Store(false)
+	f.setProblem(TaskFollow, nil)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.source, f.advanceTime = source, f.options.Clock.Monotonic()
+}
+
+// setProblem records a task's result, and logs when the task starts or stops failing.
+func (f *follower) setProblem(task string, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous := f.problems[task]
+	switch {
+	case err == nil && previous != nil:
+		f.options.Logger.Info("task recovered", "shard", f.shard.GetNumber(), "task", task)
+	case err != nil && (previous == nil || errors.Is(err, history.ErrFork) != errors.Is(previous, history.ErrFork)):
+		f.options.Logger.Error("task failed", "shard", f.shard.GetNumber(), "task", task, "error", err)
+	}
+	f.problems[task] = err
+}
+
+func (f *follower) getStatus() ShardStatus {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	status := ShardStatus{Shard: f.shard, Source: f.source, Silence: f.options.Clock.Monotonic() - f.advanceTime}
+	for _, task := range slices.Sorted(maps.Keys(f.problems)) {
+		if err := f.problems[task]; err != nil {
+			status.Problems = append(status.Problems, Problem{Task: task, Err: err})
+		}
+	}
+	return status
+}

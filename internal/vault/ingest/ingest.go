@@ -1,0 +1,204 @@
+// Package ingest fills a vault node's archive. It only pulls: from the stores, and from other copies when the
+// stores lack an entry.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// Peer is a node of another copy.
+type Peer struct {
+	Name      string
+	Client    vaultpb.PeerServiceClient
+	OwnsShard func(shard uint32) bool
+}
+
+// Options configures an Ingester.
+type Options struct {
+	Archive *history.Archive
+	Stores  *Stores
+	Peers   []Peer
+	Clock   retention.Clock
+	Logger  *slog.Logger
+	// FlushInterval is how long entries wait for their fsync. It also paces polls, retries and repairs.
+	FlushInterval time.Duration
+	ImageInterval time.Duration
+	// Retention raises that of the shards that have less.
+	Retention time.Duration
+}
+
+// The periods of the background tasks, in flush intervals.
+const (
+	pollPeriod        = 1
+	repairPeriod      = 2
+	comparePeriod     = 20
+	maintenancePeriod = 120
+)
+
+// Ingester runs one follower per shard, and the repair and maintenance of all.
+type Ingester struct {
+	options Options
+
+	mutex        sync.Mutex
+	followers    []*follower
+	discoveryErr error
+	initialized  bool
+}
+
+// ShardStatus is the condition of one shard's ingest.
+type ShardStatus struct {
+	Shard *history.Shard
+	// Source is the store or vault node of the last entries.
+	Source string
+	// Silence is the time since the head last advanced, or since the process started.
+	Silence time.Duration
+	// Problems are the current failures, one for each task and each forked peer.
+	Problems []Problem
+}
+
+// Problem is a task's last failure.
+type Problem struct {
+	Task string
+	Err  error
+}
+
+// TaskFollow is the Problem.Task of the shard's own feed.
+const TaskFollow = "follow"
+
+// New returns an ingester that does nothing before Run.
+func New(options Options) *Ingester { return &Ingester{options: options} }
+
+// Run ingests until ctx ends, and returns when all of its goroutines have.
+func (g *Ingester) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "repair", (*follower).repair) }) })
+	tasks.Go(func() {
+		g.repeat(ctx, maintenancePeriod, func() { g.visitFollowers(ctx, "image", (*follower).buildImageIfDue) })
+	})
+	tasks.Go(func() {
+		g.repeat(ctx, maintenancePeriod, func() { g.visitFollowers(ctx, "retention", (*follower).enforceRetention) })
+	})
+	for _, peer := range g.options.Peers {
+		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
+	}
+	g.repeat(ctx, pollPeriod, func() {
+		err := g.pollStores(ctx)
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if (err == nil) != (g.discoveryErr == nil) && ctx.Err() == nil {
+			g.options.Logger.Info("store discovery changed", "error", err)
+		}
+		g.discoveryErr, g.initialized = err, g.initialized || err == nil || len(g.options.Archive.ListShards()) > 0
+		for _, shard := range g.options.Archive.ListShards() {
+			if !slices.ContainsFunc(g.followers, func(f *follower) bool { return f.shard == shard }) {
+				started := newFollower(&g.options, shard)
+				g.followers = append(g.followers, started)
+				tasks.Go(func() { started.run(ctx) })
+			}
+		}
+	})
+}
+
+// GetStatus returns each shard's condition, and why the last poll found no usable store.
+func (g *Ingester) GetStatus() (shards []ShardStatus, discoveryErr error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, f := range g.followers {
+		shards = append(shards, f.getStatus())
+	}
+	return shards, g.discoveryErr
+}
+
+// IsInitialized reports whether the node knows its shards, from the archive or from a store.
+func (g *Ingester) IsInitialized() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.initialized
+}
+
+// pollStores acknowledges only heads, which the archive publishes after their fsync.
+func (g *Ingester) pollStores(ctx context.Context) error {
+	archived := map[uint32]uint64{}
+	for _, f := range g.listFollowers() {
+		// A sequence of another history would let the stores truncate entries that no copy has.
+		if !f.isForked.Load() && f.shard.GetState().GetPendingEpoch() == nil {
+			archived[f.shard.GetNumber()] = f.shard.GetHead().GetSequence()
+		}
+	}
+	shardCount, err := g.options.Stores.poll(ctx, archived)
+	if err != nil {
+		return err
+	}
+	return g.options.Archive.Initialize(ctx, g.options.Stores.credentials.Identity().ClusterID, shardCount)
+}
+
+func (g *Ingester) listFollowers() []*follower {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Clone(g.followers)
+}
+
+// visitFollowers runs a task on one shard at a time, which bounds the load of background work.
+func (g *Ingester) visitFollowers(ctx context.Context, task string, run func(*follower, context.Context) error) {
+	for _, f := range g.listFollowers() {
+		if err := run(f, ctx); ctx.Err() == nil {
+			f.setProblem(task, err)
+		}
+	}
+}
+
+func (g *Ingester) repeat(ctx context.Context, period int, run func()) {
+	for run(); sleep(ctx, time.Duration(period)*g.options.FlushInterval); {
+		run()
+	}
+}
+
+// compareHeads raises or clears each shared shard's fork alarm. An unreachable peer changes nothing.
+func (g *Ingester) compareHeads(ctx context.Context, peer Peer) {
+	followers := slices.DeleteFunc(g.listFollowers(), func(f *follower) bool { return !peer.OwnsShard(f.shard.GetNumber()) })
+	request := &vaultpb.CompareHeadsRequest{Heads: map[uint32]*logentry.Position{}}
+	for _, f := range followers {
+		request.Heads[f.shard.GetNumber()] = f.shard.GetHead()
+	}
+	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
+	defer cancel()
+	response, err := peer.Client.CompareHeads(ctx, request)
+	if err != nil {
+		return
+	}
+	for _, f := range followers {
+		var forkErr error
+		if slices.Contains(response.GetForkedShards(), f.shard.GetNumber()) {
+			forkErr = fmt.Errorf("%w: the peer has another entry at sequence=%d", history.ErrFork, request.GetHeads()[f.shard.GetNumber()].GetSequence())
+		} else if head := response.GetHeads()[f.shard.GetNumber()]; head != nil {
+			if err := f.shard.CheckPosition(ctx, head); errors.Is(err, history.ErrFork) {
+				forkErr = err
+			}
+		}
+		f.setProblem(formatCompareTask(peer), forkErr)
+	}
+}
+
+func formatCompareTask(peer Peer) string { return "compare with " + peer.Name }
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

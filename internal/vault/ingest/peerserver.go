@@ -1,0 +1,99 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// PeerServer lets other copies compare with an archive and read from it.
+type PeerServer struct {
+	vaultpb.UnimplementedPeerServiceServer
+	Archive *history.Archive
+}
+
+// CompareHeads implements vaultpb.PeerServiceServer.
+func (p *PeerServer) CompareHeads(ctx context.Context, request *vaultpb.CompareHeadsRequest) (*vaultpb.CompareHeadsResponse, error) {
+	response := &vaultpb.CompareHeadsResponse{Heads: map[uint32]*logentry.Position{}}
+	for _, shard := range p.Archive.ListShards() {
+		if head := request.GetHeads()[shard.GetNumber()]; head != nil {
+			response.Heads[shard.GetNumber()] = shard.GetHead()
+			if errors.Is(shard.CheckPosition(ctx, head), history.ErrFork) {
+				response.ForkedShards = append(response.ForkedShards, shard.GetNumber())
+			}
+		}
+	}
+	return response, nil
+}
+
+// PullEntries implements vaultpb.PeerServiceServer.
+func (p *PeerServer) PullEntries(request *nodepb.PullEntriesRequest, stream grpc.ServerStreamingServer[nodepb.EntryBatch]) error {
+	shard, err := p.Archive.GetShard(request.GetShard())
+	if err != nil {
+		return convertReadError(err)
+	}
+	for next := request.GetFirstSequence(); ; {
+		entries, err := shard.ReadEntries(stream.Context(), next)
+		if errors.Is(err, history.ErrNotCovered) && next > request.GetFirstSequence() {
+			return nil
+		} else if err != nil {
+			return convertReadError(err)
+		}
+		if err := stream.Send(&nodepb.EntryBatch{Entries: entries}); err != nil {
+			return err
+		}
+		next += uint64(len(entries))
+	}
+}
+
+// ReadImage implements vaultpb.PeerServiceServer.
+func (p *PeerServer) ReadImage(request *vaultpb.ReadImageRequest, stream grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
+	shard, err := p.Archive.GetShard(request.GetShard())
+	if err != nil {
+		return convertReadError(err)
+	}
+	candidates := []uint64{request.GetFirstSequence()}
+	for _, interval := range shard.ListIntervals() {
+		candidates = append(candidates, max(interval.FirstSequence, request.GetFirstSequence()))
+	}
+	for _, sequence := range candidates {
+		if sequence <= request.GetLastSequence() && shard.IsRestorable(sequence) {
+			return convertReadError(sendImage(shard, sequence, stream))
+		}
+	}
+	return convertReadError(history.ErrNotCovered)
+}
+
+func sendImage(shard *history.Shard, sequence uint64, stream grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
+	position, err := shard.ReadPosition(stream.Context(), sequence)
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(&nodepb.SnapshotChunk{Position: position}); err != nil {
+		return err
+	}
+	for rows, err := range shard.ReadAllRows(stream.Context(), sequence) {
+		if err == nil {
+			err = stream.Send(&nodepb.SnapshotChunk{Rows: rows})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func convertReadError(err error) error {
+	if errors.Is(err, history.ErrNotCovered) {
+		return status.Error(codes.OutOfRange, err.Error())
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+const (
+	// A frame ends at either limit. Each costs one fsync.
+	maxFrameBytes   = 4 << 20
+	maxFrameEntries = 4096
+	// entryTimeout ends a silent stream. Even an idle shard commits an entry every second.
+	entryTimeout = 3 * time.Second
+	imageTimeout = time.Minute
+)
+
+// entrySource is a store or another copy's node.
+type entrySource struct {
+	name   string
+	isPeer bool
+	client interface {
+		PullEntries(context.Context, *nodepb.PullEntriesRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[nodepb.EntryBatch], error)
+	}
+}
+
+// isOutOfRange reports a source's answer that it does not have what was requested.
+func isOutOfRange(err error) bool { return status.Code(err) == codes.OutOfRange }
+
+// isSourceFailure distinguishes a failure that another source may not have from one of this node.
+func isSourceFailure(err error) bool {
+	_, isStatus := status.FromError(err)
+	return isStatus || errors.Is(err, history.ErrFork)
+}
+
+// receiveMessages yields a stream's messages until it ends. It fails if one takes longer than timeout.
+func receiveMessages[T any](ctx context.Context, timeout time.Duration, open func(context.Context) (grpc.ServerStreamingClient[T], error)) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		streamCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		timer := time.AfterFunc(timeout, cancel)
+		defer timer.Stop()
+		stream, err := open(streamCtx)
+		for err == nil {
+			var message *T
+			if message, err = stream.Recv(); err == nil {
+				if timer.Stop(); !yield(message, nil) {
+					return
+				}
+				timer.Reset(timeout)
+			}
+		}
+		if streamCtx.Err() != nil && ctx.Err() == nil {
+			err = status.Errorf(codes.Unavailable, "no message for timeout=%s", timeout)
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(nil, err)
+		}
+	}
+}
+
+// frameBuffer collects entries while the previous frame is being written.
+type frameBuffer struct {
+	mutex   sync.Mutex
+	entries [][]byte
+	size    int
+	// full is signalled by the receiver, which then waits for drained.
+	full, drained chan struct{}
+}
+
+// add returns once the buffer has room again, or false if ctx ends.
+func (b *frameBuffer) add(ctx context.Context, entries [][]byte) bool {
+	for _, entry := range entries {
+		b.mutex.Lock()
+		b.entries, b.size = append(b.entries, entry), b.size+len(entry)
+		isFull := b.size >= maxFrameBytes || len(b.entries) >= maxFrameEntries
+		b.mutex.Unlock()
+		if isFull {
+			select {
+			case b.full <- struct{}{}:
+				<-b.drained
+			case <-ctx.Done():
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (b *frameBuffer) take() (entries [][]byte) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entries, b.entries, b.size = b.entries, nil, 0
+	return entries
+}
+
+// pullFrames yields the source's entries from firstSequence on, whenever a frame is full and at least once per
+// flushInterval, then possibly with none. Entries received before an error come before it.
+func pullFrames(ctx context.Context, source entrySource, shard uint32, firstSequence uint64, flushInterval time.Duration) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		buffer := &frameBuffer{full: make(chan struct{}), drained: make(chan struct{})}
+		done := make(chan struct{})
+		defer func() { cancel(); <-done }()
+		var receiveErr error
+		go func() {
+			defer close(done)
+			for batch, err := range receiveMessages(ctx, entryTimeout, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.EntryBatch], error) {
+				return source.client.PullEntries(ctx, &nodepb.PullEntriesRequest{Shard: shard, FirstSequence: firstSequence})
+			}) {
+				if receiveErr = err; err != nil || !buffer.add(ctx, batch.GetEntries()) {
+					return
+				}
+			}
+		}()
+		ticker := time.NewTicker(flushInterval)
+		defer ticker.Stop()
+		for more := true; more; {
+			select {
+			case <-buffer.full:
+				entries := buffer.take()
+				buffer.drained <- struct{}{}
+				more = yield(entries, nil)
+			case <-ticker.C:
+				more = yield(buffer.take(), nil)
+			case <-done:
+				if yield(buffer.take(), nil) && receiveErr != nil {
+					yield(nil, receiveErr)
+				}
+				return
+			}
+		}
+	}
+}
+
+// pullImage passes a stream's position and rows to store.
+func pullImage(ctx context.Context, open func(context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error),
+	store func(context.Context, *logentry.Position, history.RowBatches) error,
+) error {
+	next, stop := iter.Pull2(receiveMessages(ctx, imageTimeout, open))
+	defer stop()
+	first, err, _ := next()
+	if first.GetPosition() == nil {
+		return cmp.Or(err, status.Error(codes.Internal, "the image stream has no position"))
+	}
+	return store(ctx, first.GetPosition(), func(yield func([]*logentry.Row, error) bool) {
+		chunk, err, more := first, error(nil), true
+		for more && yield(chunk.GetRows(), err) {
+			chunk, err, more = next()
+		}
+	})
+}

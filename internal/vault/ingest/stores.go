@@ -1,0 +1,203 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// maxStores bounds the stores that a description can make the vault dial.
+	maxStores = 1024
+	// maxReplicaLag is how far a replica may be behind the newest one and still be preferred for its zone. It
+	// exceeds the one-second interval of an idle shard's entries.
+	maxReplicaLag  = 1500 * time.Millisecond
+	requestTimeout = time.Second
+)
+
+// Store is one store of the cluster.
+type Store struct {
+	Name string
+	// RestoreConnection is apart from the feed's connection, so that a restore does not delay ingest.
+	RestoreConnection *transport.Connection
+
+	feedConnection *transport.Connection
+	feed           nodepb.FeedServiceClient
+	// The remaining fields are guarded by Stores.mutex. description is nil while the store does not answer.
+	zone, address string
+	description   *nodepb.DescribeFeedResponse
+}
+
+// Replica is a reachable store's replica of a shard.
+type Replica struct {
+	*nodepb.FeedReplica
+	Store *Store
+}
+
+// Stores tracks the cluster's stores and their replicas. It is safe for concurrent use.
+type Stores struct {
+	credentials *pki.Credentials
+	configured  map[string]string
+
+	mutex  sync.Mutex
+	stores map[string]*Store
+	// members holds the names in the cluster's topology, by any reachable store.
+	members map[string]bool
+}
+
+// NewStores starts from addresses, which maps store names to the addresses to dial.
+func NewStores(credentials *pki.Credentials, addresses map[string]string) (*Stores, error) {
+	stores := &Stores{credentials: credentials, configured: addresses, stores: map[string]*Store{}}
+	for name := range addresses {
+		if err := stores.addStore(name); err != nil {
+			return nil, errors.Join(err, stores.Close())
+		}
+	}
+	return stores, nil
+}
+
+// Close closes every connection.
+func (s *Stores) Close() error {
+	var errs []error
+	for _, store := range s.listStores() {
+		errs = append(errs, store.close())
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) close() error {
+	return errors.Join(s.feedConnection.Close(), s.RestoreConnection.Close())
+}
+
+func (s *Stores) addStore(name string) (err error) {
+	store := &Store{Name: name}
+	resolveAddress := func() (string, error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return cmp.Or(s.configured[name], store.address), nil
+	}
+	if store.feedConnection, err = transport.Dial(s.credentials, name, resolveAddress); err != nil {
+		return err
+	}
+	if store.RestoreConnection, err = transport.Dial(s.credentials, name, resolveAddress); err != nil {
+		return errors.Join(err, store.feedConnection.Close())
+	}
+	store.feed, s.stores[name] = nodepb.NewFeedServiceClient(store.feedConnection), store
+	return nil
+}
+
+func (s *Stores) listStores() []*Store {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.stores))
+}
+
+// poll sends the archived sequences to every store, and replaces all descriptions at once so that they are
+// comparable. It returns the cluster's shard count, or why no store reported one.
+func (s *Stores) poll(ctx context.Context, archived map[uint32]uint64) (shardCount uint32, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	stores := s.listStores()
+	descriptions, errs := make([]*nodepb.DescribeFeedResponse, len(stores)), make([]error, len(stores))
+	var calls sync.WaitGroup
+	for index, store := range stores {
+		calls.Go(func() { descriptions[index], errs[index] = s.pollStore(ctx, store, archived) })
+	}
+	calls.Wait()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	members := map[string]bool{}
+	for index, store := range stores {
+		store.description = descriptions[index]
+		shardCount = max(shardCount, store.description.GetShardCount())
+		for _, member := range store.description.GetStores() {
+			members[member.GetName()] = true
+			errs[index] = cmp.Or(errs[index], s.updateMember(member))
+		}
+	}
+	if shardCount == 0 {
+		return 0, fmt.Errorf("no store reports a bootstrapped cluster: %w", cmp.Or(cmp.Or(errs...), errors.New("shard_count=0")))
+	}
+	s.members = members
+	for name, store := range s.stores {
+		if !members[name] && s.configured[name] == "" {
+			_ = store.close() // The store has left the cluster.
+			delete(s.stores, name)
+		}
+	}
+	return shardCount, nil
+}
+
+func (s *Stores) pollStore(ctx context.Context, store *Store, archived map[uint32]uint64) (*nodepb.DescribeFeedResponse, error) {
+	description, err := store.feed.DescribeFeed(ctx, &nodepb.DescribeFeedRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("store=%s: %w", store.Name, err)
+	}
+	if expected := s.credentials.Identity().ClusterID; description.GetClusterId() != expected {
+		return nil, fmt.Errorf("store=%s has cluster_id=%q, expected %q", store.Name, description.GetClusterId(), expected)
+	}
+	if len(archived) > 0 {
+		// Acknowledgements are cumulative, so the next poll repeats a failed one.
+		_, _ = store.feed.AcknowledgeArchive(ctx, &nodepb.AcknowledgeArchiveRequest{Sequences: archived})
+	}
+	return description, nil
+}
+
+func (s *Stores) updateMember(member *nodepb.FeedStore) error {
+	if s.stores[member.GetName()] == nil {
+		if len(s.stores) >= maxStores {
+			return fmt.Errorf("store_count exceeds %d", maxStores)
+		}
+		if err := pki.ValidateName("store", member.GetName()); err != nil {
+			return err
+		}
+		if err := s.addStore(member.GetName()); err != nil {
+			return err
+		}
+	}
+	store := s.stores[member.GetName()]
+	store.zone, store.address = member.GetZone(), member.GetNodeAddress()
+	return nil
+}
+
+// ListReplicas returns the replicas of shard on the stores that answered the last poll, best source first: those
+// that are up to date before the others, and among them the vault's own zone first. complete reports that every
+// store of the cluster answered.
+func (s *Stores) ListReplicas(shard uint32) (replicas []Replica, complete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var newest int64
+	complete = len(s.members) > 0
+	for name, store := range s.stores {
+		complete = complete && (store.description != nil || !s.members[name])
+		for _, replica := range store.description.GetReplicas() {
+			if replica.GetShard() == shard {
+				replicas, newest = append(replicas, Replica{replica, store}), max(newest, replica.GetApplied().GetCommitTime())
+			}
+		}
+	}
+	rank := func(replica Replica) int {
+		switch {
+		case newest-replica.GetApplied().GetCommitTime() > int64(maxReplicaLag):
+			return 2
+		case replica.Store.zone != s.credentials.Identity().Copy:
+			return 1
+		default:
+			return 0
+		}
+	}
+	slices.SortFunc(replicas, func(left, right Replica) int {
+		return cmp.Or(rank(left)-rank(right), cmp.Compare(left.Store.Name, right.Store.Name))
+	})
+	return replicas, complete
+}

@@ -1,0 +1,108 @@
+package vault
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/pki/pkimetrics"
+)
+
+const httpTimeout = 30 * time.Second
+
+var (
+	sequenceMetric = prometheus.NewDesc("tessaly_vault_archived_sequence", "Newest durable entry.", []string{"shard"}, nil)
+	lagMetric      = prometheus.NewDesc("tessaly_vault_lag_seconds", "Age of the newest durable entry's commit time.", []string{"shard"}, nil)
+	flaggedMetric  = prometheus.NewDesc("tessaly_vault_flagged_entries_total", "Entries whose commit time disagrees with their receipt time.", []string{"shard", "flag"}, nil)
+	gapsMetric     = prometheus.NewDesc("tessaly_vault_gaps", "Gaps in this node's shards.", []string{"permanent"}, nil)
+	alarmsMetric   = prometheus.NewDesc("tessaly_vault_alarms", "Active alarms of this node.", []string{"type"}, nil)
+	readMetric     = prometheus.NewDesc("tessaly_vault_read_bytes_total", "Bytes that history queries have read.", []string{"source"}, nil)
+	freeMetric     = prometheus.NewDesc("tessaly_vault_free_bytes", "Free space on the data directory's file system.", nil, nil)
+)
+
+// newHTTPServer serves probes and metrics, which reveal no history and need no certificate. A certificate that
+// a caller does present must be of the vault CA.
+func (s *Server) newHTTPServer() *http.Server {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(statusCollector{s}, pkimetrics.NewCollector(s.credentials),
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
+		if !s.ingester.IsInitialized() {
+			http.Error(response, "waiting for a store to describe the cluster", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	})
+
+	tlsConfig := s.credentials.VaultServerConfig()
+	verifyCertificate := tlsConfig.VerifyConnection
+	tlsConfig.ClientAuth, tlsConfig.VerifyConnection = tls.RequestClientCert, func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		return verifyCertificate(state)
+	}
+	return &http.Server{
+		Handler: mux, TLSConfig: tlsConfig, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// statusCollector derives the metrics from the node's status at each scrape, so the two cannot disagree.
+type statusCollector struct{ server *Server }
+
+func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{sequenceMetric, lagMetric, flaggedMetric, gapsMetric, alarmsMetric, readMetric, freeMetric} {
+		descriptions <- description
+	}
+}
+
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	emit := func(description *prometheus.Desc, valueType prometheus.ValueType, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, valueType, value, labels...)
+	}
+	status := c.server.describeNode()
+	for _, shard := range status.GetShards() {
+		label := strconv.Itoa(int(shard.GetShard()))
+		emit(sequenceMetric, prometheus.GaugeValue, float64(shard.GetArchivedSequence()), label)
+		emit(flaggedMetric, prometheus.CounterValue, float64(shard.GetFutureEntryCount()), label, "future")
+		emit(flaggedMetric, prometheus.CounterValue, float64(shard.GetLateEntryCount()), label, "late")
+		if shard.GetArchivedThrough() != nil {
+			emit(lagMetric, prometheus.GaugeValue, c.server.clock.Now().Sub(shard.GetArchivedThrough().AsTime()).Seconds(), label)
+		}
+	}
+	gapCounts, alarmCounts := map[bool]float64{false: 0, true: 0}, map[vaultv1.AlarmType]float64{}
+	for _, gap := range status.GetGaps() {
+		gapCounts[gap.GetPermanent()]++
+	}
+	for permanent, count := range gapCounts {
+		emit(gapsMetric, prometheus.GaugeValue, count, strconv.FormatBool(permanent))
+	}
+	for _, alarm := range status.GetAlarms() {
+		alarmCounts[alarm.GetType()]++
+	}
+	for number, name := range vaultv1.AlarmType_name {
+		if number != 0 {
+			emit(alarmsMetric, prometheus.GaugeValue, alarmCounts[vaultv1.AlarmType(number)], strings.ToLower(strings.TrimPrefix(name, "ALARM_TYPE_")))
+		}
+	}
+	storageBytes, indexBytes := c.server.archive.CountBytesRead()
+	emit(readMetric, prometheus.CounterValue, float64(storageBytes), "segments")
+	emit(readMetric, prometheus.CounterValue, float64(indexBytes), "index")
+	if usage, err := vfs.Default.GetDiskUsage(c.server.config.DataDirectory); err == nil {
+		emit(freeMetric, prometheus.GaugeValue, float64(usage.AvailBytes))
+	}
+}
