@@ -35,6 +35,11 @@ func (c Configuration) HasMember(storeID uint64) bool {
 	return c.HasVoter(storeID) || slices.Contains(c.Learners, storeID)
 }
 
+// equals compares with a configuration that is not joint. Both must have sorted members.
+func (c Configuration) equals(target Configuration) bool {
+	return !c.IsJoint() && slices.Equal(c.Voters, target.Voters) && slices.Equal(c.Learners, target.Learners)
+}
+
 // listVoters returns the union of both voter sets.
 func (c Configuration) listVoters() []uint64 {
 	return sortUnique(slices.Concat(c.Voters, c.OutgoingVoters))

@@ -12,14 +12,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/tessaly/registry/internal/raftlog"
 	"github.com/tessaly/registry/internal/transport"
 )
 
 const (
 	// MaxProposalSize is the largest proposal or snapshot chunk, in bytes.
-	MaxProposalSize = 16 << 20
+	MaxProposalSize = raftlog.MaxEntrySize
 	// MaxMessageSize is the receive limit that the node listener's gRPC server needs, in bytes.
 	MaxMessageSize = MaxProposalSize + 4<<20
+	// MaxMemberCount bounds the voters and learners of one group.
+	MaxMemberCount = 16
 
 	// DefaultElectionTimeout is the default of Options.ElectionTimeout.
 	DefaultElectionTimeout = 200 * time.Millisecond

@@ -952,9 +952,11 @@ func (x *ReplicaReport) GetPending() []*VoterSet {
 }
 
 type VoterSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	StoreIds      []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	StoreIds []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// store_ids is the union of a joint configuration's two voter sets.
+	Joint         bool `protobuf:"varint,3,opt,name=joint,proto3" json:"joint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *VoterSet) GetStoreIds() []uint64 {
 		return x.StoreIds
 	}
 	return nil
+}
+
+func (x *VoterSet) GetJoint() bool {
+	if x != nil {
+		return x.Joint
+	}
+	return false
 }
 
 // ReplicaRecord is a disk format: the host's metadata of one group in the Raft log.
@@ -1169,10 +1178,11 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x123\n" +
 	"\aapplied\x18\x05 \x01(\v2\x19.tessaly.node.v1.VoterSetR\aapplied\x123\n" +
-	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\"=\n" +
+	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\"S\n" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"\xcc\x02\n" +
+	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
+	"\x05joint\x18\x03 \x01(\bR\x05joint\"\xcc\x02\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +

@@ -1,0 +1,196 @@
+package multiraft
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// handoverDelayTicks is how long a leader's disk must be slow before it hands over.
+	handoverDelayTicks = 2 * electionTicks
+	// handoverRetryTicks separates two attempts, because each can refuse proposals for an election
+	// timeout.
+	handoverRetryTicks = 3 * electionTicks
+	// maxLeaderlessTicks without a leader let an unfit store campaign: its log may be the only one
+	// that can win. It hands over once another voter has caught up.
+	maxLeaderlessTicks = 6 * electionTicks
+	// electionSyncCount is the number of consecutive fsyncs that an election may have to wait for.
+	electionSyncCount = 3
+)
+
+// electionState is what the host adds to Raft's elections. Times are in ticks of the replica.
+type electionState struct {
+	tickCount int64
+	// responseTicks holds each follower's latest response in this term.
+	responseTicks map[uint64]int64
+	// changeTick is the latest change of leader or configuration.
+	changeTick      int64
+	leaderlessTicks int64
+	// campaignTicks counts down while a requested campaign is repeated.
+	campaignTicks int
+	// unfitTicks is how long this leader has had a reason to hand over.
+	unfitTicks int64
+	// handoverTick is this leader's latest attempt to do so, or zero.
+	handoverTick int64
+}
+
+func (e *electionState) observeLeadership(leadership Leadership) {
+	clear(e.responseTicks)
+	e.changeTick, e.unfitTicks, e.handoverTick = e.tickCount, 0, 0
+	if leadership.LeaderID != 0 {
+		e.leaderlessTicks, e.campaignTicks = 0, 0
+	}
+}
+
+func (e *electionState) observeConfiguration(configuration Configuration) {
+	maps.DeleteFunc(e.responseTicks, func(storeID uint64, _ int64) bool { return !configuration.HasMember(storeID) })
+	e.changeTick = e.tickCount
+}
+
+// Campaign asks for an election without waiting for the timeout. It does nothing if the replica knows
+// a leader; use TransferLeadership then. An unverified replica campaigns once it is verified.
+func (r *Replica) Campaign() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return ErrStopped
+	}
+	if r.leadership.LeaderID == 0 {
+		r.election.campaignTicks = electionTicks
+	}
+	return nil
+}
+
+// TransferLeadership starts to hand the leadership to a voter that has caught up and can lead.
+// Proposals fail until the transfer ends, which takes at most an election timeout.
+func (r *Replica) TransferLeadership(storeID uint64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.checkLeader(); err != nil || r.isSelf(storeID) {
+		return err
+	}
+	if follower := findFollower(r.listFollowers(), storeID); !r.canSucceed(follower) {
+		return fmt.Errorf("transfer leadership: group=%d: %w: store_id=%016x is_voter=%t caught_up=%t can_lead=%t",
+			r.group, ErrNotReady, storeID, slices.Contains(r.configuration.Voters, storeID), follower.CaughtUp, follower.CanLead)
+	}
+	r.node.TransferLeader(storeID)
+	r.flush()
+	return nil
+}
+
+func (r *Replica) tick() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.flush(); r.node == nil {
+		return
+	}
+	r.election.tickCount++
+	switch {
+	case r.leadership.IsLeader:
+		r.resumeJointExit()
+		r.considerHandover()
+		r.node.Tick()
+	case r.leadership.LeaderID != 0:
+		r.node.Tick()
+	default:
+		r.tickWithoutLeader()
+	}
+	r.flush()
+}
+
+// The remaining methods require r.mutex.
+
+func (r *Replica) tickWithoutLeader() {
+	r.election.leaderlessTicks++
+	if r.election.campaignTicks > 0 {
+		r.election.campaignTicks--
+		// Repeating a pre-vote is harmless, but a real election must not be interrupted.
+		if r.node.BasicStatus().RaftState != raft.StateCandidate {
+			_ = r.node.Campaign() // Raft returns no error for this message.
+		}
+	}
+	// If a quorum needs a slow disk, its votes would always arrive after the next timeout.
+	slowdown := 1 + int64(electionSyncCount*r.estimateVoteLatency()/r.host.options.ElectionTimeout)
+	if r.election.tickCount%slowdown == 0 {
+		r.node.Tick()
+	}
+}
+
+// estimateVoteLatency returns the fsync latency of the fastest reachable majority, or zero.
+func (r *Replica) estimateVoteLatency() time.Duration {
+	var latencies []time.Duration
+	for _, storeID := range r.configuration.Voters {
+		if health := r.host.getHealth(storeID); health != nil {
+			latencies = append(latencies, health.syncLatency)
+		}
+	}
+	slices.Sort(latencies)
+	if index := len(r.configuration.Voters) / 2; index < len(latencies) {
+		return max(latencies[index], r.host.health.Load().syncLatency)
+	}
+	return 0
+}
+
+func (r *Replica) mayCampaign() bool {
+	// A candidate votes for itself, so the vote floor applies to its own log.
+	if r.log.LastPosition().IsOlderThan(r.getVoteFloor()) {
+		return false
+	}
+	return r.isFitToLead() || r.election.leaderlessTicks > maxLeaderlessTicks
+}
+
+func (r *Replica) isFitToLead() bool {
+	health := r.host.health.Load()
+	return health.canLead && (health.syncLatency <= minSlowLatency || !slices.ContainsFunc(r.configuration.Voters, r.host.isBetterLeader))
+}
+
+func (r *Replica) canSucceed(follower FollowerStatus) bool {
+	return slices.Contains(r.configuration.Voters, follower.StoreID) && follower.CaughtUp && follower.CanLead
+}
+
+// considerHandover moves the leadership away from a store with a slow disk or a CanLead objection.
+func (r *Replica) considerHandover() {
+	e, health := &r.election, r.host.health.Load()
+	if r.isFitToLead() {
+		e.unfitTicks, e.handoverTick = 0, 0
+		return
+	}
+	e.unfitTicks++
+	isStalled := r.host.isStalled(health)
+	if health.canLead && !isStalled && e.unfitTicks < handoverDelayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
+		return
+	}
+	successorID := r.chooseSuccessor(health)
+	if successorID == 0 {
+		return
+	}
+	r.host.metrics.handovers.Inc()
+	r.logger.Warn("handing over leadership", "successor", formatStoreID(successorID), "sync_latency", health.syncLatency, "can_lead", health.canLead)
+	if isStalled && e.handoverTick != 0 {
+		// The transfer failed, perhaps because the successor needs entries from the stalled disk.
+		stepDown(r.node, successorID)
+		return
+	}
+	e.handoverTick = e.tickCount
+	r.node.TransferLeader(successorID)
+}
+
+// chooseSuccessor returns zero if no transfer would help: a group whose every quorum needs this
+// store is as slow as its disk under any leader.
+func (r *Replica) chooseSuccessor(health *storeHealth) uint64 {
+	followers := r.listFollowers()
+	if health.canLead && !r.configuration.hasQuorum(func(storeID uint64) bool { return findFollower(followers, storeID).Active }) {
+		return 0
+	}
+	var best FollowerStatus
+	for _, follower := range followers {
+		if r.canSucceed(follower) && (!health.canLead || r.host.isBetterLeader(follower.StoreID)) && follower.MatchIndex > best.MatchIndex {
+			best = follower
+		}
+	}
+	return best.StoreID
+}

@@ -1,0 +1,90 @@
+package multiraft
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	kernelBootIDPath = "/proc/sys/kernel/random/boot_id"
+	// A mark is version[4] boot_id_hash[8] epoch[8] sequence[8] checksum[8], little-endian.
+	markVersion = 1
+	markSize    = 36
+)
+
+// highWaterMark records the log's frame sequence outside the data directory, after each fsync and
+// before anything that depends on it is sent. It is not synced, so it holds only within one boot.
+//
+// If the log has reached the mark at startup, it has lost nothing since the mark's epoch began, and
+// replicas verified in that epoch remain verified. Otherwise a new epoch begins.
+type highWaterMark struct {
+	// file is nil if there is no runtime directory or boot ID.
+	file       vfs.File
+	bootIDHash uint64
+	epoch      uint64
+}
+
+func (m *highWaterMark) open(options Options, logSequence uint64) (err error) {
+	m.epoch = rand.Uint64() | 1 // Zero is the epoch of a replica that was never verified.
+	bootID := []byte(options.BootID)
+	if len(bootID) == 0 {
+		bootID, _ = os.ReadFile(kernelBootIDPath) // Other systems have none, and so no mark.
+	}
+	if options.RuntimeDirectory == "" || len(bootID) == 0 {
+		return nil
+	}
+	m.bootIDHash = xxhash.Sum64(bootID)
+	path := options.FS.PathJoin(options.RuntimeDirectory, "raft-"+formatStoreID(options.StoreID)+".mark")
+	if err = options.FS.MkdirAll(options.RuntimeDirectory, 0o700); err == nil {
+		m.file, err = options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return fmt.Errorf("open high-water mark %s: %w", path, err)
+	}
+	if epoch, sequence, isValid := m.read(); isValid && sequence <= logSequence {
+		m.epoch = epoch
+	} else if isValid {
+		options.Logger.Warn("the data directory is an older copy", "log_sequence", logSequence, "high_water_mark", sequence)
+	}
+	return m.advance(logSequence)
+}
+
+// read reports whether the file holds an intact mark of this boot.
+func (m *highWaterMark) read() (epoch, sequence uint64, isValid bool) {
+	stored := make([]byte, markSize)
+	count, _ := m.file.ReadAt(stored, 0) // An unreadable mark is no evidence, like a missing one.
+	epoch, sequence = binary.LittleEndian.Uint64(stored[12:]), binary.LittleEndian.Uint64(stored[20:])
+	return epoch, sequence, bytes.Equal(stored[:count], m.encode(epoch, sequence))
+}
+
+func (m *highWaterMark) encode(epoch, sequence uint64) []byte {
+	encoded := binary.LittleEndian.AppendUint32(make([]byte, 0, markSize), markVersion)
+	for _, value := range [...]uint64{m.bootIDHash, epoch, sequence} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, value)
+	}
+	return binary.LittleEndian.AppendUint64(encoded, xxhash.Sum64(encoded))
+}
+
+// advance must succeed before a write is acknowledged: a stale mark would vouch for an older copy.
+func (m *highWaterMark) advance(sequence uint64) error {
+	if m.file == nil {
+		return nil
+	}
+	if _, err := m.file.WriteAt(m.encode(m.epoch, sequence), 0); err != nil {
+		return fmt.Errorf("write high-water mark: %w", err)
+	}
+	return nil
+}
+
+func (m *highWaterMark) close() error {
+	if m.file == nil {
+		return nil
+	}
+	return m.file.Close()
+}

@@ -1,0 +1,229 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raftlog"
+)
+
+// Limits of one group.
+const (
+	// maxAppendBytes bounds one append message, unless it has a single entry.
+	maxAppendBytes = 1 << 20
+	// maxInflightAppends and maxInflightBytes bound what one follower has not acknowledged.
+	maxInflightAppends = 1024
+	maxInflightBytes   = 32 << 20
+	// maxUnappliedProposalBytes bounds what the leader has accepted and not applied.
+	maxUnappliedProposalBytes = 64 << 20
+	// maxApplyingBytes bounds the entries that are queued for or passed to Apply.
+	maxApplyingBytes = 16 << 20
+)
+
+// termView is the part of a replica's state that is read without its lock. It is immutable.
+type termView struct {
+	Leadership
+	configuration Configuration
+	voters        []uint64
+}
+
+// Replica is this store's member of one group. It is safe for concurrent use.
+type Replica struct {
+	host    *Host
+	group   uint32
+	log     *raftlog.Group
+	machine StateMachine
+	logger  *slog.Logger
+
+	// ctx ends when the replica stops. tasks grows only under mutex, and not after that.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	tasks         sync.WaitGroup
+	applierSignal chan struct{}
+	// view is nil while node is. It is stored before any message of a higher term is sent.
+	view atomic.Pointer[termView]
+
+	mutex sync.Mutex
+	// node is nil until the replica is verified, and after it stops.
+	node   *raft.RawNode
+	record *nodepb.ReplicaRecord
+	// inquiry is set while the replica collects evidence about its disk.
+	inquiry *inquiry
+
+	// These fields mirror node as of the latest flush, and include what is not yet durable.
+	hardState     raftlog.HardState
+	lastIndex     uint64
+	leadership    Leadership
+	configuration Configuration
+	// unsyncedWriteCount counts the log writes whose responses have not been delivered.
+	unsyncedWriteCount int
+
+	applied    AppliedState
+	applyQueue []applyTask
+	// readableIndex is the last entry that was queued for Apply, and so is committed and durable.
+	readableIndex uint64
+	// changeIndex is the index of this leader's latest configuration change, or of its first entry.
+	changeIndex uint64
+	// configurationSignal is closed and replaced when the leadership or applied configuration changes.
+	configurationSignal chan struct{}
+
+	snapshot snapshotState
+	election electionState
+}
+
+func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Replica {
+	r := &Replica{
+		host: h, group: log.ID(), log: log, record: record,
+		logger:              h.logger.With("group", log.ID()),
+		applierSignal:       make(chan struct{}, 1),
+		configurationSignal: make(chan struct{}),
+		election:            electionState{responseTicks: map[uint64]int64{}},
+	}
+	r.ctx, r.cancel = context.WithCancel(h.ctx)
+	return r
+}
+
+// startRaft requires r.mutex.
+func (r *Replica) startRaft() {
+	r.hardState, r.lastIndex = r.log.HardState(), r.log.LastPosition().Index
+	// A commit index is stored only along with other changes, so the state machine may be ahead.
+	r.hardState.Commit = max(r.hardState.Commit, r.applied.Index)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.host.options.StoreID,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   storage{r},
+		Applied:                   r.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: maxUnappliedProposalBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+		Logger:                    raftLogger{r.logger},
+	})
+	if err != nil {
+		r.host.fail(fmt.Errorf("start group=%d: %w", r.group, err))
+		return
+	}
+	r.node = node
+	r.leadership = Leadership{Term: r.hardState.Term}
+	r.publishView()
+	if r.configuration.hasQuorum(r.isSelf) {
+		r.election.campaignTicks = electionTicks
+	}
+	r.flush()
+}
+
+func (r *Replica) isSelf(storeID uint64) bool { return storeID == r.host.options.StoreID }
+
+// publishView requires r.mutex.
+func (r *Replica) publishView() {
+	r.view.Store(&termView{Leadership: r.leadership, configuration: r.configuration, voters: r.configuration.listVoters()})
+}
+
+// isLeading reports whether the replica currently leads term, without taking its lock.
+func (r *Replica) isLeading(term uint64) bool {
+	view := r.view.Load()
+	return view != nil && view.IsLeader && view.Term == term
+}
+
+// stop ends the replica's part in the group. Its tasks end soon after.
+func (r *Replica) stop() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.node, r.inquiry = nil, nil
+	r.leadership = Leadership{Term: r.leadership.Term}
+	r.view.Store(nil)
+	r.cancel()
+}
+
+// Group returns the group ID.
+func (r *Replica) Group() uint32 { return r.group }
+
+// Propose appends data to the log if the store leads term, and returns the entry's index. Entries
+// keep the order of the calls. Propose does not wait for I/O, call the state machine or retain data.
+//
+// After an error nothing entered the log. Otherwise the entry is either applied at that index with
+// that term, or lost together with all later proposals of the term.
+func (r *Replica) Propose(term uint64, data []byte) (uint64, error) {
+	if len(data) > MaxProposalSize {
+		return 0, fmt.Errorf("propose: group=%d size=%d, expected at most %d", r.group, len(data), MaxProposalSize)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.checkProposer(); err != nil {
+		return 0, err
+	}
+	if r.leadership.Term != term {
+		return 0, ErrNotLeader
+	}
+	if r.host.log.QueuedBytes() > maxQueuedLogBytes || r.node.Propose(data) != nil {
+		return 0, ErrOverloaded
+	}
+	r.flush()
+	return r.lastIndex, nil
+}
+
+// checkLeader requires r.mutex. It first flushes, so that the mirrored fields are current.
+func (r *Replica) checkLeader() error {
+	if r.ctx.Err() != nil {
+		return ErrStopped
+	}
+	if r.flush(); !r.leadership.IsLeader {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+// checkProposer is checkLeader that also fails while the leader may not extend the log.
+func (r *Replica) checkProposer() error {
+	if err := r.checkLeader(); err != nil {
+		return err
+	}
+	if !r.host.health.Load().canLead || r.isTransferring() {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+func (r *Replica) isTransferring() bool { return r.node.BasicStatus().LeadTransferee != raft.None }
+
+// ReadEntries returns committed entries from [first, end): at least one, and otherwise at most
+// maxBytes. It may read the disk. It fails with ErrCompacted if first is below FirstIndex, and returns
+// no entry if first is not committed yet. Entry.Configuration is not set.
+func (r *Replica) ReadEntries(first, end uint64, maxBytes int) ([]Entry, error) {
+	r.mutex.Lock()
+	readableIndex := r.readableIndex
+	r.mutex.Unlock()
+	stored, err := r.log.ReadEntries(first, min(end, readableIndex+1), uint64(max(maxBytes, 0)))
+	if r.ctx.Err() != nil {
+		return nil, ErrStopped
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read entries: group=%d first_index=%d: %w", r.group, first, err)
+	}
+	return convertEntries(stored), nil
+}
+
+// FirstIndex returns the lowest index that ReadEntries can return.
+func (r *Replica) FirstIndex() uint64 { return r.log.FirstIndex() }
+
+// LogBytes returns the size of the group's untruncated entries.
+func (r *Replica) LogBytes() int64 { return r.log.LiveBytes() }
+
+// FindRetentionIndex returns the index through which the group's log must be truncated for it to lie
+// within the newest budgetBytes of the shared log, or zero if it already does.
+func (r *Replica) FindRetentionIndex(budgetBytes int64) uint64 {
+	return r.log.FindRetentionIndex(budgetBytes)
+}

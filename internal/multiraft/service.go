@@ -1,0 +1,151 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// service implements nodepb.RaftServiceServer.
+type service struct {
+	nodepb.UnimplementedRaftServiceServer
+	host *Host
+}
+
+func (h *Host) checkRunning() error {
+	select {
+	case <-h.started:
+		if h.ctx.Err() == nil {
+			return nil
+		}
+	default:
+	}
+	return status.Errorf(codes.Unavailable, "store_id=%016x is not running", h.options.StoreID)
+}
+
+// checkHeader also rejects a call for another store ID, such as the one that this node had before
+// its data directory was replaced.
+func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error {
+	if version := header.GetProtocolVersion(); version != protocolVersion {
+		return status.Errorf(codes.FailedPrecondition, "protocol_version=%d, expected %d", version, protocolVersion)
+	}
+	if header.ToStoreId != h.options.StoreID {
+		return status.Errorf(codes.FailedPrecondition, "to_store_id=%016x, expected %016x", header.ToStoreId, h.options.StoreID)
+	}
+	if header.FromStoreId == 0 || header.FromStoreId == h.options.StoreID {
+		return status.Errorf(codes.InvalidArgument, "from_store_id=%016x, expected another store", header.FromStoreId)
+	}
+	if err := h.options.AuthorizeStore(ctx, header.FromStoreId); err != nil {
+		return status.Errorf(codes.PermissionDenied, "from_store_id=%016x: %v", header.FromStoreId, err)
+	}
+	return h.checkRunning()
+}
+
+func (s *service) SendMessages(stream grpc.ClientStreamingServer[nodepb.RaftBatch, nodepb.RaftStreamEnd]) error {
+	batch, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	header := batch.GetHeader()
+	if err := s.host.checkHeader(stream.Context(), header); err != nil {
+		return err
+	}
+	receiver := &batchReceiver{host: s.host, header: header, peer: s.host.getPeer(header.FromStoreId), stepped: map[*Replica]struct{}{}}
+	for ; err == nil; batch, err = stream.Recv() {
+		if err := s.host.checkRunning(); err != nil {
+			return err
+		}
+		if err := receiver.receiveBatch(batch); err != nil {
+			return status.Error(codes.InvalidArgument, err.Error())
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return stream.SendAndClose(&nodepb.RaftStreamEnd{})
+	}
+	return err
+}
+
+// batchReceiver handles one incoming stream. Nothing that it does waits for a disk.
+type batchReceiver struct {
+	host    *Host
+	header  *nodepb.RaftHeader
+	peer    *peer
+	stepped map[*Replica]struct{}
+}
+
+func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
+	for _, request := range batch.ConfirmationRequests {
+		response, err := b.host.answerConfirmation(request)
+		if err != nil {
+			return err
+		}
+		b.peer.controlLink.enqueue(outgoing{response: response})
+	}
+	for _, response := range batch.ConfirmationResponses {
+		b.host.confirmer.receiveResponse(b.header.FromStoreId, response)
+	}
+	if health := batch.Health; health != nil {
+		b.peer.health.Store(&storeHealth{syncLatency: time.Duration(max(health.SyncLatency, 0)), canLead: health.CanLead, receiveTime: time.Now()})
+	}
+	defer b.flushReplicas()
+	for _, encoded := range batch.Messages {
+		message, err := decodeMessage(b.header, encoded)
+		if err != nil {
+			return err
+		}
+		if r := b.host.Replica(encoded.Group); r != nil {
+			r.receiveMessage(message)
+			b.stepped[r] = struct{}{}
+		} else if message.GetType() == raftpb.MsgHeartbeat {
+			select {
+			case b.host.contacts <- leaderContact{group: encoded.Group, term: encoded.Term}:
+			default:
+			}
+		}
+	}
+	return nil
+}
+
+func (b *batchReceiver) flushReplicas() {
+	for r := range b.stepped {
+		r.flushLocking()
+	}
+	clear(b.stepped)
+}
+
+func (s *service) SendSnapshot(stream grpc.ClientStreamingServer[nodepb.RaftSnapshotChunk, nodepb.RaftStreamEnd]) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if err := s.host.checkHeader(stream.Context(), first.GetHeader()); err != nil {
+		return err
+	}
+	r := s.host.Replica(first.Group)
+	if r == nil {
+		return status.Errorf(codes.Unavailable, "group=%d has no replica on this store", first.Group)
+	}
+	if err := r.receiveSnapshot(first, stream.Recv); err != nil {
+		return status.Errorf(codes.Unavailable, "receive snapshot: group=%d: %v", first.Group, err)
+	}
+	return stream.SendAndClose(&nodepb.RaftStreamEnd{})
+}
+
+func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectReplicasRequest) (*nodepb.InspectReplicasResponse, error) {
+	if err := s.host.checkHeader(ctx, request.GetHeader()); err != nil {
+		return nil, err
+	}
+	reports, err := s.host.inspectReplicas(request.Groups)
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)
+	}
+	return &nodepb.InspectReplicasResponse{Reports: reports}, nil
+}

@@ -1,0 +1,131 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// activeTicks is how long a response makes a follower count as active.
+	activeTicks = 2 * electionTicks
+	// maxCaughtUpLag is the number of committed entries that a caught-up follower may lack.
+	maxCaughtUpLag = 1024
+)
+
+// Status describes a replica.
+type Status struct {
+	Group uint32
+	Leadership
+	Configuration Configuration
+	FirstIndex    uint64
+	LastIndex     uint64
+	CommitIndex   uint64
+	AppliedIndex  uint64
+	// Verified is the result of IsVerified.
+	Verified bool
+	// AwaitedStores are the stores whose replies an unverified replica still needs.
+	AwaitedStores []uint64
+	// Recovering means that the log is still older than one which other voters reported during
+	// verification. The replica does not campaign, and votes only for a log that new.
+	Recovering bool
+	// Followers is set on the leader, in store ID order.
+	Followers []FollowerStatus
+}
+
+// FollowerStatus is a leader's view of another member.
+type FollowerStatus struct {
+	StoreID    uint64
+	IsLearner  bool
+	MatchIndex uint64
+	// Active means that the follower has responded within two election timeouts.
+	Active bool
+	// CaughtUp means that the follower is active and close enough to vote or to take over.
+	CaughtUp bool
+	// CanLead is false while the follower's disk is much slower than the leader's, or its CanLead
+	// hook objects.
+	CanLead           bool
+	ReceivingSnapshot bool
+	// SinceResponse is the time since the last response. Without one in this term, it is the time
+	// since the last change of leader or configuration.
+	SinceResponse time.Duration
+}
+
+// HostStatus describes the shared log.
+type HostStatus struct {
+	// LogBytes is the disk space of the log.
+	LogBytes int64
+	// QueuedBytes is the size of the writes that wait for an fsync.
+	QueuedBytes int64
+	SyncLatency time.Duration
+	DiskStalled bool
+}
+
+// Status returns the state of the shared log.
+func (h *Host) Status() HostStatus {
+	health := h.health.Load()
+	return HostStatus{LogBytes: h.log.DiskBytes(), QueuedBytes: h.log.QueuedBytes(), SyncLatency: health.syncLatency, DiskStalled: h.isStalled(health)}
+}
+
+// Status returns the replica's current state.
+func (r *Replica) Status() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.flush()
+	last := r.log.LastPosition()
+	status := Status{
+		Group:         r.group,
+		Leadership:    r.leadership,
+		Configuration: r.configuration,
+		FirstIndex:    r.log.FirstIndex(),
+		LastIndex:     max(r.lastIndex, last.Index),
+		CommitIndex:   max(r.hardState.Commit, r.applied.Index),
+		AppliedIndex:  r.applied.Index,
+		Verified:      r.node != nil,
+		Recovering:    last.IsOlderThan(r.getVoteFloor()),
+	}
+	if r.inquiry != nil {
+		status.AwaitedStores = r.inquiry.listAwaitedStores()
+	}
+	if r.leadership.IsLeader {
+		status.Followers = r.listFollowers()
+	}
+	return status
+}
+
+// listFollowers requires r.mutex and the leadership.
+func (r *Replica) listFollowers() []FollowerStatus {
+	var followers []FollowerStatus
+	r.node.WithProgress(func(storeID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if r.isSelf(storeID) {
+			return
+		}
+		responseTick, hasResponded := r.election.responseTicks[storeID]
+		if !hasResponded {
+			responseTick = r.election.changeTick
+		}
+		silentTicks := r.election.tickCount - responseTick
+		isActive, health := hasResponded && silentTicks <= activeTicks, r.host.getHealth(storeID)
+		followers = append(followers, FollowerStatus{
+			StoreID:           storeID,
+			IsLearner:         progress.IsLearner,
+			MatchIndex:        progress.Match,
+			Active:            isActive,
+			CaughtUp:          isActive && progress.State == tracker.StateReplicate && progress.Match+maxCaughtUpLag >= r.hardState.Commit,
+			CanLead:           health == nil || health.canLead && !health.isSlowerThan(r.host.health.Load()),
+			ReceivingSnapshot: progress.State == tracker.StateSnapshot,
+			SinceResponse:     time.Duration(silentTicks) * r.host.tickInterval,
+		})
+	})
+	return followers
+}
+
+// findFollower returns the zero value for a store that is no follower.
+func findFollower(followers []FollowerStatus, storeID uint64) FollowerStatus {
+	if index := slices.IndexFunc(followers, func(f FollowerStatus) bool { return f.StoreID == storeID }); index >= 0 {
+		return followers[index]
+	}
+	return FollowerStatus{}
+}

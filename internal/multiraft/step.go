@@ -1,0 +1,187 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessaly/registry/internal/raftlog"
+)
+
+// Every method in this file requires r.mutex, except receiveMessage, flushLocking and finishAppend.
+
+// storageAppend is a log write with the messages that may be delivered once it is durable.
+type storageAppend struct {
+	write     raftlog.Write
+	responses []*raftpb.Message
+}
+
+// receiveMessage steps a peer's message. The caller flushes after the last message of its batch.
+func (r *Replica) receiveMessage(message *raftpb.Message) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.inquiry != nil {
+		r.inquiry.addContact(message.GetFrom())
+	}
+	if r.node != nil && r.admitMessage(message) {
+		r.stepMessage(message)
+	}
+}
+
+func (r *Replica) flushLocking() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.flush()
+}
+
+// admitMessage applies the host's rules to a peer's message, and reports whether Raft may see it.
+func (r *Replica) admitMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		return !r.snapshot.isInstalling && r.host.log.QueuedBytes() <= maxQueuedLogBytes
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return meetsVoteFloor(message, r.getVoteFloor())
+	case raftpb.MsgTimeoutNow:
+		return r.mayCampaign()
+	case raftpb.MsgHeartbeat:
+		if rejection := checkHeartbeat(message, r.hardState, r.log.Contains); rejection != nil {
+			r.host.sendMessage(r.log, rejection)
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if message.GetTerm() == r.leadership.Term {
+			r.election.responseTicks[message.GetFrom()] = r.election.tickCount
+		}
+		if hasLostEntries(r.node, message) {
+			r.logger.Warn("follower has lost acknowledged entries; starting a new term", "follower", formatStoreID(message.GetFrom()))
+			restartTerm(r.node, message.GetFrom())
+		}
+	default:
+	}
+	return true
+}
+
+// stepMessage ignores Raft's only error for such messages: a response from a store that is no member.
+func (r *Replica) stepMessage(message *raftpb.Message) { _ = r.node.Step(message) }
+
+// flush queues everything that Raft has produced. It never blocks.
+func (r *Replica) flush() {
+	for r.node != nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		r.mirrorState(&ready)
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				r.handleStorageAppend(message, ready.MustSync)
+			case raft.LocalApplyThread:
+				r.queueCommittedEntries(message)
+			default:
+				r.routeMessage(message)
+			}
+		}
+	}
+}
+
+func (r *Replica) mirrorState(ready *raft.Ready) {
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		r.hardState = raftlog.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.lastIndex = ready.Snapshot.GetMetadata().GetIndex()
+		r.configuration = convertConfState(ready.Snapshot.GetMetadata().GetConfState())
+		r.publishView()
+	}
+	if count := len(ready.Entries); count > 0 {
+		r.lastIndex = ready.Entries[count-1].GetIndex()
+	}
+	next := r.leadership
+	next.Term = r.hardState.Term
+	if ready.SoftState != nil {
+		next.LeaderID, next.IsLeader = ready.Lead, ready.RaftState == raft.StateLeader
+	}
+	if next != r.leadership {
+		r.changeLeadership(next)
+	}
+}
+
+func (r *Replica) changeLeadership(next Leadership) {
+	r.leadership, r.changeIndex = next, r.lastIndex
+	r.publishView()
+	r.election.observeLeadership(next)
+	r.signalConfigurationWaiters()
+	if next.LeaderID != 0 {
+		r.host.metrics.leaderChanges.Inc()
+	}
+	r.queueTask(applyTask{run: func() error {
+		r.logger.Info("leadership changed", "term", next.Term, "leader", formatStoreID(next.LeaderID), "is_leader", next.IsLeader)
+		r.machine.ObserveLeadership(next)
+		return nil
+	}})
+}
+
+// routeMessage delivers a message that no longer waits for the disk.
+func (r *Replica) routeMessage(message *raftpb.Message) {
+	switch {
+	case isCampaignMessage(message) && !r.mayCampaign():
+	case r.isSelf(message.GetTo()):
+		r.stepMessage(message)
+	case message.GetType() == raftpb.MsgSnap:
+		r.startSnapshotTransfer(message.GetTo(), message.GetTerm())
+	case message.GetType() == raftpb.MsgHeartbeat:
+		annotateHeartbeat(message, r.log.Term)
+		r.host.sendMessage(r.log, message)
+	default:
+		r.host.sendMessage(r.log, message)
+	}
+}
+
+// handleStorageAppend writes only what Raft requires to be durable. A new commit index alone waits
+// for the group's next write.
+func (r *Replica) handleStorageAppend(message *raftpb.Message, mustSync bool) {
+	pending := storageAppend{responses: message.GetResponses()}
+	if mustSync || message.Snapshot != nil {
+		pending.write = raftlog.Write{HardState: new(r.hardState), Entries: message.GetEntries()}
+	}
+	if message.Snapshot != nil {
+		metadata := message.Snapshot.GetMetadata()
+		pending.write.Reset = &raftlog.Position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
+		r.snapshot.isInstalling, r.snapshot.restoredIndex = true, metadata.GetIndex()
+	}
+	if r.snapshot.isInstalling {
+		r.snapshot.heldAppends = append(r.snapshot.heldAppends, pending)
+		return
+	}
+	r.submitAppend(pending)
+}
+
+func (r *Replica) submitAppend(pending storageAppend) {
+	if pending.write.HardState == nil && (r.unsyncedWriteCount == 0 || len(pending.responses) == 0) {
+		r.deliverResponses(pending.responses)
+		return
+	}
+	r.unsyncedWriteCount++
+	err := r.log.Enqueue(pending.write, func(err error) { r.finishAppend(pending.responses, err) })
+	if err != nil {
+		r.host.fail(err)
+	}
+}
+
+// finishAppend runs on the log's writer. After a failure the count of unsynced writes stays above
+// zero, so no later response is delivered either.
+func (r *Replica) finishAppend(responses []*raftpb.Message, err error) {
+	if err != nil {
+		r.host.fail(err)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unsyncedWriteCount--
+	if r.node != nil {
+		r.deliverResponses(responses)
+		r.flush()
+	}
+}
+
+func (r *Replica) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		r.routeMessage(response)
+	}
+}

@@ -1,0 +1,272 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raftlog"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// inspectionTimeout bounds one InspectReplicas call, which waits for the peer's queued writes.
+	inspectionTimeout = 10 * time.Second
+	// waitLogInterval separates the log messages that say what unverified replicas wait for.
+	waitLogInterval = 5 * time.Second
+)
+
+// IsVerified reports whether the replica has established that its disk is not an older copy, or has
+// learned what it may have lost. Until then it takes no part in the group, and must not serve.
+func (r *Replica) IsVerified() bool { return r.view.Load() != nil }
+
+// ForceVerification makes the replica vote by its own log alone: it ends the wait for other voters
+// and drops the vote floor. If the disk is an older copy, acknowledged writes can be lost, so only
+// an operator may ask for it.
+func (r *Replica) ForceVerification() error {
+	r.mutex.Lock()
+	finished := make(chan error, 1)
+	switch {
+	case r.ctx.Err() != nil:
+		finished <- ErrStopped
+	case r.inquiry != nil:
+		hardState, _ := r.inquiry.conclude(r.log.HardState(), r.log.LastPosition())
+		r.storeVerification(&hardState, raftlog.Position{}, finished)
+	default:
+		r.storeVerification(nil, raftlog.Position{}, finished)
+	}
+	r.mutex.Unlock()
+	r.logger.Warn("forcing verification without evidence")
+	return <-finished
+}
+
+// getVoteFloor requires r.mutex.
+func (r *Replica) getVoteFloor() raftlog.Position {
+	return raftlog.Position{Index: r.record.FloorIndex, Term: r.record.FloorTerm}
+}
+
+// storeVerification starts Raft once the result is durable, and then sends the outcome to finished,
+// which has capacity 1. It requires r.mutex.
+func (r *Replica) storeVerification(hardState *raftlog.HardState, floor raftlog.Position, finished chan<- error) {
+	r.inquiry = nil
+	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = r.host.mark.epoch, floor.Index, floor.Term
+	metadata, err := r.record.MarshalVT()
+	if err == nil {
+		err = r.log.Enqueue(raftlog.Write{HardState: hardState, Metadata: metadata}, func(err error) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			if err == nil && r.node == nil && r.ctx.Err() == nil {
+				r.startRaft()
+			}
+			finished <- err
+		})
+	}
+	if err != nil {
+		r.host.fail(err)
+		finished <- err
+	}
+}
+
+// question asks a peer about one replica in one round of its inquiry.
+type question struct {
+	replica *Replica
+	round   int
+}
+
+func (h *Host) runVerifier() {
+	nextLogTime := time.Now().Add(waitLogInterval)
+	h.repeatTask(heartbeatTicks*h.tickInterval, h.verifierSignal, func() {
+		questions := map[uint64][]question{}
+		for _, r := range h.getReplicaMap() {
+			if !r.IsVerified() {
+				r.addQuestions(questions)
+			}
+		}
+		for storeID, peerQuestions := range questions {
+			if p := h.getPeer(storeID); p.isInspecting.CompareAndSwap(false, true) {
+				h.startTask(func() { h.askPeer(p, storeID, peerQuestions) })
+			}
+		}
+		if now := time.Now(); len(questions) == 0 {
+			nextLogTime = now.Add(waitLogInterval)
+		} else if now.After(nextLogTime) {
+			nextLogTime = now.Add(waitLogInterval)
+			h.logAwaitedStores()
+		}
+	})
+}
+
+func (h *Host) logAwaitedStores() {
+	var groups []uint32
+	var storeIDs []uint64
+	for _, r := range h.Replicas() {
+		if status := r.Status(); !status.Verified {
+			groups, storeIDs = append(groups, r.group), append(storeIDs, status.AwaitedStores...)
+		}
+	}
+	h.logger.Warn("replicas cannot rule out an older disk, and wait for the other voters",
+		"groups", groups, "awaited_stores", fmt.Sprintf("%016x", sortUnique(storeIDs)))
+}
+
+// addQuestions concludes a complete inquiry, and otherwise lists what to ask each peer.
+func (r *Replica) addQuestions(questions map[uint64][]question) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.inquiry == nil:
+	case r.inquiry.isComplete():
+		hardState, floor := r.inquiry.conclude(r.log.HardState(), r.log.LastPosition())
+		r.storeVerification(&hardState, floor, make(chan error, 1)) // A failure of the log stops the host.
+	default:
+		for _, storeID := range r.inquiry.listRecipients() {
+			questions[storeID] = append(questions[storeID], question{replica: r, round: r.inquiry.round})
+		}
+	}
+}
+
+// askPeer makes one attempt; runVerifier repeats it.
+func (h *Host) askPeer(p *peer, storeID uint64, questions []question) {
+	reports, err := h.requestReports(storeID, questions)
+	p.isInspecting.Store(false)
+	if err != nil {
+		h.logger.Debug("replica inspection failed", "peer", formatStoreID(storeID), "error", err)
+		return
+	}
+	hasAdvanced := false
+	for i, q := range questions {
+		r := q.replica
+		r.mutex.Lock()
+		if r.inquiry != nil {
+			r.inquiry.addReport(storeID, q.round, reports[i])
+			hasAdvanced = hasAdvanced || r.inquiry.round > q.round
+		}
+		r.mutex.Unlock()
+	}
+	if hasAdvanced {
+		sendSignal(h.verifierSignal)
+	}
+}
+
+func (h *Host) requestReports(storeID uint64, questions []question) ([]*nodepb.ReplicaReport, error) {
+	ctx, cancel := context.WithTimeout(h.ctx, inspectionTimeout)
+	defer cancel()
+	request := &nodepb.InspectReplicasRequest{Header: h.newHeader(storeID)}
+	for _, q := range questions {
+		request.Groups = append(request.Groups, q.replica.group)
+	}
+	client, err := h.dialPeer(storeID, transport.LaneControl)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.InspectReplicas(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Reports) != len(questions) {
+		return nil, fmt.Errorf("report_count=%d, expected %d", len(response.Reports), len(questions))
+	}
+	return response.Reports, nil
+}
+
+// inspectReplicas reports durable state that covers every message sent before the call. Reporting an
+// entry that a crash could still erase would leave the asker with a floor that no log meets.
+func (h *Host) inspectReplicas(groups []uint32) ([]*nodepb.ReplicaReport, error) {
+	for _, group := range groups {
+		if r := h.Replica(group); r != nil {
+			r.flushLocking() // A flush in progress may have sent messages and not yet queued its write.
+		}
+	}
+	if err := h.log.WaitDurable(); err != nil {
+		return nil, err
+	}
+	reports := make([]*nodepb.ReplicaReport, len(groups))
+	for i, group := range groups {
+		var err error
+		if reports[i], err = h.inspectReplica(group); err != nil {
+			return nil, fmt.Errorf("group=%d: %w", group, err)
+		}
+	}
+	return reports, nil
+}
+
+func (h *Host) inspectReplica(group uint32) (*nodepb.ReplicaReport, error) {
+	log, r := h.log.FindGroup(group), h.Replica(group)
+	if log == nil {
+		return &nodepb.ReplicaReport{}, nil
+	}
+	var applied AppliedState
+	if r != nil {
+		applied = r.getApplied()
+	}
+	report, err := buildReport(log, applied)
+	if err != nil {
+		return nil, err
+	}
+	report.Leading = r != nil && r.isLeading(report.Term)
+	return report, nil
+}
+
+var errLogChanged = errors.New("the log changed during the inspection")
+
+// buildReport reads the record last, because a concurrent removal moves everything into it.
+func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaReport, error) {
+	last := log.LastPosition()
+	pending, err := listPendingVoters(log, applied.Index)
+	if err != nil {
+		return nil, err
+	}
+	record, err := readRecord(log)
+	if err != nil {
+		return nil, err
+	}
+	if floor := (raftlog.Position{Index: record.FloorIndex, Term: record.FloorTerm}); last.IsOlderThan(floor) {
+		last = floor
+	}
+	report := &nodepb.ReplicaReport{
+		Term: log.HardState().Term, LogTerm: last.Term, LogIndex: last.Index, Pending: pending,
+		Applied: &nodepb.VoterSet{Index: applied.Index, StoreIds: applied.Configuration.listVoters(), Joint: applied.Configuration.IsJoint()},
+	}
+	final := record.FinalReport
+	if final.GetApplied().GetIndex() > applied.Index {
+		report.Applied = final.Applied
+	}
+	if log.LastPosition().IsOlderThan(getReportedPosition(final)) {
+		report.Pending = slices.Concat(report.Pending, final.Pending)
+	}
+	return report, nil
+}
+
+// listPendingVoters returns the voters that each configuration change after appliedIndex adds.
+func listPendingVoters(log *raftlog.Group, appliedIndex uint64) ([]*nodepb.VoterSet, error) {
+	indexes := log.FindConfigurationIndexes(appliedIndex)
+	if log.FirstIndex() > appliedIndex+1 {
+		return nil, errLogChanged
+	}
+	var pending []*nodepb.VoterSet
+	for _, index := range indexes {
+		entries, err := log.ReadEntries(index, index+1, 0)
+		if err != nil {
+			return nil, err
+		}
+		if entries[0].GetType() == raftpb.EntryNormal {
+			return nil, errLogChanged
+		}
+		change, err := decodeConfigurationChange(entries[0])
+		if err != nil {
+			return nil, err
+		}
+		voters := &nodepb.VoterSet{Index: index}
+		for _, single := range change.GetChanges() {
+			if single.GetType() == raftpb.ConfChangeAddNode {
+				voters.StoreIds = append(voters.StoreIds, single.GetNodeId())
+			}
+		}
+		pending = append(pending, voters)
+	}
+	return pending, nil
+}

@@ -1,0 +1,195 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// cachedWrite is the cache's unit of eviction.
+type cachedWrite struct {
+	group     *Group
+	lastIndex uint64
+	bytes     int64
+}
+
+// writer is the goroutine that performs group commits. It needs no timer: the requests that arrive
+// during one fsync form the next frame.
+type writer struct {
+	log     *Log
+	active  *segment
+	encoder frameEncoder
+	// cachedWrites lists the cache's contents over all groups, oldest first.
+	cachedWrites []cachedWrite
+	cachedBytes  int64
+}
+
+func (w *writer) run() {
+	l := w.log
+	defer close(l.stopped)
+	var batch []*request
+	for {
+		var queueErr error
+		batch, queueErr = l.queue.takeBatch(batch[:0])
+		err := queueErr
+		if err == nil {
+			if err = w.commitBatch(batch); err != nil {
+				l.queue.fail(err)
+			}
+		}
+		for _, r := range batch {
+			l.queue.bytes.Add(-r.bytes)
+			r.done(err)
+		}
+		clear(batch)
+		if queueErr != nil {
+			break
+		}
+	}
+	if w.active != nil && w.active.size.Load() == segmentHeaderSize {
+		_ = w.active.close() // Its first frame failed, and that error has been reported.
+	}
+}
+
+func (r *request) isBarrier() bool {
+	return r.HardState == nil && r.Reset == nil && len(r.Entries) == 0 && r.Metadata == nil &&
+		r.truncate.Index == 0 && len(r.relocated) == 0 && !r.isProbe
+}
+
+func (w *writer) commitBatch(batch []*request) error {
+	if !slices.ContainsFunc(batch, func(r *request) bool { return !r.isBarrier() }) {
+		return nil
+	}
+	l := w.log
+	l.latency.startSample()
+	if err := w.startFrame(); err != nil {
+		return err
+	}
+	checkpointCount := len(w.encoder.records)
+	for _, r := range batch {
+		if err := w.encodeRequest(r); err != nil {
+			return fmt.Errorf("append to group=%d: %w", r.group.id, err)
+		}
+	}
+	if err := w.syncFrame(); err != nil {
+		return fmt.Errorf("write segment=%d: %w", w.active.number, err)
+	}
+	l.metrics.syncDuration.Observe(l.latency.finishSample().Seconds())
+
+	records := w.encoder.records[checkpointCount:]
+	l.recordRanges(w.active, records)
+	for _, r := range batch {
+		if err := w.publishRequest(r, records[:r.recordCount]); err != nil {
+			return err
+		}
+		records = records[r.recordCount:]
+	}
+	w.evictEntries()
+	return nil
+}
+
+// startFrame switches to a new segment if the active one is full. A segment's first frame repeats
+// the state and metadata of every group, so that older segments matter only for their entries.
+func (w *writer) startFrame() error {
+	if w.active != nil && w.active.size.Load() < w.log.options.SegmentSize {
+		w.encoder.reset(w.active.salt, w.active.size.Load())
+		return nil
+	}
+	next, err := w.log.allocator.takeSegment()
+	if err != nil {
+		return err
+	}
+	w.active = next
+	w.encoder.reset(next.salt, segmentHeaderSize)
+	for _, g := range w.log.Groups() {
+		w.encoder.addState(g.id, g.pending.groupState)
+		w.encoder.addMetadata(g.id, g.pending.metadata)
+	}
+	return nil
+}
+
+func (w *writer) encodeRequest(r *request) error {
+	g, initialCount := r.group, len(w.encoder.records)
+	if g == nil {
+		return nil
+	}
+	previous := g.pending.groupState
+	if err := g.pending.advance(r); err != nil {
+		return err
+	}
+	if g.pending.groupState != previous {
+		w.encoder.addState(g.id, g.pending.groupState)
+	}
+	if r.Metadata != nil {
+		w.encoder.addMetadata(g.id, r.Metadata)
+	}
+	for _, entry := range r.Entries {
+		w.encoder.addEntry(g.id, entry)
+	}
+	for _, entry := range r.relocated {
+		// The copy is obsolete if the entry may have been replaced or truncated since it was read.
+		if r.relocatedGeneration == g.pending.generation && entry.GetIndex() > g.pending.truncated.Index {
+			w.encoder.addEntry(g.id, entry)
+		}
+	}
+	r.recordCount, r.generation = len(w.encoder.records)-initialCount, g.pending.generation
+	return nil
+}
+
+func (w *writer) syncFrame() error {
+	l, s := w.log, w.active
+	sequence, offset := l.sequence.Load()+1, s.size.Load()
+	encoded := w.encoder.finish(sequence)
+	if _, err := s.file.WriteAt(encoded, offset); err != nil {
+		return err
+	}
+	time.Sleep(time.Duration(l.syncDelay.Load()))
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	l.metrics.writtenBytes.Add(float64(len(encoded)))
+	s.size.Add(int64(len(encoded)))
+	l.sequence.Store(sequence)
+	if offset == segmentHeaderSize {
+		l.mutex.Lock()
+		l.segments = append(l.segments, s)
+		l.mutex.Unlock()
+	}
+	if l.options.AfterSync != nil {
+		return l.options.AfterSync(sequence)
+	}
+	return nil
+}
+
+// publishRequest makes a durable request visible, by the same steps as recovery.
+func (w *writer) publishRequest(r *request, records []record) error {
+	g := r.group
+	if g == nil {
+		return nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for i := range records {
+		if err := g.applyRecord(&records[i], w.active.number); err != nil {
+			return err
+		}
+	}
+	g.generation = r.generation
+	g.updateCache(&r.Write)
+	if len(r.Entries) > 0 {
+		w.cachedWrites = append(w.cachedWrites, cachedWrite{group: g, lastIndex: g.state.lastIndex, bytes: r.bytes})
+		w.cachedBytes += r.bytes
+	}
+	return nil
+}
+
+func (w *writer) evictEntries() {
+	for w.cachedBytes > w.log.options.CacheSize {
+		oldest := w.cachedWrites[0]
+		w.cachedWrites = w.cachedWrites[1:]
+		w.cachedBytes -= oldest.bytes
+		oldest.group.mutex.Lock()
+		oldest.group.evictThrough(oldest.lastIndex)
+		oldest.group.mutex.Unlock()
+	}
+}
