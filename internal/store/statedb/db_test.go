@@ -202,3 +202,11 @@ func TestOpenRefusesOtherFormatVersion(t *testing.T) {
 	_, err = Open(options)
 	require.ErrorContains(t, err, "format_version=[2], expected [1]")
 }
+
+// Pebble ignores the policy without an error if another option does not permit it.
+func TestLargeValuesGoToBlobFiles(t *testing.T) {
+	db := openDB(t, vfs.NewMem())
+	writeIndex(t, db, 1, 1)
+	require.NoError(t, db.Flush())
+	require.EqualValues(t, 1, db.pebble.Metrics().BlobFiles.LiveCount)
+}

@@ -29,7 +29,7 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		CacheSize:                   options.CacheBytes,
 		MemTableSize:                uint64(options.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2,
 		L0StopWritesThreshold:       24,
 		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                10_000,
@@ -37,7 +37,10 @@ func buildPebbleOptions(options Options) *pebble.Options {
 			return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
 		},
 	}
-	result.TargetFileSizes[0] = 16 << 20
+	result.TargetFileSizes[0] = 4 << 20
+	// Each level-0 sublevel adds a filter probe to every look-up, so compactions start early and in parallel.
+	result.Experimental.L0CompactionConcurrency = 2
+	result.Experimental.CompactionDebtConcurrency = 256 << 20
 	for level := range result.Levels {
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		result.Levels[level].IndexBlockSize = 256 << 10

@@ -1,0 +1,149 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// fakeCall is a Follow call without buffering: Send blocks until the test receives.
+type fakeCall struct {
+	grpc.ServerStream
+	ctx       context.Context
+	requests  chan *nodepb.FollowRequest
+	responses chan *nodepb.FollowResponse
+}
+
+func (c *fakeCall) Send(response *nodepb.FollowResponse) error {
+	select {
+	case c.responses <- response:
+		return nil
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	}
+}
+
+func (c *fakeCall) Recv() (*nodepb.FollowRequest, error) {
+	select {
+	case request := <-c.requests:
+		return request, nil
+	case <-c.ctx.Done():
+		return nil, c.ctx.Err()
+	}
+}
+
+// subscribe opens a call and returns once the hub has processed its subscriptions.
+func subscribe(t *testing.T, hub *Hub, subscriptions ...*nodepb.Subscription) *fakeCall {
+	call := &fakeCall{ctx: t.Context(), requests: make(chan *nodepb.FollowRequest), responses: make(chan *nodepb.FollowResponse)}
+	go func() { _ = hub.Serve(nil, call) }()
+	call.requests <- &nodepb.FollowRequest{Subscriptions: subscriptions}
+	call.requests <- &nodepb.FollowRequest{}
+	return call
+}
+
+// receiveUpdate skips heartbeats.
+func (c *fakeCall) receiveUpdate(t *testing.T) *nodepb.ShardUpdate {
+	for timeout := time.After(time.Minute); ; {
+		select {
+		case response := <-c.responses:
+			if len(response.GetUpdates()) > 0 {
+				require.Len(t, response.GetUpdates(), 1)
+				return response.GetUpdates()[0]
+			}
+		case <-timeout:
+			require.FailNow(t, "timeout waiting for an update")
+		}
+	}
+}
+
+func newHub() *Hub {
+	return NewHub(Options{Clock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)})
+}
+
+func startPublisher(t *testing.T, hub *Hub, term Term) *Publisher {
+	publisher := hub.NewPublisher(term)
+	publisher.Announce()
+	t.Cleanup(publisher.Stop)
+	return publisher
+}
+
+func commitEntry(publisher *Publisher, sequence uint64, value []byte) {
+	mutation := &logentry.Mutation{Key: logentry.NameKey(logentry.KindAccount, "name"), Value: value}
+	publisher.Commit([]*logentry.Entry{{Sequence: sequence, Mutations: []*logentry.Mutation{mutation}}}, &logentry.Position{Sequence: sequence})
+}
+
+func TestSlowGatewayDelaysNobodyAndFallsOutOfTail(t *testing.T) {
+	hub, value := newHub(), make([]byte, maxResponseBytes)
+	publisher := startPublisher(t, hub, Term{NewLogReader: func(uint64) LogReader {
+		return func() ([]*logentry.Entry, error) { return nil, errors.New("truncated") }
+	}})
+	slow, fast := subscribe(t, hub, &nodepb.Subscription{HolderId: 1}), subscribe(t, hub, &nodepb.Subscription{HolderId: 2})
+	for sequence := uint64(1); sequence <= 2*maxTailBytes/maxResponseBytes; sequence++ {
+		commitEntry(publisher, sequence, value)
+		require.Equal(t, sequence, fast.receiveUpdate(t).GetReleasedSequence())
+	}
+	require.LessOrEqual(t, publisher.tail.byteCount, maxTailBytes)
+
+	// At most one update was built before the first Send blocked.
+	update := slow.receiveUpdate(t)
+	if update.GetThroughSequence() > 0 {
+		update = slow.receiveUpdate(t)
+	}
+	require.True(t, update.GetSnapshotRequired())
+}
+
+func TestBlockedLogReadDelaysNoOtherShard(t *testing.T) {
+	hub, entries := newHub(), make(chan []*logentry.Entry)
+	startPublisher(t, hub, Term{Shard: 1, InheritedSequence: 1, NewLogReader: func(uint64) LogReader {
+		return func() ([]*logentry.Entry, error) { return <-entries, nil }
+	}})
+	other := startPublisher(t, hub, Term{Shard: 2})
+	call := subscribe(t, hub, &nodepb.Subscription{Shard: 1}, &nodepb.Subscription{Shard: 2})
+
+	commitEntry(other, 1, nil)
+	require.EqualValues(t, 2, call.receiveUpdate(t).GetShard())
+	entries <- []*logentry.Entry{{Sequence: 1, CommitTime: 5}}
+	update := call.receiveUpdate(t)
+	require.Equal(t, []int64{1, 1, 5}, []int64{int64(update.GetShard()), int64(update.GetThroughSequence()), update.GetCommitTime()})
+}
+
+// A gateway that loaded its snapshot from a follower can be ahead of what the leader has published.
+func TestSubscriptionAheadOfCommitsSkipsWhatItHas(t *testing.T) {
+	hub := newHub()
+	publisher := startPublisher(t, hub, Term{})
+	call := subscribe(t, hub, &nodepb.Subscription{ReceivedSequence: 2})
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		commitEntry(publisher, sequence, nil)
+		update := call.receiveUpdate(t)
+		require.Equal(t, []uint64{2, max(sequence, 2), sequence}, []uint64{update.GetAfterSequence(), update.GetThroughSequence(), update.GetReleasedSequence()})
+		require.Len(t, update.GetChanges(), int(sequence/3))
+	}
+}
+
+func TestWaiterIsMatchedByHash(t *testing.T) {
+	publisher := newHub().NewPublisher(Term{})
+	var results []error
+	watch := func(sequence uint64, hash string) {
+		publisher.Watch(&logentry.Position{Sequence: sequence, Hash: []byte(hash)}, func(err error) { results = append(results, err) })
+	}
+	refused := errors.New("refused")
+	watch(1, "")
+	watch(2, "")
+	publisher.Unwatch(refused)
+	watch(2, "another entry")
+	commitEntry(publisher, 1, nil)
+	commitEntry(publisher, 2, nil)
+	watch(3, "")
+	publisher.Stop()
+	watch(4, "")
+	require.Equal(t, []error{refused, nil, ErrNotReleased, ErrNotReleased, ErrNotReleased}, results)
+}
