@@ -104,10 +104,11 @@ func New(options Options) (*Gateway, error) {
 	return gateway, nil
 }
 
-// RegisterServices registers the check and registry services, health and reflection.
+// RegisterServices registers the check, registry and restore services, health and reflection.
 func (g *Gateway) RegisterServices(server *grpc.Server) {
 	tessalyv1.RegisterCheckServiceServer(server, checkService{gateway: g})
 	tessalyv1.RegisterRegistryServiceServer(server, registryService{gateway: g})
+	tessalyv1.RegisterRestoreServiceServer(server, restoreService{gateway: g})
 	healthpb.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
 }

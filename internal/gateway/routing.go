@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -62,10 +63,17 @@ func (g *Gateway) listReplicas(target *shard) []*session {
 	return replicas
 }
 
-// callLeader runs call against the shard's leader, and again after each UNAVAILABLE or change of leader,
-// so call must be safe to repeat. It fails with reason OVERLOADED only if no attempt can have had an
-// effect; every other failure has reason UNAVAILABLE.
+// callLeader is callLeaderConnection for a call of the shard service.
 func (g *Gateway) callLeader(ctx context.Context, target *shard, call func(context.Context, nodepb.ShardServiceClient) error) error {
+	return g.callLeaderConnection(ctx, target, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		return call(ctx, nodepb.NewShardServiceClient(connection))
+	})
+}
+
+// callLeaderConnection runs call against the shard's leader, and again after each UNAVAILABLE or change
+// of leader, so call must be safe to repeat. It fails with reason OVERLOADED only if no attempt can have
+// had an effect; every other failure has reason UNAVAILABLE.
+func (g *Gateway) callLeaderConnection(ctx context.Context, target *shard, call func(context.Context, grpc.ClientConnInterface) error) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	var lastErr error
@@ -110,13 +118,13 @@ func newRoute(target *session) *route {
 	return &route{session: target, abandoned: abandoned, abandon: abandon}
 }
 
-func (r *route) call(ctx context.Context, call func(context.Context, nodepb.ShardServiceClient) error) error {
-	client, err := r.session.dial(transport.LaneRequest)
+func (r *route) call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
+	connection, err := r.session.gateway.options.Dialer.DialStore(r.session.storeID, transport.LaneRequest)
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.abandoned, cancel)()
-	return call(ctx, client)
+	return call(ctx, connection)
 }

@@ -28,6 +28,11 @@ const (
 
 var jobIDAlphabet = alphabet{"a letter, a digit or a hyphen", func(c byte) bool { return isAlphanumeric(c) || c == '-' }}
 
+const restorePrincipalKind = "restore"
+
+// GetRestorePrincipal returns the principal of the entries that apply a job.
+func GetRestorePrincipal(jobID string) string { return restorePrincipalKind + ":" + jobID }
+
 // ValidateJobID checks the ID of a restore job.
 func ValidateJobID(jobID string) error {
 	return validateText("job_id", jobID, MaxJobIDLength, jobIDAlphabet)
@@ -62,10 +67,10 @@ func validatePrincipalName(principal string) error {
 	case kind == "token":
 		_, err := ParseTokenID("principal", name)
 		return err
-	case (kind == "operator" || kind == "client" || kind == "vault") && name != "":
+	case (kind == "operator" || kind == "client" || kind == restorePrincipalKind) && name != "":
 		return nil
 	default:
-		return newArgumentError("principal=%q, expected operator:NAME, client:NAME, vault:NAME or token:TOKEN_ID", principal)
+		return newArgumentError("principal=%q, expected operator:NAME, client:NAME, token:TOKEN_ID or restore:JOB_ID", principal)
 	}
 }
 

@@ -52,6 +52,9 @@ func encodeStepPosition(step *nodepb.RestoreStep) []byte {
 // ValidateRestoreSteps checks everything about a batch that does not depend on the shard's rows, so a
 // store calls it outside its write path.
 func ValidateRestoreSteps(request *nodepb.ApplyRestoreStepsRequest, shardCount uint32) error {
+	if err := ValidateJobID(request.GetJobId()); err != nil {
+		return err
+	}
 	steps, size := request.GetSteps(), 0
 	if len(steps) > MaxRestoreBatchSteps {
 		return newArgumentError("restore steps: count=%d, expected at most %d", len(steps), MaxRestoreBatchSteps)

@@ -279,7 +279,7 @@ func TestValidateRestoreSteps(t *testing.T) {
 		"not a stored document": func(r *request) { r.Steps[1].GetRestoreToken().Document = []byte("plain") },
 		"steps[1]: no action":   func(r *request) { r.Steps[1].Action = nil },
 	} {
-		corrupted := proto.CloneOf(&request{Shard: token.SlotOf("a").Shard(4), Steps: valid})
+		corrupted := proto.CloneOf(&request{JobId: "job", Shard: token.SlotOf("a").Shard(4), Steps: valid})
 		require.NoError(t, registry.ValidateRestoreSteps(corrupted, 4))
 		corrupt(corrupted)
 		require.ErrorContains(t, registry.ValidateRestoreSteps(corrupted, 4), expected)

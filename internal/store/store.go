@@ -146,12 +146,13 @@ func (s *Store) ID() uint64 { return s.id }
 // Host returns the Raft host, for creating and moving replicas. The store runs and closes it.
 func (s *Store) Host() *multiraft.Host { return s.host }
 
-// RegisterServices adds the Raft, shard and feed services to the node listener's server, which
+// RegisterServices adds the Raft, shard, feed and restore services to the node listener's server, which
 // authorizes their callers.
 func (s *Store) RegisterServices(server grpc.ServiceRegistrar) {
 	s.host.RegisterServices(server)
 	nodepb.RegisterShardServiceServer(server, &shardService{store: s})
 	nodepb.RegisterFeedServiceServer(server, &feedService{store: s})
+	s.registerRestoreServices(server)
 }
 
 // Run operates the replicas until ctx ends (nil) or the store fails. It is called once.

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/store/statedb"
+)
+
+// restoreControlService serves gateways, and restoreApplyService the vault. They are separate services
+// so that neither authority can do the other's part. restore.proto states the contract of each method.
+type (
+	restoreControlService struct {
+		nodepb.UnimplementedRestoreControlServiceServer
+		store *Store
+	}
+	restoreApplyService struct {
+		nodepb.UnimplementedRestoreApplyServiceServer
+		store *Store
+	}
+)
+
+func (s *Store) registerRestoreServices(server grpc.ServiceRegistrar) {
+	nodepb.RegisterRestoreControlServiceServer(server, &restoreControlService{store: s})
+	nodepb.RegisterRestoreApplyServiceServer(server, &restoreApplyService{store: s})
+}
+
+// restoreRequest is a call on a restore job.
+type restoreRequest interface {
+	GetShard() uint32
+	GetJobId() string
+	SizeVT() int
+}
+
+// submitRestoreCall evaluates a request as one entry, and returns the response after its release.
+func submitRestoreCall[Request restoreRequest](ctx context.Context, s *Store, task Task, request Request,
+	evaluate func(registry.Reader, registry.Environment, Request) (registry.RestoreOutcome, error),
+) (*nodepb.RestoreJobsResponse, error) {
+	var response *nodepb.RestoreJobsResponse
+	task.ByteCount += request.SizeVT()
+	task.Evaluate = func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
+		outcome, err := evaluate(reader, environment, request)
+		if err != nil {
+			s.options.Logger.Error("restore call was not evaluated", "shard", request.GetShard(), "job_id", request.GetJobId(), "error", err)
+			return registry.Outcome{}, status.Error(codes.Internal, err.Error())
+		}
+		response = outcome.Response
+		return outcome.Outcome, nil
+	}
+	if _, err := s.Submit(ctx, request.GetShard(), task); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// buildControlTask returns a task of the highest priority: a fence may block the very principal that is
+// overloading the shard, and a cancellation may be meant to end the load of a restore.
+func buildControlTask(principal string) Task {
+	return Task{Priority: PriorityRevocation, Principal: principal}
+}
+
+func (s *restoreControlService) OpenRestoreJob(ctx context.Context, request *nodepb.OpenRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {
+	task := buildControlTask(request.GetPrincipal().GetName())
+	task.ObservedCommitTime = request.GetObservedCommitTime()
+	return submitRestoreCall(ctx, s.store, task, request, registry.OpenRestoreJob)
+}
+
+func (s *restoreControlService) GetRestoreJobs(ctx context.Context, request *nodepb.GetRestoreJobsRequest) (*nodepb.RestoreJobsResponse, error) {
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.GetRestoreJobs)
+}
+
+func (s *restoreControlService) CancelRestoreJob(ctx context.Context, request *nodepb.CancelRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.CancelRestoreJob)
+}
+
+func (s *restoreApplyService) GetRestoreJobs(ctx context.Context, request *nodepb.GetRestoreJobsRequest) (*nodepb.RestoreJobsResponse, error) {
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.GetRestoreJobs)
+}
+
+func (s *restoreApplyService) CancelRestoreJob(ctx context.Context, request *nodepb.CancelRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.CancelRestoreJob)
+}
+
+func (s *restoreApplyService) FinishRestoreJob(ctx context.Context, request *nodepb.FinishRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.FinishRestoreJob)
+}
+
+func (s *restoreApplyService) ApplyRestoreSteps(ctx context.Context, request *nodepb.ApplyRestoreStepsRequest) (*nodepb.RestoreJobsResponse, error) {
+	shardCount := s.store.options.Topology.Get().GetShardCount()
+	if shardCount == 0 {
+		return nil, status.Error(codes.Unavailable, "store has no topology yet")
+	}
+	// This rejection depends on no state, so it needs no entry.
+	if err := registry.ValidateRestoreSteps(request, shardCount); err != nil {
+		return &nodepb.RestoreJobsResponse{Error: apierror.ToProto(err)}, nil
+	}
+	task := Task{
+		Priority:  PriorityBackground,
+		Principal: registry.GetRestorePrincipal(request.GetJobId()),
+		ByteCount: len(request.GetSteps()) * operationOverheadBytes,
+	}
+	return submitRestoreCall(ctx, s.store, task, request, registry.ApplyRestoreSteps)
+}
+
+func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, stream nodepb.RestoreApplyService_ReadLiveRowsServer) error {
+	kind := logentry.Kind(request.GetKind())
+	if request.GetKind() > math.MaxUint8 || !kind.IsRestorable() {
+		return status.Errorf(codes.InvalidArgument, "kind=%#x is not restorable", request.GetKind())
+	}
+	names := registry.NameRange{Start: string(request.GetStart()), End: string(request.GetEnd())}
+	if names.IsEmpty() {
+		return status.Errorf(codes.InvalidArgument, "range %s is empty", names)
+	}
+	if err := s.store.waitForSequence(stream.Context(), request.GetShard(), request.GetMinimumSequence()); err != nil {
+		return err
+	}
+	return s.store.readView(request.GetShard(), func(view *statedb.View) error {
+		state, err := view.ReadAppliedState()
+		if err != nil {
+			return err
+		}
+		bound := &nodepb.ReadRequest{Shard: request.GetShard(), MinimumSequence: request.GetMinimumSequence()}
+		if err := s.store.checkReadPosition(bound, state.GetPosition()); err != nil {
+			return err
+		}
+		return streamLiveRows(view, state.GetPosition(), kind, names, stream.Send)
+	})
+}
+
+// streamLiveRows sends the rows of one kind, with a digest in place of each document. A chunk is bounded
+// by the bytes that were read for it, so a stream of digests notices a cancellation as soon as any other.
+func streamLiveRows(view *statedb.View, position *logentry.Position, kind logentry.Kind, names registry.NameRange, send func(*nodepb.SnapshotChunk) error) error {
+	builder, readBytes := chunkBuilder{position: position}, 0
+	var sendErr error
+	start, end := names.KeyBounds(kind)
+	err := view.Scan(start, end, func(key, value []byte) bool {
+		if readBytes >= chunkBytes {
+			readBytes, sendErr = 0, send(builder.takeChunk())
+		}
+		readBytes += len(key) + len(value)
+		if kind == logentry.KindAccountDocument || kind == logentry.KindTokenDocument {
+			digest := logentry.ComputeDigest(value)
+			value = digest[:]
+		}
+		builder.addRow(key, value)
+		return sendErr == nil
+	})
+	if err := errors.Join(err, sendErr); err != nil {
+		return err
+	}
+	return send(builder.takeChunk())
+}
