@@ -164,19 +164,27 @@ func (x *index) appendSealed(value, key []byte, at location, plaintext []byte) [
 	return x.cipher.Seal(value, value[len(value)-locationSize:], plaintext, key)
 }
 
-// openRecord authenticates and decodes the iterator's current value.
+// openRecord authenticates and decodes the iterator's current value for a query.
 func (x *index) openRecord(iterator *pebble.Iterator, record interface{ UnmarshalVTUnsafe([]byte) error }) (location, error) {
+	at, plaintext, err := x.openValue(iterator)
+	if err != nil {
+		return location{}, err
+	}
+	x.bytesRead.Add(int64(locationSize + len(plaintext) + x.cipher.Overhead()))
+	return at, record.UnmarshalVTUnsafe(plaintext)
+}
+
+func (x *index) openValue(iterator *pebble.Iterator) (at location, plaintext []byte, err error) {
 	value, err := iterator.ValueAndErr()
 	if err != nil {
-		return location{}, fmt.Errorf("read index: %w", err)
+		return location{}, nil, fmt.Errorf("read index: %w", err)
 	}
-	x.bytesRead.Add(int64(len(value)))
 	if len(value) >= locationSize {
 		if plaintext, err := x.cipher.Open(nil, value[:locationSize], value[locationSize:], iterator.Key()); err == nil {
-			return location{binary.BigEndian.Uint64(value), binary.BigEndian.Uint32(value[8:])}, record.UnmarshalVTUnsafe(plaintext)
+			return location{binary.BigEndian.Uint64(value), binary.BigEndian.Uint32(value[8:])}, plaintext, nil
 		}
 	}
-	return location{}, fmt.Errorf("%w: index record key=%x fails authentication; run vault verify", segment.ErrCorrupt, iterator.Key())
+	return location{}, nil, fmt.Errorf("%w: index record key=%x fails authentication; run vault verify", segment.ErrCorrupt, iterator.Key())
 }
 
 func appendTablePrefix(key []byte, shard uint32, table byte) []byte {

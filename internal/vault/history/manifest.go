@@ -24,6 +24,10 @@ const (
 	maxManifestSize       = 16 << 20
 )
 
+// errUnknownKey is damage in the middle of a chain. At its end it more likely means an outdated keyring, and
+// recording those manifests as lost would discard intact history.
+var errUnknownKey = fmt.Errorf("%w: the manifest names a signing key that the keyring lacks", segment.ErrCorrupt)
+
 // signedManifest is a manifest with the exact bytes of its object.
 type signedManifest struct {
 	*vaultpb.Manifest
@@ -55,7 +59,10 @@ func (o *Options) parseManifest(shard uint32, encoded []byte) (*signedManifest, 
 		return nil, fmt.Errorf("%w: not a manifest of version %d", segment.ErrCorrupt, manifestFormatVersion)
 	}
 	if o.Keys.Verify(envelope.GetSignature(), append([]byte(signatureContext), envelope.GetManifest()...)) != nil {
-		return nil, fmt.Errorf("%w: no key in the keyset verifies the manifest's signature", segment.ErrCorrupt)
+		if o.Keys.NamesUnknownKey(envelope.GetSignature()) {
+			return nil, errUnknownKey
+		}
+		return nil, fmt.Errorf("%w: the manifest's signature is invalid", segment.ErrCorrupt)
 	}
 	if manifest.UnmarshalVT(envelope.GetManifest()) != nil || manifest.GetCopy() != o.Copy || manifest.GetShard() != shard {
 		return nil, fmt.Errorf("%w: manifest has copy=%q shard=%d, expected %q and %d", segment.ErrCorrupt, manifest.GetCopy(), manifest.GetShard(), o.Copy, shard)
@@ -106,8 +113,8 @@ func (o *Options) findChainTail(ctx context.Context, shard uint32) (chainTail, e
 		if manifest, lastErr = o.readManifest(ctx, shard, number); lastErr == nil {
 			newest = manifest
 			break
-		} else if !isDamage(lastErr) {
-			return chainTail{}, lastErr
+		} else if !isDamage(lastErr) || errors.Is(lastErr, errUnknownKey) {
+			return chainTail{}, fmt.Errorf("object=%s: %w", formatManifestName(shard, number), lastErr)
 		}
 	}
 	if newest == nil {

@@ -70,20 +70,27 @@ func (s *Shard) createSegment(after *logentry.Position, suffix string) (*stagedS
 	return staged, nil
 }
 
-// appendFrame makes a frame durable, then indexes it. entries is empty for the rows of an image. After an error
-// the segment accepts no more frames, and can still be sealed with the earlier ones.
+// appendFrame makes a frame durable, then indexes it. entries is empty for the rows of an image.
 func (g *stagedSegment) appendFrame(items [][]byte, entries []*logentry.Entry, last *logentry.Position) error {
-	frame, err := g.writer.AppendFrame(g.shard.options.Clock.Now().UnixNano(), items)
-	if err == nil {
-		err = g.file.SyncData()
-	}
-	if err == nil {
-		err = g.addFrame(decodedFrame{Frame: frame, entries: entries}, last)
-	}
+	frame, err := g.writeFrame(items)
 	if err != nil {
+		return err
+	}
+	if err = g.addFrame(decodedFrame{Frame: frame, entries: entries}, last); err != nil {
 		g.closeFile()
 	}
 	return err
+}
+
+// writeFrame makes a frame durable. After an error the segment accepts no more frames, and can still be sealed
+// with the earlier ones.
+func (g *stagedSegment) writeFrame(items [][]byte) (segment.Frame, error) {
+	frame, err := g.writer.AppendFrame(g.shard.options.Clock.Now().UnixNano(), items)
+	// The manifest's hash will cover a torn frame too, so it is synced as well.
+	if err = errors.Join(err, g.file.SyncData()); err != nil {
+		g.closeFile()
+	}
+	return frame, err
 }
 
 func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) error {

@@ -2,7 +2,9 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/segment"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -87,7 +90,10 @@ func (s *Shard) verify(ctx context.Context) (Verification, error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	state, last := s.getCommitted()
-	var repairedCount int64
+	repairedCount, err := s.deleteForgedRecords(ctx)
+	if err != nil {
+		return Verification{}, err
+	}
 	audit := &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
 		if err := s.putDescriptor(descriptor); err != nil {
 			return err
@@ -103,6 +109,22 @@ func (s *Shard) verify(ctx context.Context) (Verification, error) {
 		err = s.recordDamage(ctx, audit)
 	}
 	return result, err
+}
+
+// deleteForgedRecords deletes the index records that fail authentication.
+func (s *Shard) deleteForgedRecords(ctx context.Context) (deletedCount int64, err error) {
+	index := s.archive.index
+	iterator, err := index.newIterator(appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableSegments))
+	if err != nil {
+		return 0, err
+	}
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		if _, _, err = index.openValue(iterator); errors.Is(err, segment.ErrCorrupt) {
+			deletedCount, err = deletedCount+1, index.database.Delete(iterator.Key(), pebble.NoSync)
+		}
+		err = cmp.Or(err, ctx.Err())
+	}
+	return deletedCount, errors.Join(err, iterator.Close())
 }
 
 // repairFrameRecords rewrites the unexpired index records of a frame that differ from the derived ones.

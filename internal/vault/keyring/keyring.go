@@ -3,13 +3,16 @@ package keyring
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/tink-crypto/tink-go/v2/aead"
+	"github.com/tink-crypto/tink-go/v2/core/cryptofmt"
 	"github.com/tink-crypto/tink-go/v2/insecurecleartextkeyset"
 	"github.com/tink-crypto/tink-go/v2/keyset"
 	tinkpb "github.com/tink-crypto/tink-go/v2/proto/tink_go_proto"
@@ -48,6 +51,14 @@ func (k *Keyring) Rotate() (*Keyring, error) {
 // GetPrimaryKeyIDs returns the IDs of the keys that protect new objects.
 func (k *Keyring) GetPrimaryKeyIDs() (encryption, signing uint32) {
 	return k.encryption.KeysetInfo().GetPrimaryKeyId(), k.signing.KeysetInfo().GetPrimaryKeyId()
+}
+
+// NamesUnknownKey reports whether a signature has Tink's format and names a key that k lacks.
+func (k *Keyring) NamesUnknownKey(signed []byte) bool {
+	return len(signed) > cryptofmt.TinkPrefixSize && signed[0] == cryptofmt.TinkStartByte &&
+		!slices.ContainsFunc(k.signing.KeysetInfo().GetKeyInfo(), func(key *tinkpb.KeysetInfo_KeyInfo) bool {
+			return key.GetKeyId() == binary.BigEndian.Uint32(signed[1:])
+		})
 }
 
 func addPrimaryKeys(encryptionManager, signingManager *keyset.Manager) (*Keyring, error) {

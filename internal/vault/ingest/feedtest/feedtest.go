@@ -1,0 +1,173 @@
+// Package feedtest is a mock of the stores' side of the vault feed.
+package feedtest
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
+)
+
+const (
+	pollInterval    = 5 * time.Millisecond
+	maxBatchEntries = 256
+)
+
+// Cluster is one mock store per zone, named after it, each with a replica of every shard. Its cluster ID is
+// historytest.ClusterID. It is safe for concurrent use.
+type Cluster struct {
+	// Addresses maps store names to node addresses.
+	Addresses map[string]string
+
+	mutex          sync.Mutex
+	logs           []*historytest.Log
+	firstSequences []uint64
+	isCut          func(store, copyName string) bool
+	acknowledged   map[acknowledgement]uint64
+}
+
+type acknowledgement struct {
+	store, copyName string
+	shard           uint32
+}
+
+// NewCluster returns a cluster of empty shards without stores.
+func NewCluster(shardCount uint32) *Cluster {
+	cluster := &Cluster{Addresses: map[string]string{}, acknowledged: map[acknowledgement]uint64{}}
+	for shard := range shardCount {
+		cluster.logs, cluster.firstSequences = append(cluster.logs, historytest.NewLog(shard)), append(cluster.firstSequences, 1)
+	}
+	return cluster
+}
+
+// Serve runs the store that credentials name on listener until the test ends. Addresses must be complete.
+func (c *Cluster) Serve(t testing.TB, credentials *pki.Credentials, listener net.Listener) {
+	server := transport.NewNodeServer(credentials)
+	nodepb.RegisterFeedServiceServer(server, &store{cluster: c, credentials: credentials})
+	done := make(chan error, 1)
+	go func() { done <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		server.Stop()
+		if err := <-done; !errors.Is(err, grpc.ErrServerStopped) {
+			require.NoError(t, err)
+		}
+	})
+}
+
+// UseLog runs use with exclusive access to a shard's log.
+func (c *Cluster) UseLog(shard uint32, use func(*historytest.Log)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	use(c.logs[shard])
+}
+
+// Truncate makes every store discard the entries that a shard has so far.
+func (c *Cluster) Truncate(shard uint32) {
+	c.UseLog(shard, func(log *historytest.Log) { c.firstSequences[shard] = log.GetHead().GetSequence() + 1 })
+}
+
+// SetCut makes a store fail the calls of a vault copy while isCut says so. Nil heals.
+func (c *Cluster) SetCut(isCut func(store, copyName string) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isCut = isCut
+}
+
+// GetAcknowledged returns the last sequence that a copy acknowledged to a store.
+func (c *Cluster) GetAcknowledged(store, copyName string, shard uint32) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.acknowledged[acknowledgement{store, copyName, shard}]
+}
+
+type store struct {
+	nodepb.UnimplementedFeedServiceServer
+	cluster     *Cluster
+	credentials *pki.Credentials
+}
+
+// serve runs handle under the cluster's mutex, unless the caller is cut off.
+func (s *store) serve(ctx context.Context, handle func(copyName string) error) error {
+	caller, err := s.credentials.IdentifyCaller(ctx)
+	s.cluster.mutex.Lock()
+	defer s.cluster.mutex.Unlock()
+	if err != nil || ctx.Err() != nil || s.cluster.isCut != nil && s.cluster.isCut(s.credentials.Identity().Name, caller.Copy) {
+		return status.Error(codes.Unavailable, "the link is cut")
+	}
+	return handle(caller.Copy)
+}
+
+func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest) (*nodepb.DescribeFeedResponse, error) {
+	response := &nodepb.DescribeFeedResponse{ClusterId: historytest.ClusterID, ShardCount: uint32(len(s.cluster.logs))}
+	return response, s.serve(ctx, func(string) error {
+		for name, address := range s.cluster.Addresses {
+			response.Stores = append(response.Stores, &nodepb.FeedStore{Name: name, Zone: name, NodeAddress: address})
+		}
+		for shard, log := range s.cluster.logs {
+			response.Replicas = append(response.Replicas, &nodepb.FeedReplica{Shard: uint32(shard), FirstSequence: s.cluster.firstSequences[shard], Applied: log.GetHead()})
+		}
+		return nil
+	})
+}
+
+func (s *store) PullEntries(request *nodepb.PullEntriesRequest, stream grpc.ServerStreamingServer[nodepb.EntryBatch]) error {
+	for next := request.GetFirstSequence(); ; {
+		var entries [][]byte
+		err := s.serve(stream.Context(), func(string) error {
+			if next < s.cluster.firstSequences[request.GetShard()] {
+				return status.Errorf(codes.OutOfRange, "sequence=%d is truncated", next)
+			}
+			entries = s.cluster.logs[request.GetShard()].Entries
+			entries = entries[min(int(next-1), len(entries)):]
+			entries = entries[:min(len(entries), maxBatchEntries)]
+			return nil
+		})
+		if next += uint64(len(entries)); len(entries) > 0 {
+			err = stream.Send(&nodepb.EntryBatch{Entries: entries})
+		} else if err == nil {
+			time.Sleep(pollInterval)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *store) ReadImage(request *nodepb.SnapshotRequest, stream grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
+	var position *logentry.Position
+	var rows []*logentry.Row
+	err := s.serve(stream.Context(), func(string) error {
+		position = s.cluster.logs[request.GetShard()].GetHead()
+		rows = s.cluster.logs[request.GetShard()].ComputeRows(position.GetSequence())
+		return nil
+	})
+	if err == nil {
+		err = stream.Send(&nodepb.SnapshotChunk{Position: position, Rows: rows[:len(rows)/2]})
+	}
+	if err == nil {
+		err = stream.Send(&nodepb.SnapshotChunk{Rows: rows[len(rows)/2:]})
+	}
+	return err
+}
+
+func (s *store) AcknowledgeArchive(ctx context.Context, request *nodepb.AcknowledgeArchiveRequest) (*nodepb.AcknowledgeArchiveResponse, error) {
+	return &nodepb.AcknowledgeArchiveResponse{}, s.serve(ctx, func(copyName string) error {
+		for shard, sequence := range request.GetSequences() {
+			s.cluster.acknowledged[acknowledgement{s.credentials.Identity().Name, copyName, shard}] = sequence
+		}
+		return nil
+	})
+}
