@@ -99,7 +99,7 @@ func (a *auditor) removeDamage(state *vaultpb.ShardState) {
 		if lost := state.GetLostManifests(); len(lost) > 0 && lost[len(lost)-1].GetLast()+1 == damage.Manifest {
 			lost[len(lost)-1].Last++
 		} else {
-			state.LostManifests = append(lost, &vaultpb.NumberRange{First: damage.Manifest, Last: damage.Manifest})
+			state.LostManifests = append(state.LostManifests, &vaultpb.NumberRange{First: damage.Manifest, Last: damage.Manifest})
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (o *Options) findChainTail(ctx context.Context, shard uint32) (chainTail, e
 	if err := listManifests(ctx, o.Store, shard, after, func(number uint64) bool { numbers = append(numbers, number); return true }); err != nil {
 		return chainTail{}, err
 	}
-	var lastErr error = objectstore.ErrNotFound
+	lastErr := objectstore.ErrNotFound
 	for _, number := range slices.Backward(numbers) {
 		var manifest *signedManifest
 		if manifest, lastErr = o.readManifest(ctx, shard, number); lastErr == nil {
