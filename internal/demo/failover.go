@@ -15,8 +15,8 @@ const (
 	// cutDelay is the time between the acknowledgement of the revocation and the zone cut.
 	cutDelay = 500 * time.Millisecond
 	// refusalTimeout is how long the isolated node may try to answer.
-	refusalTimeout     = time.Second
-	leaderPollInterval = 20 * time.Millisecond
+	refusalTimeout = time.Second
+	pollInterval   = 20 * time.Millisecond
 
 	resultValid   = "valid"
 	resultRevoked = "revoked"
@@ -37,10 +37,21 @@ type failoverState struct {
 	first, second client.WriteResult
 }
 
+// checkUntilAnswered repeats a check while the gateway refuses it, as one that is catching up does.
+func (s *scenario) checkUntilAnswered(ctx context.Context, gateway, secret string) (client.CheckResult, error) {
+	for {
+		result, err := s.gateways[gateway].Check(ctx, secret)
+		if client.ReasonOf(err) != client.ReasonUnavailable || ctx.Err() != nil {
+			return result, err
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
 // verifyChecks checks a token on each gateway, and fails unless every result is expected.
 func (s *scenario) verifyChecks(ctx context.Context, label, secret, expected string, gateways ...string) error {
 	for _, name := range gateways {
-		result, err := s.gateways[name].Check(ctx, secret)
+		result, err := s.checkUntilAnswered(ctx, name, secret)
 		if err != nil {
 			return fmt.Errorf("check the %s token: gateway=%s: %w", label, name, err)
 		}
@@ -109,7 +120,7 @@ func (s *scenario) cutLeaderZone(ctx context.Context) error {
 	if err := s.cluster.Isolate("zone-a"); err != nil {
 		return err
 	}
-	for start := time.Now(); ctx.Err() == nil; time.Sleep(leaderPollInterval) {
+	for start := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
 		if leader := s.cluster.GetLeaders(ctx)[s.cluster.GetShard(account)]; leader != "" && leader != "a1" {
 			s.printObservation("the lagging follower %s became leader after %s", leader, time.Since(start).Round(time.Millisecond))
 			return nil

@@ -113,6 +113,9 @@ func (c *Cluster) planNodes(options *Options) []Node {
 		for index := range options.GatewaysPerZone {
 			addNode(fmt.Sprintf("gateway-%s%d", letter, index+1), zone, RoleGateway)
 		}
+		if !options.DisableVault {
+			addNode("vault-"+letter, zone, RoleVault)
+		}
 	}
 	return nodes
 }

@@ -1,0 +1,44 @@
+// Package tests exercises clusters of real processes through the public API and the command line.
+//
+// The tests assert safety and recovery, never speed: every wait is bounded only by testTimeout.
+package tests
+
+import (
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/tessaly/registry/internal/cli"
+)
+
+// runCommandVariable makes the test binary act as the tessaly command. The servers are thereby built
+// once, by `go test` and with its flags, so -race covers them and a change to them invalidates the
+// test cache.
+const runCommandVariable = "TESSALY_TEST_RUN_COMMAND"
+
+const (
+	// testTimeout limits one test from the moment that it may start its cluster.
+	testTimeout  = 3 * time.Minute
+	pollInterval = 20 * time.Millisecond
+)
+
+// clusterSlots bounds the number of clusters that run at once.
+var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/4, 2), 6))
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runCommandVariable) != "" {
+		os.Exit(cli.Main())
+	}
+	if err := os.Setenv(runCommandVariable, "1"); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
+
+// acquireClusterSlot marks t as parallel, and waits until it may start a cluster.
+func acquireClusterSlot(t *testing.T) {
+	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+}

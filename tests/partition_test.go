@@ -1,0 +1,151 @@
+package tests
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+)
+
+const (
+	ledgerAccount = "payments/prod/ledger"
+	followerLag   = 2 * time.Second
+	// refusalTimeout is how long a request to an isolated gateway may try before it counts as refused.
+	refusalTimeout = 3 * time.Second
+)
+
+// Both followers apply 2 s late, so whichever of them wins the election has not applied the
+// revocation when the leader's zone is cut off 500 ms after the acknowledgement.
+func TestRevocationSurvivesZoneCutWithLaggingFollowers(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
+		monitor, token := c.startMonitor(ledgerAccount)
+		c.pinLeader(ledgerAccount, "a1")
+		for _, follower := range []string{"b1", "c1"} {
+			require.NoError(t, c.SetApplyDelay(c.ctx, follower, followerLag))
+		}
+		termBeforeCut := c.getReplica("a1", ledgerAccount).GetTerm()
+		indexBeforeRevocation, revocationStart := c.getReplica("a1", ledgerAccount).GetLastIndex(), time.Now()
+		monitor.revokeToken(token, "a1")
+		time.Sleep(500 * time.Millisecond)
+		require.NoError(t, c.Isolate("zone-a"))
+
+		promoted := c.waitForLeader(ledgerAccount, "b1", "c1")
+		replica := c.getReplica(promoted, ledgerAccount)
+		require.Greater(t, replica.GetTerm(), termBeforeCut)
+		if time.Since(revocationStart) < followerLag { // False only on a machine that stalls for a second.
+			require.LessOrEqual(t, replica.GetAppliedIndex(), indexBeforeRevocation, "the new leader had already applied the revocation")
+		}
+		monitor.waitForAnswers("b1", "c1")
+		_, err := c.openGatewayClient(promoted).Write(c.ctx, client.IssueToken{Account: ledgerAccount})
+		require.NoError(t, err)
+		monitor.waitForAnswers("b1", "c1")
+
+		require.NoError(t, c.Heal())
+		monitor.waitForAnswers(c.listGateways()...)
+		c.requireInvalid(token.Token, reasonRevoked)
+	})
+}
+
+func TestIsolatedZoneRefusesChecksAndWrites(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{GatewaysPerZone: 1}, func(t *testing.T, c *testCluster) {
+		monitor, token := c.startMonitor(ledgerAccount)
+		untouched := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+		c.pinLeader(ledgerAccount, "a1")
+		require.NoError(t, c.Isolate("zone-a"))
+		// The acknowledgement proves that the isolated gateways' leases on this shard have ended.
+		monitor.revokeToken(token, "b1")
+
+		for _, name := range []string{"a1", "gateway-a1"} {
+			connection := c.dialGateway(name)
+			registry := tessalyv1.NewRegistryServiceClient(connection)
+			requireRefusals(c, map[string]func(context.Context) error{
+				name + " check of the revoked token": func(ctx context.Context) error {
+					_, err := sendCheck(ctx, connection, token.Token)
+					return err
+				},
+				name + " check of a valid token": func(ctx context.Context) error {
+					_, err := sendCheck(ctx, connection, untouched.Token)
+					return err
+				},
+				name + " write": func(ctx context.Context) error {
+					_, err := registry.IssueToken(ctx, &tessalyv1.IssueTokenRequest{Account: ledgerAccount})
+					return err
+				},
+				name + " write that would be rejected": func(ctx context.Context) error {
+					_, err := registry.CreateAccount(ctx, &tessalyv1.CreateAccountRequest{Name: ledgerAccount})
+					return err
+				},
+				name + " read": func(ctx context.Context) error {
+					_, err := registry.GetToken(ctx, &tessalyv1.GetTokenRequest{TokenId: token.TokenID})
+					return err
+				},
+			})
+		}
+		monitor.waitForAnswers("b1", "c1", "gateway-b1", "gateway-c1")
+
+		require.NoError(t, c.Heal())
+		monitor.waitForAnswers(c.listGateways()...)
+		_, err := c.openGatewayClient("a1").Write(c.ctx, client.IssueToken{Account: ledgerAccount})
+		require.NoError(t, err)
+	})
+}
+
+// requireRefusals runs the requests concurrently and requires each to end as unavailable.
+func requireRefusals(c *testCluster, requests map[string]func(context.Context) error) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.ctx, refusalTimeout)
+	defer cancel()
+	results := map[string]chan error{}
+	for description, request := range requests {
+		result := make(chan error, 1)
+		results[description] = result
+		go func() { result <- request(ctx) }()
+	}
+	for description, result := range results {
+		err := <-result
+		require.Equal(c.t, client.ReasonUnavailable, client.ReasonOf(err), "%s: error=%v", description, err)
+	}
+}
+
+func TestOneWayCutGivesNoStaleAnswer(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
+		for _, direction := range []string{"inbound", "outbound"} {
+			account := ledgerAccount + "-" + direction
+			monitor, token := c.startMonitor(account)
+			c.pinLeader(account, "a1")
+			for _, other := range []string{"zone-b", "zone-c"} {
+				if direction == "inbound" {
+					require.NoError(t, c.CutOneWay(other, "zone-a"))
+				} else {
+					require.NoError(t, c.CutOneWay("zone-a", other))
+				}
+			}
+			monitor.revokeToken(token, "b1")
+			monitor.waitForAnswers("b1", "c1")
+			require.NoError(t, c.Heal())
+			monitor.waitForAnswers(c.listGateways()...)
+		}
+	})
+}
+
+func TestClientFailsOverFromItsOwnZone(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
+		issued := c.createAccountWithToken(ledgerAccount)
+		registryClient := c.openClient(func(options *client.Options) { options.Zone = "zone-a" })
+		result, err := registryClient.Check(c.ctx, issued.Token)
+		require.NoError(t, err)
+		require.True(t, result.Valid)
+
+		require.NoError(t, c.Isolate("zone-a"))
+		_, err = registryClient.Write(c.ctx, client.RevokeToken{TokenID: issued.TokenID})
+		require.NoError(t, err)
+		result, err = registryClient.Check(c.ctx, issued.Token)
+		require.NoError(t, err)
+		require.Equal(t, client.CheckResult{Reason: reasonRevoked}, result)
+	})
+}

@@ -1,0 +1,134 @@
+package tests
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/devcluster"
+)
+
+const (
+	queuedBatchCount = 50
+	// socketWriteDelay lets gRPC write queued messages to the socket of a paused process.
+	socketWriteDelay = 100 * time.Millisecond
+)
+
+// checkQueue is a check stream that was opened before its gateway was paused.
+type checkQueue struct {
+	cluster   *testCluster
+	stream    tessalyv1.CheckService_CheckStreamClient
+	sentCount uint64
+}
+
+func (c *testCluster) openCheckQueue(gateway, secret string) *checkQueue {
+	stream, err := tessalyv1.NewCheckServiceClient(c.dialGateway(gateway)).CheckStream(c.ctx)
+	require.NoError(c.t, err)
+	queue := &checkQueue{cluster: c, stream: stream}
+	queue.sendChecks(secret)
+	queue.receiveResults(func(uint64, *tessalyv1.CheckResponse) {})
+	return queue
+}
+
+// sendChecks returns the ID of the first check that it sent.
+func (q *checkQueue) sendChecks(secret string) (firstCheckID uint64) {
+	firstCheckID = q.sentCount
+	for range queuedBatchCount {
+		request := &tessalyv1.CheckStreamRequest{FirstCheckId: q.sentCount, Tokens: []string{secret}, SendTimeUnixNanos: time.Now().UnixNano()}
+		require.NoError(q.cluster.t, q.stream.Send(request))
+		q.sentCount++
+	}
+	time.Sleep(socketWriteDelay)
+	return firstCheckID
+}
+
+func (q *checkQueue) receiveResults(visit func(checkID uint64, result *tessalyv1.CheckResponse)) {
+	for q.sentCount > 0 {
+		response, err := q.stream.Recv()
+		require.NoError(q.cluster.t, err)
+		for index, result := range response.GetResults() {
+			visit(response.GetCheckIds()[index], result)
+			q.sentCount--
+		}
+	}
+}
+
+// pauseAcrossRevocation pauses a gateway with checks queued, revokes through b1, queues more checks,
+// runs beforeResume and resumes it. None of the later checks may be valid.
+func pauseAcrossRevocation(c *testCluster, paused string, beforeResume func()) {
+	monitor, token := c.startMonitor(ledgerAccount)
+	c.pinLeader(ledgerAccount, "a1")
+	monitor.waitForAnswers(paused)
+	queue := c.openCheckQueue(paused, token.Token)
+	require.NoError(c.t, c.PauseNode(paused))
+	queue.sendChecks(token.Token)
+	monitor.revokeToken(token, "b1")
+	firstLateCheckID := queue.sendChecks(token.Token)
+	beforeResume()
+	require.NoError(c.t, c.ResumeNode(paused))
+
+	queue.receiveResults(func(checkID uint64, result *tessalyv1.CheckResponse) {
+		if checkID >= firstLateCheckID {
+			require.NotEqual(c.t, tessalyv1.CheckResult_CHECK_RESULT_VALID, result.GetResult(), "check_id=%d", checkID)
+		}
+	})
+	require.NoError(c.t, c.Heal())
+	monitor.waitForAnswers(c.listGateways()...)
+	c.requireInvalid(token.Token, reasonRevoked)
+}
+
+func TestPausedGatewayGivesNoStaleAnswer(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{GatewaysPerZone: 1}, func(t *testing.T, c *testCluster) {
+		// Isolation keeps the revocation from reaching the gateway before it answers its queue.
+		pauseAcrossRevocation(c, "gateway-c1", func() { require.NoError(t, c.Isolate("gateway-c1")) })
+	})
+}
+
+func TestPausedLeaderGivesNoStaleAnswer(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(_ *testing.T, c *testCluster) {
+		pauseAcrossRevocation(c, "a1", func() { c.waitForLeader(ledgerAccount, "b1", "c1") })
+	})
+}
+
+// Heartbeat responses of the old term are in flight when the leader is paused, and arrive after it
+// resumes, ahead of any message of the new term. See https://github.com/etcd-io/etcd/issues/20418.
+func TestDelayedHeartbeatResponsesDoNotConfirmADeposedLeader(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
+		monitor, token := c.startMonitor(ledgerAccount)
+		c.pinLeader(ledgerAccount, "a1")
+		queue := c.openCheckQueue("a1", token.Token)
+		require.NoError(t, c.CutOneWay("zone-b", "a1"))
+		require.NoError(t, c.CutOneWay("zone-c", "a1"))
+		queue.sendChecks(token.Token)
+		require.NoError(t, c.PauseNode("a1"))
+		monitor.revokeToken(token, "b1")
+		c.waitForLeader(ledgerAccount, "b1", "c1")
+		firstLateCheckID := queue.sendChecks(token.Token)
+
+		require.NoError(t, c.ResumeNode("a1"))
+		require.NoError(t, c.Heal())
+		queue.receiveResults(func(checkID uint64, result *tessalyv1.CheckResponse) {
+			if checkID >= firstLateCheckID {
+				require.NotEqual(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, result.GetResult(), "check_id=%d", checkID)
+			}
+		})
+		monitor.waitForAnswers(c.listGateways()...)
+	})
+}
+
+// The gateway's wall clock is stepped back, so that by that clock its lease seems to continue.
+func TestClockStepDoesNotExtendALease(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	monitor, token := c.startMonitor(ledgerAccount)
+	c.pinLeader(ledgerAccount, "a1")
+	require.NoError(t, c.Isolate("c1"))
+	require.NoError(t, c.SetClockOffset(c.ctx, "c1", -time.Minute))
+	monitor.revokeToken(token, "b1")
+	_, err := sendCheck(c.ctx, c.dialGateway("c1"), token.Token)
+	require.Error(t, err)
+
+	require.NoError(t, c.Heal())
+	monitor.waitForAnswers(c.listGateways()...)
+}
