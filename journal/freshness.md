@@ -36,7 +36,7 @@ maximum over a window counted in ticks: a window in seconds would, after a pause
 
 - `disable_leases` on a gateway, or a lease duration of zero on the stores: the barrier path only.
 - `trust_own_clock`: the lease path without a caller's send time. The simulation's mutant "caller's send time ignored" is this switch, and it gives
-  a stale answer on the first seed in which both clocks of a gateway stop.
+  a stale answer within the first seeds.
 - `trust_same_host_callers`: the same risk for callers on the gateway's host. The local cluster sets it.
 
 ## Simulation
