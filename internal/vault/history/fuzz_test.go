@@ -58,11 +58,13 @@ func FuzzDeriveRecords(f *testing.F) {
 		if err != nil {
 			return
 		}
+		frame := decodedFrame{Frame: segment.Frame{Items: []segment.Item{{Offset: 16, Data: encoded}}}, entries: []*logentry.Entry{entry}}
+		records, err := (&index{cipher: valueCipher}).deriveRecords(nil, frame)
+		require.NoError(t, err)
 		nonces := map[string]bool{}
-		indexer := frameIndexer{index: &index{cipher: valueCipher}, emit: func(_, value []byte) {
-			require.False(t, nonces[string(value[:locationSize])])
-			nonces[string(value[:locationSize])] = true
-		}}
-		require.NoError(t, indexer.deriveRecords(decodedFrame{Frame: segment.Frame{Items: []segment.Item{{Offset: 16, Data: encoded}}}, entries: []*logentry.Entry{entry}}))
+		for _, record := range records {
+			nonces[string(record.value[:locationSize])] = true
+		}
+		require.Len(t, nonces, len(records))
 	})
 }

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,6 +19,8 @@ import (
 
 // activityPrefixDepth is the number of leading name components by which activity is counted.
 const activityPrefixDepth = 2
+
+const recordBufferSize = 16 << 10
 
 // IsIndexed reports whether rows of a kind are part of the vault's state and images. The others mean nothing
 // outside the cluster that wrote them, and some are removed by range deletes, so only the entries keep them.
@@ -43,21 +47,43 @@ type decodedFrame struct {
 // frameIndexer derives the index records of one frame. The same frame always gives the same bytes, which
 // lets Verify compare the index with the signed data.
 type frameIndexer struct {
-	index  *index
-	header *vaultpb.SegmentHeader
-	// emit receives each record, in buffers that are reused. A later record replaces one with the same key.
-	emit                  func(key, value []byte)
-	key, plaintext, value []byte
+	index   *index
+	header  *vaultpb.SegmentHeader
+	records []indexRecord
+	// buffer is the unused rest of the allocation that the records' bytes are cut from.
+	buffer, key, plaintext []byte
+}
+
+type indexRecord struct {
+	key, value []byte
+	offset     uint32
+}
+
+// deriveRecords returns a frame's records in key order, in which Pebble writes and reads them fastest. Of an entry's
+// mutations of one row, only the last has a record.
+func (x *index) deriveRecords(header *vaultpb.SegmentHeader, frame decodedFrame) ([]indexRecord, error) {
+	indexer := frameIndexer{index: x, header: header, records: make([]indexRecord, 0, 2*len(frame.Items))}
+	if err := indexer.deriveFrameRecords(frame); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(indexer.records, func(left, right indexRecord) int {
+		return cmp.Or(bytes.Compare(left.key, right.key), cmp.Compare(right.offset, left.offset))
+	})
+	return slices.CompactFunc(indexer.records, func(left, right indexRecord) bool { return bytes.Equal(left.key, right.key) }), nil
 }
 
 // indexFrame writes the records of a frame in one batch.
 func (x *index) indexFrame(header *vaultpb.SegmentHeader, frame decodedFrame) error {
+	records, err := x.deriveRecords(header, frame)
+	if err != nil {
+		return err
+	}
 	batch := x.database.NewBatch()
 	defer func() { _ = batch.Close() }()
-	// Set fails only on a batch that has an index of its own.
-	indexer := frameIndexer{index: x, header: header, emit: func(key, value []byte) { _ = batch.Set(key, value, nil) }}
-	if err := indexer.deriveRecords(frame); err != nil {
-		return err
+	for _, record := range records {
+		if err := batch.Set(record.key, record.value, nil); err != nil {
+			return err
+		}
 	}
 	if len(frame.entries) > 0 {
 		first := frame.entries[0].GetSequence()
@@ -85,7 +111,7 @@ func (x *index) deleteFrameRecords(batch *pebble.Batch, shard uint32, start, end
 	return errors.Join(err, iterator.Close())
 }
 
-func (f *frameIndexer) deriveRecords(frame decodedFrame) error {
+func (f *frameIndexer) deriveFrameRecords(frame decodedFrame) error {
 	if len(frame.entries) == 0 {
 		return f.deriveImageRecords(frame.Frame)
 	}
@@ -153,8 +179,11 @@ func (f *frameIndexer) emitVersion(item segment.Item, rowKey, rowValue []byte, a
 }
 
 func (f *frameIndexer) emitSealed(key []byte, offset uint32, plaintext []byte) {
-	f.value = f.index.appendSealed(f.value[:0], key, location{f.header.GetId(), offset}, plaintext)
-	f.emit(key, f.value)
+	if size := len(key) + locationSize + len(plaintext) + f.index.cipher.Overhead(); size > cap(f.buffer) {
+		f.buffer = make([]byte, 0, max(size, recordBufferSize))
+	}
+	encoded := f.index.appendSealed(append(f.buffer, key...), key, location{f.header.GetId(), offset}, plaintext)
+	f.records, f.buffer = append(f.records, indexRecord{encoded[:len(key)], encoded[len(key):], offset}), encoded[len(encoded):]
 }
 
 // findOffset returns the segment offset of field, a non-empty subslice of item.Data.

@@ -129,24 +129,22 @@ func (s *Shard) deleteForgedRecords(ctx context.Context) (deletedCount int64, er
 
 // repairFrameRecords rewrites the unexpired index records of a frame that differ from the derived ones.
 func (s *Shard) repairFrameRecords(header *vaultpb.SegmentHeader, frame decodedFrame, floor uint64) (repairedCount int64, err error) {
-	expected := map[string][]byte{}
-	indexer := frameIndexer{index: s.archive.index, header: header, emit: func(key, value []byte) {
-		if decodeKeySequence(key) >= floor {
-			expected[string(key)] = bytes.Clone(value)
-		}
-	}}
-	if err := indexer.deriveRecords(frame); err != nil {
+	index := s.archive.index
+	records, err := index.deriveRecords(header, frame)
+	if err != nil {
 		return 0, err
 	}
-	for key, value := range expected {
-		stored, err := s.archive.index.get([]byte(key))
-		if err == nil && !bytes.Equal(stored, value) {
-			repairedCount++
-			err = s.archive.index.database.Set([]byte(key), value, pebble.NoSync)
+	iterator, err := index.newIterator(nil, nil)
+	if err != nil {
+		return 0, err
+	}
+	for _, record := range records {
+		if err != nil || decodeKeySequence(record.key) < floor {
+			continue
 		}
-		if err != nil {
-			return repairedCount, err
+		if !iterator.SeekGE(record.key) || !bytes.Equal(iterator.Key(), record.key) || !bytes.Equal(iterator.Value(), record.value) {
+			repairedCount, err = repairedCount+1, cmp.Or(iterator.Error(), index.database.Set(record.key, record.value, pebble.NoSync))
 		}
 	}
-	return repairedCount, nil
+	return repairedCount, errors.Join(err, iterator.Close())
 }
