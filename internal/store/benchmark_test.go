@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -33,9 +35,8 @@ func BenchmarkBulkLoad(b *testing.B) {
 		options.DataDirectory = filepath.Join(directory, options.DataDirectory)
 		options.Raft.RuntimeDirectory = filepath.Join(directory, options.Raft.RuntimeDirectory)
 	})
-	leaders := make([]*testNode, benchmarkShardCount)
-	for shard := range leaders {
-		leaders[shard] = cluster.waitForLeader(uint32(shard))
+	for shard := range uint32(benchmarkShardCount) {
+		cluster.waitForLeader(shard)
 	}
 	const accountsPerBatch = registry.MaxBatchOperations / (1 + tokensPerAccount)
 	tokenCount := float64(b.N * accountsPerBatch * tokensPerAccount)
@@ -54,8 +55,8 @@ func BenchmarkBulkLoad(b *testing.B) {
 					}
 				}
 				request := buildRequest(b, operations...)
-				request.Shard = uint32(writer % benchmarkShardCount)
-				response, err := leaders[request.Shard].shards.Write(b.Context(), request)
+				request.Shard, request.RequestId = uint32(writer%benchmarkShardCount), fmt.Sprint("batch-", batch)
+				response, err := cluster.writeToLeader(request)
 				if err != nil {
 					return err
 				}
@@ -69,17 +70,28 @@ func BenchmarkBulkLoad(b *testing.B) {
 	require.NoError(b, writers.Wait())
 	b.StopTimer()
 	b.ReportMetric(tokenCount/b.Elapsed().Seconds(), "tokens/s")
-	b.ReportMetric(measureSnapshotRate(b, leaders), "snapshot-rows/s")
-	b.ReportMetric(float64(leaders[0].store.db.GetStatistics().DiskBytes)/tokenCount, "disk-B/token")
+	b.ReportMetric(measureSnapshotRate(b, cluster), "snapshot-rows/s")
+	b.ReportMetric(float64(cluster.nodes[0].store.db.GetStatistics().DiskBytes)/tokenCount, "disk-B/token")
 }
 
-func measureSnapshotRate(b *testing.B, leaders []*testNode) float64 {
+// writeToLeader repeats a request that a change of leader interrupts.
+func (c *testCluster) writeToLeader(request *nodepb.WriteRequest) (*nodepb.WriteResponse, error) {
+	for {
+		response, err := c.waitForLeader(request.GetShard()).shards.Write(c.t.Context(), request)
+		if status.Code(err) != codes.Unavailable {
+			return response, err
+		}
+	}
+}
+
+func measureSnapshotRate(b *testing.B, cluster *testCluster) float64 {
 	var readers errgroup.Group
 	var rowCount atomic.Int64
 	startTime := time.Now()
-	for shard, node := range leaders {
+	for shard := range uint32(benchmarkShardCount) {
+		node := cluster.waitForLeader(shard)
 		readers.Go(func() error {
-			stream, err := node.shards.ReadValiditySnapshot(b.Context(), &nodepb.SnapshotRequest{Shard: uint32(shard)})
+			stream, err := node.shards.ReadValiditySnapshot(b.Context(), &nodepb.SnapshotRequest{Shard: shard})
 			for err == nil {
 				var chunk *nodepb.SnapshotChunk
 				chunk, err = stream.Recv()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,10 @@ type testCluster struct {
 	t         testing.TB
 	configure func(*Options)
 	nodes     []*testNode
+	// pinnedLeader, if set, is the only node that may lead. Without it, a busy machine makes the in-memory
+	// disks differ in speed, and the Raft host moves the leadership to the fastest one.
+	pinnedLeader atomic.Pointer[testNode]
+	shardCount   uint32
 
 	// mutex guards links and each node's id, listener and isIsolated.
 	mutex sync.Mutex
@@ -75,7 +80,7 @@ func startCluster(t testing.TB, configure func(*Options)) *testCluster {
 }
 
 func startShardedCluster(t testing.TB, shardCount uint32, configure func(*Options)) *testCluster {
-	cluster := &testCluster{t: t, configure: configure}
+	cluster := &testCluster{t: t, configure: configure, shardCount: shardCount}
 	for index := range 3 {
 		node := &testNode{cluster: cluster, name: fmt.Sprintf("store-%d", index), fs: vfs.NewCrashableMem(), peerConnections: map[string]*grpc.ClientConn{}}
 		connection := cluster.connect(nil, node)
@@ -146,6 +151,7 @@ func (n *testNode) setIsolated(isIsolated bool) {
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()
 	n.isIsolated = isIsolated
+	n.cluster.pinnedLeader.CompareAndSwap(n, nil)
 	for _, link := range n.cluster.links {
 		if isIsolated && (link.source == n || link.target == n) {
 			_ = link.Close()
@@ -171,6 +177,10 @@ func (n *testNode) buildOptions() Options {
 			AuthorizeStore:   func(context.Context, uint64) error { return nil },
 			RuntimeDirectory: "/run/" + n.name,
 			BootID:           "boot",
+			CanLead: func() bool {
+				pinned := n.cluster.pinnedLeader.Load()
+				return pinned == nil || pinned == n
+			},
 			// A busy machine must not cause an election that a test does not expect.
 			ElectionTimeout: time.Second,
 			SegmentSize:     1 << 20,
@@ -215,6 +225,7 @@ func (n *testNode) stop() {
 	if n.store == nil {
 		return
 	}
+	n.cluster.pinnedLeader.CompareAndSwap(n, nil)
 	n.stopRun()
 	n.cluster.mutex.Lock()
 	connections := n.peerConnections
@@ -263,6 +274,9 @@ func (c *testCluster) waitForLeader(shard uint32) (found *testNode) {
 		}
 		return found != nil
 	})
+	if c.shardCount == 1 {
+		c.pinnedLeader.Store(found)
+	}
 	return found
 }
 
@@ -271,6 +285,7 @@ func (c *testCluster) listOtherNodes(excluded *testNode) []*testNode {
 }
 
 func (c *testCluster) transferLeadership(source, target *testNode) {
+	c.pinnedLeader.Store(target)
 	waitUntil(c.t, "the leadership has moved", func() bool {
 		_ = source.getRaft().TransferLeadership(target.id)
 		return target.getRaft().Status().IsLeader

@@ -131,7 +131,6 @@ func (s *snapshotSink) Commit() error {
 	r.snapshotIndex.Store(s.state.GetIndex())
 	r.committed.Store(s.state)
 	r.installedSnapshotCount.Add(1)
-	r.logger.Info("installed snapshot", "index", s.state.GetIndex(), "sequence", s.state.GetPosition().GetSequence())
 	return nil
 }
 

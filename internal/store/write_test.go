@@ -162,12 +162,14 @@ func TestRefusedProposalIsRolledBack(t *testing.T) {
 	leader.store.SetApplyDelay(time.Hour)
 	leader.write(buildCreateAccount("accepted", nil))
 	target, term := cluster.listOtherNodes(leader)[0], leader.getRaft().Status().Term
+	cluster.pinnedLeader.Store(nil)
 	waitUntil(t, "a transfer is pending", func() bool {
 		target.setIsolated(true)
 		err := leader.getRaft().TransferLeadership(target.id)
 		target.setIsolated(err == nil)
 		return err == nil
 	})
+	cluster.pinnedLeader.Store(leader)
 	requireCode(t, codes.Unavailable, <-leader.startWrite(buildCreateAccount("refused", nil)))
 
 	waitUntil(t, "the transfer has timed out", func() bool { return <-leader.startWrite(buildIssueToken("accepted")) == nil })
