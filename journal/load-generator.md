@@ -64,3 +64,11 @@ the lag. In a closed loop the generator alone produced and verified 3.1 million 
 A document is a slice of one 8 MB corpus of policy statements, so it costs no CPU. Two random 64-bit identifiers per
 statement compressed 4.7:1 with zstd's fastest level, 2.5 gave 4.3:1, and three are within 5% of the specified 4:1,
 which a test asserts.
+
+## When the generator falls behind
+
+The first run against real servers with 3 million tokens coincided with a load average above 200, and showed a flaw:
+the senders were 10 s behind, and the arrivals still unsent at the end of the run were counted nowhere (889,000 failed
+checks of about 1,440,000 scheduled, at a reported rate of 0/s). A schedule now always runs to its stop time, an
+arrival that is more than 2 s overdue is recorded as failed without being sent, and the command warns when the
+scheduling lag is more than half of the check p99.

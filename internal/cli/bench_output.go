@@ -28,6 +28,10 @@ func printBenchReport(app *application, report *benchmark.Report, output benchOu
 	if !output.includeSamples {
 		report.Samples = nil
 	}
+	if report.SchedulingLagP99 > report.CheckP99/2 {
+		app.printProgress("warning: scheduling_lag_p99_ms=%.2f is more than half of check_p99_ms=%.2f, so the generator or its machine limits this result",
+			report.SchedulingLagP99, report.CheckP99)
+	}
 	for _, example := range report.FailureExamples {
 		app.printProgress("failed %s", example)
 	}

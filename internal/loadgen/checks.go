@@ -97,7 +97,7 @@ func (s *checkSender) run() {
 	if load.workload.CheckRate == Peak {
 		s.runClosedLoop()
 	} else {
-		runSchedule(load.origin, s.rate, s.random, load.areChecksStopped.Load, s.sendScheduled)
+		runSchedule(load.origin, s.rate, s.random, &load.checkStop, s.sendScheduled)
 	}
 	for range s.allocatedCount {
 		<-s.idleChecks
@@ -105,7 +105,7 @@ func (s *checkSender) run() {
 }
 
 func (s *checkSender) runClosedLoop() {
-	for !s.load.areChecksStopped.Load() {
+	for !s.load.checkStop.isSet() {
 		check := s.acquireCheck()
 		if check == nil {
 			check = <-s.idleChecks
@@ -116,11 +116,15 @@ func (s *checkSender) runClosedLoop() {
 }
 
 func (s *checkSender) sendScheduled(scheduled, now time.Duration) {
-	if check := s.acquireCheck(); check != nil {
-		s.send(check, scheduled, now)
-		return
+	failure := errOverdue
+	if now-scheduled <= RequestTimeout {
+		if check := s.acquireCheck(); check != nil {
+			s.send(check, scheduled, now)
+			return
+		}
+		failure = errTooManyChecks
 	}
-	s.recordAnswer(&Check{scheduled: scheduled, lag: now - scheduled}, &Answer{Err: errTooManyChecks})
+	s.recordAnswer(&Check{scheduled: scheduled, lag: now - scheduled}, &Answer{Err: failure})
 }
 
 // acquireCheck returns nil if the limit of checks is in flight.

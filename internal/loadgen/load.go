@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessaly/registry/client"
@@ -76,9 +75,9 @@ type Load struct {
 	senders []*checkSender
 	writer  *writeSender
 
-	areChecksStopped atomic.Bool
-	areWritesStopped atomic.Bool
-	sendersDone      sync.WaitGroup
+	checkStop   stopTime
+	writeStop   stopTime
+	sendersDone sync.WaitGroup
 }
 
 // Start runs a workload in the background until Stop. It sends the first request at startTime, or as
@@ -115,13 +114,13 @@ func Start(model *Model, workload Workload, callers []Caller, startTime time.Tim
 // StartTime returns the instant from which every offset and second of the result counts.
 func (l *Load) StartTime() time.Time { return l.origin }
 
-// StopWrites sends no further write. Checks continue.
-func (l *Load) StopWrites() { l.areWritesStopped.Store(true) }
+// StopWrites schedules no further write. Checks continue.
+func (l *Load) StopWrites() { l.writeStop.set(l.getElapsed()) }
 
 // Stop ends the load, waits for the requests in flight and returns the measurements.
 func (l *Load) Stop() *Result {
 	l.StopWrites()
-	l.areChecksStopped.Store(true)
+	l.checkStop.set(l.getElapsed())
 	l.sendersDone.Wait()
 	return l.CollectResult()
 }
@@ -142,7 +141,7 @@ func (l *Load) getElapsed() time.Duration { return time.Since(l.origin) }
 
 // waitForStart returns at the start time, or earlier if the load is stopped.
 func (l *Load) waitForStart() {
-	for l.getElapsed() < 0 && !l.areChecksStopped.Load() {
+	for l.getElapsed() < 0 && !l.checkStop.isSet() {
 		time.Sleep(min(-l.getElapsed(), maxSleep))
 	}
 }

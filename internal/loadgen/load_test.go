@@ -150,6 +150,18 @@ func TestRefusalsCountAsTimeouts(t *testing.T) {
 	require.GreaterOrEqual(t, sum.CheckLatency.PercentileMilliseconds(1), float64(RequestTimeout.Milliseconds()))
 }
 
+func TestScheduleOmitsNoArrivalBeforeItsStop(t *testing.T) {
+	var stop stopTime
+	stop.set(10 * time.Second)
+	arrivalCounts := make(chan int)
+	go func() {
+		count := 0
+		runSchedule(time.Now().Add(-time.Minute), 1_000, rand.New(rand.NewPCG(1, 2)), &stop, func(_, _ time.Duration) { count++ })
+		arrivalCounts <- count
+	}()
+	require.InEpsilon(t, 10_000, <-arrivalCounts, 0.05)
+}
+
 // The planner and a sender run on a simulated clock, with each write acknowledged at once, so the shares
 // do not depend on the machine's speed.
 func TestStandardShares(t *testing.T) {

@@ -52,7 +52,7 @@ func (s *writeSender) run() {
 	switch rate := load.workload.WriteRate; rate {
 	case 0:
 	case Peak:
-		for !load.areWritesStopped.Load() {
+		for !load.writeStop.isSet() {
 			select {
 			case s.inFlight <- struct{}{}:
 				s.startWrite(ctx, load.getElapsed())
@@ -60,17 +60,25 @@ func (s *writeSender) run() {
 			}
 		}
 	default:
-		runSchedule(load.origin, float64(rate), s.planner.random, load.areWritesStopped.Load, func(scheduled, _ time.Duration) {
-			select {
-			case s.inFlight <- struct{}{}:
-				s.startWrite(ctx, scheduled)
-			default:
-				s.recordWrite(s.chooseCaller(), scheduled, nil, errTooManyWrites)
-			}
+		runSchedule(load.origin, float64(rate), s.planner.random, &load.writeStop, func(scheduled, now time.Duration) {
+			s.sendScheduled(ctx, scheduled, now)
 		})
 	}
 	defer time.AfterFunc(drainTimeout, cancel).Stop()
 	s.writesDone.Wait()
+}
+
+func (s *writeSender) sendScheduled(ctx context.Context, scheduled, now time.Duration) {
+	if now-scheduled > RequestTimeout {
+		s.recordWrite(s.chooseCaller(), scheduled, nil, errOverdue)
+		return
+	}
+	select {
+	case s.inFlight <- struct{}{}:
+		s.startWrite(ctx, scheduled)
+	default:
+		s.recordWrite(s.chooseCaller(), scheduled, nil, errTooManyWrites)
+	}
 }
 
 func (s *writeSender) chooseCaller() int {

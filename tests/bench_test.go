@@ -1,0 +1,66 @@
+package tests
+
+import (
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loadgen/benchmark"
+)
+
+const smallLoadFlags = " --rate 1000 --write-rate 100 --document-bytes 1000 --warm-up 0s"
+
+func requireVerifiedTraffic(t *testing.T, report *benchmark.Report) {
+	t.Helper()
+	require.Zero(t, report.WrongCount)
+	require.Positive(t, report.CheckCount)
+	require.Positive(t, report.WriteCount)
+}
+
+// Two workers load a dataset each, and then verify it in two runs, the second of which depends on the
+// writes of the first.
+func TestBenchReusesDatasetsAndMergesWorkers(t *testing.T) {
+	cluster := startCluster(t, devcluster.Options{})
+	runner, directory := cluster.newRunner(), t.TempDir()
+	mergeArgs := []string{"bench", "merge"}
+	var expectedCheckCount int64
+	for workerIndex, zone := range devcluster.Zones[:2] {
+		index := strconv.Itoa(workerIndex)
+		buildArgs := func(commandLine string) []string {
+			return append(strings.Fields(commandLine), "--config", cluster.ClientConfigFile(), "--timeout", testTimeout.String(),
+				"--state-file", filepath.Join(directory, index), "--worker-index", index, "--worker-count", "2", "--zone", zone)
+		}
+		runner.runText(exitSuccess, buildArgs("bench load --tokens 3000")...)
+		var report benchmark.Report
+		for _, protocol := range []string{"client", "grpc"} {
+			runner.decodeJSON(&report, exitSuccess, buildArgs("bench check --duration 1s --protocol "+protocol+smallLoadFlags)...)
+			requireVerifiedTraffic(t, &report)
+		}
+		encoded, err := json.Marshal(&report)
+		require.NoError(t, err)
+		mergeArgs = append(mergeArgs, writeTemporaryFile(t, string(encoded)))
+		expectedCheckCount += report.CheckCount
+	}
+	var merged benchmark.Report
+	runner.decodeJSON(&merged, exitSuccess, mergeArgs...)
+	require.Equal(t, expectedCheckCount, merged.CheckCount)
+	require.Equal(t, 3000, merged.TokenCount)
+}
+
+func TestBenchVerifiesAnswersWhileAZoneIsIsolated(t *testing.T) {
+	acquireClusterSlot(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var report benchmark.Report
+	commandLine := "bench check --tokens 3000 --shards 3 --no-vault --duration 4s --fault isolate-zone --fault-at 1s" + smallLoadFlags
+	commandRunner{t: t, ctx: ctx}.decodeJSON(&report, exitSuccess, strings.Fields(commandLine)...)
+	requireVerifiedTraffic(t, &report)
+	require.Equal(t, []string{"c1"}, report.Fault.FailedGateways)
+	require.NotNil(t, report.Fault.MinorityFirstRefusal)
+}
