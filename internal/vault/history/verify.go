@@ -41,11 +41,9 @@ func (a *Archive) Verify(ctx context.Context) ([]Verification, error) {
 // VerifyOffline checks an object store without writing anything. It uses Copy, Store, Keys and OwnsShard of
 // options. If Directory is set, its checkpoints also reveal the removal of a chain's newest manifests.
 func VerifyOffline(ctx context.Context, options Options) ([]Verification, error) {
-	shards, err := listShards(ctx, options)
+	shards, err := listExpectedShards(ctx, options)
 	if err != nil {
 		return nil, err
-	} else if len(shards) == 0 {
-		return nil, fmt.Errorf("verify: the object store has no history of copy=%s", options.Copy)
 	}
 	return verifyShards(ctx, len(shards), func(ctx context.Context, index int) (Verification, error) {
 		tail, err := options.findChainTail(ctx, shards[index])
@@ -59,6 +57,26 @@ func VerifyOffline(ctx context.Context, options Options) ([]Verification, error)
 		}}
 		return audit.verifyChain(ctx, tail.getLastNumber())
 	})
+}
+
+// listExpectedShards includes the owned shards of which nothing is left, by the shard count in any valid manifest.
+func listExpectedShards(ctx context.Context, options Options) ([]uint32, error) {
+	stored, err := listShards(ctx, options)
+	if err != nil || len(stored) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("verify: the object store has no history of copy=%s", options.Copy))
+	}
+	for _, number := range stored {
+		if tail, err := options.findChainTail(ctx, number); err == nil {
+			var expected []uint32
+			for shard := range tail.newest.GetState().GetShardCount() {
+				if options.ownsShard(shard) {
+					expected = append(expected, shard)
+				}
+			}
+			return expected, nil
+		}
+	}
+	return stored, nil
 }
 
 func verifyShards(ctx context.Context, shardCount int, verify func(ctx context.Context, index int) (Verification, error)) ([]Verification, error) {

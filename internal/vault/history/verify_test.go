@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/keyring"
 	"github.com/tessaly/registry/internal/vault/segment"
 )
@@ -98,6 +99,16 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 		}
 	}
 	require.Empty(t, f.verifyOffline().Damage)
+}
+
+func TestOfflineVerificationDetectsAMissingShard(t *testing.T) {
+	options := historytest.NewOptions(t)
+	historytest.OpenArchive(t, options, 2)
+	require.NoError(t, options.FS.RemoveAll("/objects/shard-0000"))
+	results, err := history.VerifyOffline(t.Context(), withDirectory(options, ""))
+	require.NoError(t, err)
+	require.Len(t, results[0].Damage, 1)
+	require.Empty(t, results[1].Damage)
 }
 
 func TestDamagedImageIsReplaced(t *testing.T) {

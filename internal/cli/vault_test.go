@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/pki/pkitest"
+	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
+	"github.com/tessaly/registry/internal/vault/ingest/feedtest"
+)
+
+// vaultFixture is a one-node vault, created by the command line, with a mock store that has one entry.
+type vaultFixture struct {
+	*testing.T
+	directory    vault.Directory
+	certificates *pkitest.Cluster
+}
+
+func newVaultFixture(t *testing.T) *vaultFixture {
+	listen := func() net.Listener {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		return listener
+	}
+	storeListener, grpcListener, httpListener := listen(), listen(), listen()
+	defer grpcListener.Close()
+	defer httpListener.Close()
+	live, err := pki.NewAuthority(historytest.ClusterID, pki.DomainLive)
+	require.NoError(t, err)
+	liveCAFile := filepath.Join(t.TempDir(), "ca.crt")
+	require.NoError(t, live.WriteCertificate(liveCAFile))
+
+	f := &vaultFixture{T: t, directory: vault.Directory(t.TempDir()), certificates: &pkitest.Cluster{ID: historytest.ClusterID, Live: live}}
+	initialize := fmt.Sprintf("init --dir %s --cluster-id %s --live-ca %s --store a=%s --node", f.directory, historytest.ClusterID, liveCAFile, storeListener.Addr())
+	f.run(exitUsage, "%s vault-a,%s", initialize, grpcListener.Addr())
+	f.run(exitSuccess, "%s vault-a,a,%s", initialize, grpcListener.Addr())
+	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	require.NoError(t, err)
+	node.Listen.HTTPAddress, node.FlushInterval.Duration, node.MinimumFreeSpace = httpListener.Addr().String(), 10*time.Millisecond, 0
+	require.NoError(t, config.Write(f.directory.NodeConfigFile("vault-a"), node))
+
+	f.certificates.Vault, err = pki.LoadAuthority(f.directory.CAFile(), f.directory.CAKeyFile())
+	require.NoError(t, err)
+	cluster := feedtest.NewCluster(1)
+	cluster.Addresses["a"] = storeListener.Addr().String()
+	cluster.UseLog(0, func(log *historytest.Log) { log.Add(&logentry.Entry{CommitTime: time.Now().UnixNano()}) })
+	cluster.Serve(t, f.certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "a"}), storeListener)
+	return f
+}
+
+// execute runs a vault subcommand with the node's configuration and the operator's profile.
+func (f *vaultFixture) execute(ctx context.Context, commandLine string) (exitCode int, stdout string) {
+	var output bytes.Buffer
+	args := []string{"vault", "--config", f.directory.NodeConfigFile("vault-a"), "--vault-config", f.directory.ProfileFile()}
+	return Run(ctx, append(args, strings.Fields(commandLine)...), strings.NewReader(""), &output, io.Discard), output.String()
+}
+
+func (f *vaultFixture) run(expectedCode int, format string, args ...any) (document map[string]any) {
+	f.Helper()
+	exitCode, stdout := f.execute(f.Context(), fmt.Sprintf(format+" --json", args...))
+	require.Equal(f, expectedCode, exitCode, stdout)
+	require.NoError(f, json.Unmarshal([]byte(stdout), &document))
+	return document
+}
+
+// serve returns once the node has archived the entry.
+func (f *vaultFixture) serve() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan int, 1)
+	go func() {
+		exitCode, _ := f.execute(ctx, "serve")
+		done <- exitCode
+	}()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.Equal(f, exitSuccess, <-done)
+	})
+	f.Cleanup(stop)
+	require.Eventually(f, func() bool {
+		_, stdout := f.execute(ctx, "status")
+		return strings.Contains(stdout, "restorable:")
+	}, time.Minute, 20*time.Millisecond)
+	return stop
+}
+
+func TestVaultStatusAndPolicyCommands(t *testing.T) {
+	f := newVaultFixture(t)
+	f.run(exitUnavailable, "status")
+	f.serve()
+	status := f.run(exitSuccess, "status")
+	require.IsType(t, "", status["archived_through"])
+	require.IsType(t, 0.0, status["lag_seconds"])
+	require.IsType(t, []any{}, status["gaps"])
+
+	f.run(exitUsage, "status --copy b")
+	f.run(exitUsage, "retention extend --days 30")
+	f.run(exitSuccess, "retention extend --days 30 --yes")
+	f.run(exitFailure, "retention extend --days 29 --yes")
+	f.run(exitSuccess, "hold add first")
+	f.run(exitSuccess, "hold add second")
+	f.run(exitSuccess, "hold release first --yes")
+	f.run(exitSuccess, "clock confirm --yes")
+	f.run(exitFailure, "epoch open --shard 1 --yes")
+	shard := f.run(exitSuccess, "status")["shards"].([]any)[0].(map[string]any)
+	require.EqualValues(t, 30, shard["retention_days"])
+	require.Equal(t, []any{"second"}, shard["legal_holds"])
+
+	profile, err := config.LoadProfile(f.directory.ProfileFile())
+	require.NoError(t, err)
+	f.run(exitSuccess, "certificate issue second --dir %s --certificate-file %s --key-file %s", f.directory, profile.CertificateFile, profile.KeyFile)
+	f.run(exitSuccess, "status")
+	files := f.certificates.IssueFiles(t, pki.Identity{Role: pki.RoleOperator, Name: "live"})
+	profile.CertificateFile, profile.KeyFile = files.CertificateFile, files.KeyFile
+	require.NoError(t, config.Write(f.directory.ProfileFile(), profile))
+	f.run(exitDenied, "status")
+}
+
+func TestVaultVerifyAndKeyCommands(t *testing.T) {
+	f := newVaultFixture(t)
+	f.serve()()
+	escrowFile := filepath.Join(t.TempDir(), "escrow.json")
+	exported := f.run(exitSuccess, "key export %s", escrowFile)
+	f.run(exitFailure, "key export %s", escrowFile)
+	require.NotEqual(t, exported["signing_key_id"], f.run(exitSuccess, "key rotate")["signing_key_id"])
+	require.Equal(t, true, f.run(exitSuccess, "verify --offline")["intact"])
+
+	f.serve()
+	f.run(exitSuccess, "verify")
+	segments, err := filepath.Glob(filepath.Join(f.directory.NodeDirectory("vault-a"), "data", "objects", "*", "segments", "*", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(segments[0], 600))
+	require.Equal(t, false, f.run(exitFailure, "verify --offline")["intact"])
+	f.run(exitFailure, "verify")
+	f.run(exitSuccess, "verify")
+}
