@@ -69,6 +69,7 @@ type effect struct {
 func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest) (Outcome, error) {
 	environment.Limits = environment.Limits.withDefaults()
 	e := &evaluator{transaction: transaction{reader: reader}, Environment: environment, access: NewAccess(request.GetPrincipal())}
+	e.reserveMutations(len(request.GetOperations()))
 	var outcome Outcome
 	// A principal that can write nothing is refused the same way each time, and gets no request row.
 	if request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)) {

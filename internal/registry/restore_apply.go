@@ -52,6 +52,7 @@ func ApplyRestoreSteps(reader Reader, environment Environment, request *nodepb.A
 	for len(steps) > 0 && !isAfterCursor(steps[0], job) {
 		steps = steps[1:]
 	}
+	r.reserveMutations(len(steps))
 	if job.GetReport() == nil {
 		job.Report = new(tessalyv1.RestoreReport)
 	}

@@ -241,6 +241,20 @@ func TestSweepPausesInsideTheRangeAndSparesARestoredAccount(t *testing.T) {
 	require.Equal(t, stateActive, f.getToken(id).GetState())
 }
 
+func TestTokenAtTheWatermarkIsNotRecreatedBeforeItsMarkerIsSwept(t *testing.T) {
+	f := newFixture(t)
+	f.sweep()
+	f.write(createAccount("a"))
+	id := f.issue("a", time.Hour)
+	target := maps.Clone(f.Rows)
+	f.write(deleteToken(id))
+	f.advanceTime(3 * time.Hour)
+	f.stepSweep()
+	require.Equal(t, 1, f.Rows.Count(logentry.KindTokenMarker))
+	f.openJob(operator, "job", nil)
+	requireReport(t, &tessalyv1.RestoreReport{TokensSkipped: 1}, f.completeJob("job", target))
+}
+
 func TestStepsCannotReachBeyondTheJob(t *testing.T) {
 	f := newFixture(t)
 	f.write(createAccount("a"), createAccount("b"))

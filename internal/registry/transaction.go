@@ -23,9 +23,6 @@ type rowMessage interface {
 	UnmarshalVT(value []byte) error
 }
 
-// mutationBlockSize is the number of mutations that share one allocation.
-const mutationBlockSize = 4
-
 // transaction collects the mutations of one entry, and reads rows as if they were applied.
 //
 // The first read or decoding failure is kept in err, and the row counts as absent. So the rules need no
@@ -44,6 +41,12 @@ type transaction struct {
 	areFencesLoaded bool
 }
 
+// reserveMutations sizes the transaction's storage for the usual result of a number of operations or
+// restore steps: two rows each, and one row for the request or job.
+func (t *transaction) reserveMutations(operationCount int) {
+	t.mutations = make([]*logentry.Mutation, 0, 2*operationCount+1)
+}
+
 func (t *transaction) recordError(err error) {
 	if t.err == nil {
 		t.err = err
@@ -53,7 +56,7 @@ func (t *transaction) recordError(err error) {
 func (t *transaction) getValue(key []byte) ([]byte, bool) {
 	for _, mutation := range t.mutations[t.indexedCount:] {
 		if t.written == nil {
-			t.written = make(map[string]*logentry.Mutation)
+			t.written = make(map[string]*logentry.Mutation, cap(t.mutations))
 		}
 		t.written[string(mutation.GetKey())] = mutation
 	}
@@ -98,7 +101,7 @@ func (t *transaction) scanRows(start, end []byte, visit func(key, value []byte) 
 
 func (t *transaction) addMutation(mutationType logentry.MutationType, key, value []byte) *logentry.Mutation {
 	if len(t.block) == 0 {
-		t.block = make([]logentry.Mutation, max(mutationBlockSize, len(t.mutations)))
+		t.block = make([]logentry.Mutation, max(cap(t.mutations)-len(t.mutations), len(t.mutations), 1))
 	}
 	mutation := &t.block[0]
 	mutation.Type, mutation.Key, mutation.Value = mutationType, key, value
