@@ -3,6 +3,7 @@ package logentry_test
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,7 +52,7 @@ func TestKeyFormatVectors(t *testing.T) {
 		parsed, err := logentry.ParseKey(encodeKey(key))
 		require.NoError(t, err)
 		require.Equal(t, key, parsed)
-		require.Equal(t, strings.Contains("06 07 10 11", expected[:2]), key.Kind.IsRestorable(), expected)
+		require.Equal(t, slices.Contains([]string{"06", "07", "10", "11"}, expected[:2]), key.Kind.IsRestorable(), expected)
 	}
 	for expected, key := range map[string][]byte{
 		"01":                     logentry.SingletonKey(logentry.KindWatermark),
