@@ -3,8 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"net"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,15 +18,19 @@ func newVaultInitCommand(app *application) *cobra.Command {
 	var nodes []string
 	var stores map[string]string
 	command := &cobra.Command{
-		Use:   "init --dir DIR --cluster-id ID --node NAME,ZONE,HOST:PORT... --store NAME=HOST:PORT...",
+		Use:   "init --dir DIR --cluster-id ID --node DESCRIPTION... --store NAME=HOST:PORT...",
 		Short: "Create the vault's CA, keys and configuration files",
 		Long: `Write a new vault CA, a keyring for each copy, a directory for each node, and the first vault operator's
-profile. The nodes of one zone form one copy. A node serves gRPC on PORT, and probes and metrics on PORT+1.
+profile. The nodes of one zone form one copy.
+
+A node is described as name=NAME,zone=ZONE,host=HOST, optionally followed by port=PORT (default 7400). It serves
+gRPC on PORT, and probes and metrics on PORT+1.
 
 Run this where no operator of the live cluster has access. Give the stores only DIR/vault-ca.crt.`,
-		Example: `  tessaly vault init --dir vault --cluster-id "$CLUSTER_ID" --live-ca cluster/ca.crt \
-    --node vault-a,a,10.0.1.9:7500 --node vault-b,b,10.0.2.9:7500 --node vault-c,c,10.0.3.9:7500 \
-    --store a1=10.0.1.1:7400 --store b1=10.0.2.1:7400 --store c1=10.0.3.1:7400`,
+		Example: `  tessaly vault init --dir vault --cluster-id "$CLUSTER_ID" --live-ca prod/ca.crt \
+    --node name=vault-a,zone=a,host=10.0.1.9 --node name=vault-b,zone=b,host=10.0.2.9 \
+    --node name=vault-c,zone=c,host=10.0.3.9 \
+    --store a1=10.0.1.1:7402 --store b1=10.0.2.1:7402 --store c1=10.0.3.1:7402`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {
 			if deployment.Nodes, err = parseVaultNodes(nodes, stores); err != nil {
@@ -48,7 +50,7 @@ Run this where no operator of the live cluster has access. Give the stores only 
 	flags.StringVar(&directory, "dir", "", "output `directory`")
 	flags.StringVar(&deployment.ClusterID, "cluster-id", "", "the `ID` of the live cluster")
 	flags.StringVar(&deployment.LiveCAFile, "live-ca", "", "the live CA's certificate `file`; without it, copy that file to each node as live-ca.crt")
-	flags.StringArrayVar(&nodes, "node", nil, "a vault node as `NAME,ZONE,HOST:PORT`; repeatable")
+	flags.StringArrayVar(&nodes, "node", nil, "`description` of one vault node; repeatable")
 	flags.StringToStringVar(&stores, "store", nil, "a store and its node address as `NAME=HOST:PORT`; repeatable")
 	requireVaultFlags(command, "dir", "cluster-id", "node", "store")
 	return command
@@ -57,15 +59,14 @@ Run this where no operator of the live cluster has access. Give the stores only 
 func parseVaultNodes(descriptions []string, stores map[string]string) ([]vault.Config, error) {
 	members, nodes := make([]vault.Member, len(descriptions)), make([]vault.Config, len(descriptions))
 	for index, description := range descriptions {
-		parts := strings.Split(description, ",")
-		host, portText, _ := net.SplitHostPort(parts[len(parts)-1])
-		port, err := strconv.Atoi(portText)
-		if len(parts) != 3 || err != nil {
-			return nil, newUsageError("--node=%q, expected NAME,ZONE,HOST:PORT", description)
+		described, err := new(nodeFlags).parseNode(description)
+		if err != nil || strings.Contains(description, "roles=") {
+			return nil, newUsageError("--node=%q, expected name=NAME,zone=ZONE,host=HOST and optionally port=PORT", description)
 		}
-		members[index], nodes[index] = vault.Member{Name: parts[0], Zone: parts[1], Address: parts[2]}, vault.DefaultConfig()
-		nodes[index].Name, nodes[index].Nodes, nodes[index].Stores = parts[0], members, stores
-		nodes[index].Listen = vault.Listen{GRPCAddress: parts[2], HTTPAddress: net.JoinHostPort(host, strconv.Itoa(port+1))}
+		members[index] = vault.Member{Name: described.Name, Zone: described.Zone, Address: described.AdvertisedAddresses().GRPCAddress}
+		nodes[index] = vault.DefaultConfig()
+		nodes[index].Name, nodes[index].Nodes, nodes[index].Stores = described.Name, members, stores
+		nodes[index].Listen = vault.Listen{GRPCAddress: described.Listen.GRPCAddress, HTTPAddress: described.Listen.HTTPAddress}
 	}
 	for index := range nodes {
 		if err := nodes[index].Validate(); err != nil {

@@ -48,8 +48,8 @@ func newVaultFixture(t *testing.T) *vaultFixture {
 
 	f := &vaultFixture{T: t, directory: vault.Directory(t.TempDir()), certificates: &pkitest.Cluster{ID: historytest.ClusterID, Live: live}}
 	initialize := fmt.Sprintf("init --dir %s --cluster-id %s --live-ca %s --store a=%s --node", f.directory, historytest.ClusterID, liveCAFile, storeListener.Addr())
-	f.run(exitUsage, "%s vault-a,%s", initialize, grpcListener.Addr())
-	f.run(exitSuccess, "%s vault-a,a,%s", initialize, grpcListener.Addr())
+	f.run(exitUsage, "%s name=vault-a,zone=a", initialize)
+	f.run(exitSuccess, "%s name=vault-a,zone=a,host=127.0.0.1,port=%d", initialize, grpcListener.Addr().(*net.TCPAddr).Port)
 	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
 	require.NoError(t, err)
 	node.Listen.HTTPAddress, node.FlushInterval.Duration, node.MinimumFreeSpace = httpListener.Addr().String(), 10*time.Millisecond, 0

@@ -3,23 +3,102 @@ package vault
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
 
-// Storage selects the object store.
+// maxIdleS3Connections keeps the connections of a restore's parallel reads open.
+const maxIdleS3Connections = 256
+
+// Storage selects the object store: S3 if it is set, and otherwise a directory.
 type Storage struct {
 	// Directory defaults to "objects" in the data directory. On the data directory's file system, segments are
 	// linked into it instead of copied.
-	Directory string `toml:"directory,omitempty" config:"path"`
+	Directory string    `toml:"directory,omitempty" config:"path"`
+	S3        S3Storage `toml:"s3,omitempty"`
 }
 
-func (s *Storage) validate() error { return nil }
+// S3Storage names a bucket that has Object Lock. A copy's keys are PREFIX/ZONE/NAME.
+type S3Storage struct {
+	// Endpoint is an https URL, or an http URL with a loopback address.
+	Endpoint string `toml:"endpoint,omitempty"`
+	Region   string `toml:"region,omitempty"`
+	Bucket   string `toml:"bucket,omitempty"`
+	Prefix   string `toml:"prefix,omitempty"`
+	// CredentialsFile is an AWS shared credentials file with a [default] profile. It is the only source of
+	// credentials, so the vault never inherits those of its machine.
+	CredentialsFile string `toml:"credentials_file,omitempty" config:"path"`
+	// CAFile replaces the system's CAs.
+	CAFile string `toml:"ca_file,omitempty" config:"path"`
+}
+
+func (s *Storage) validate() error {
+	switch {
+	case s.S3 == S3Storage{}:
+		return nil
+	case s.Directory != "":
+		return errors.New("storage.directory and storage.s3 are both set, expected one")
+	case s.S3.Region == "" || s.S3.Bucket == "" || s.S3.CredentialsFile == "":
+		return errors.New("storage.s3.region, storage.s3.bucket and storage.s3.credentials_file must not be empty")
+	}
+	_, err := s.S3.parseEndpoint()
+	return err
+}
+
+// parseEndpoint omits the value from its error, because a URL can hold a password.
+func (s *S3Storage) parseEndpoint() (*url.URL, error) {
+	endpoint, err := url.Parse(s.Endpoint)
+	if err != nil || endpoint.Host == "" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" ||
+		endpoint.Scheme != "https" && (endpoint.Scheme != "http" || !net.ParseIP(endpoint.Hostname()).IsLoopback()) {
+		return nil, errors.New("storage.s3.endpoint is not https://HOST[:PORT], or http:// with a loopback address")
+	}
+	return endpoint, nil
+}
 
 // openObjectStore writes nothing, so that offline verification can use it.
-func (c *Config) openObjectStore(_ context.Context) (objectstore.Store, error) {
-	return objectstore.NewDirectory(vfs.Default, cmp.Or(c.Storage.Directory, filepath.Join(c.DataDirectory, "objects"))), nil
+func (c *Config) openObjectStore(ctx context.Context) (objectstore.Store, error) {
+	bucket := c.Storage.S3
+	if bucket == (S3Storage{}) {
+		return objectstore.NewDirectory(vfs.Default, cmp.Or(c.Storage.Directory, filepath.Join(c.DataDirectory, "objects"))), nil
+	}
+	client, err := bucket.createClient()
+	if err != nil {
+		return nil, fmt.Errorf("open storage.s3: %w", err)
+	}
+	return objectstore.NewS3(ctx, client, bucket.Bucket, strings.TrimPrefix(path.Join(bucket.Prefix, c.GetSelf().Zone), "/")+"/")
+}
+
+func (s *S3Storage) createClient() (*minio.Client, error) {
+	endpoint, err := s.parseEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	isSecure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxIdleS3Connections
+	if s.CAFile != "" && isSecure {
+		certificates, err := os.ReadFile(s.CAFile)
+		if transport.TLSClientConfig.RootCAs = x509.NewCertPool(); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("ca_file=%s: %w", s.CAFile, cmp.Or(err, errors.New("no PEM certificate")))
+		}
+	}
+	return minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.NewFileAWSCredentials(s.CredentialsFile, "default"), Secure: isSecure, Region: s.Region, Transport: transport,
+	})
 }

@@ -1,0 +1,195 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// S3 stores objects in a bucket under COMPLIANCE Object Lock, which binds every principal, root included.
+//
+// A lock protects a version, not a name: anyone with write access can add a newer version or a delete marker. So
+// every operation addresses a version, and ignores markers.
+type S3 struct {
+	client         minio.Core
+	bucket, prefix string
+}
+
+// NewS3 returns a store for the keys under prefix. It writes nothing, and fails unless the bucket has Object Lock.
+func NewS3(ctx context.Context, client *minio.Client, bucket, prefix string) (*S3, error) {
+	enabled, _, _, _, err := client.GetObjectLockConfig(ctx, bucket)
+	if err != nil || enabled != "Enabled" {
+		return nil, fmt.Errorf("open bucket=%s, which must have Object Lock: %w", bucket, cmp.Or(err, errors.ErrUnsupported))
+	}
+	return &S3{client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
+}
+
+// Create implements Store.
+func (s *S3) Create(ctx context.Context, name string, source Source, retainUntil time.Time) (string, error) {
+	// If-None-Match alone would succeed after a delete marker.
+	if _, _, err := s.Stat(ctx, Object{Name: name}); !errors.Is(err, ErrNotFound) {
+		return "", fmt.Errorf("create object: name=%s: %w", name, cmp.Or(err, ErrExists))
+	}
+	file, err := source.FS.Open(source.Path)
+	if err != nil {
+		return "", fmt.Errorf("create object: name=%s: %w", name, err)
+	}
+	defer file.Close()
+	options := minio.PutObjectOptions{Mode: minio.Compliance, RetainUntilDate: roundUpToSecond(retainUntil), SendContentMd5: true, DisableMultipart: true}
+	options.SetMatchETagExcept("*")
+	upload, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, io.NewSectionReader(file, 0, source.Size), source.Size, options)
+	if err == nil && (upload.VersionID == "" || upload.VersionID == "null") {
+		err = errors.New("the bucket assigned no version ID")
+	}
+	if err != nil {
+		return "", fmt.Errorf("create object: name=%s: %w", name, mapS3Error(err))
+	}
+	return upload.VersionID, nil
+}
+
+// ReadAt implements Store.
+func (s *S3) ReadAt(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	object, err := s.resolveVersion(ctx, object)
+	if err != nil || len(buffer) == 0 {
+		return err
+	}
+	options := minio.GetObjectOptions{VersionID: object.Version}
+	if err = options.SetRange(offset, offset+int64(len(buffer))-1); err == nil {
+		err = s.readRange(ctx, object.Name, options, buffer)
+	}
+	if err != nil {
+		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), mapS3Error(err))
+	}
+	return nil
+}
+
+// readRange takes truncation from the declared length. A body that ends early is a failed connection, not damage.
+func (s *S3) readRange(ctx context.Context, name string, options minio.GetObjectOptions, buffer []byte) error {
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if info.Size >= 0 && info.Size < int64(len(buffer)) {
+		return ErrTruncated
+	}
+	_, err = io.ReadFull(body, buffer)
+	return err
+}
+
+// Stat implements Store.
+func (s *S3) Stat(ctx context.Context, object Object) (resolved Object, size int64, err error) {
+	// A name's versions are listed newest first, before any longer name.
+	for version := range s.listVersions(ctx, object.Name, "") {
+		if version.Err != nil {
+			return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, version.Err)
+		} else if version.Key != s.prefix+object.Name {
+			break
+		}
+		if !version.IsDeleteMarker && (object.Version == "" || object.Version == version.VersionID) {
+			resolved, size = Object{Name: object.Name, Version: version.VersionID}, version.Size
+		}
+	}
+	// A cancelled listing ends without an error, and must not look like a missing object.
+	if resolved.Name == "" || ctx.Err() != nil {
+		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, cmp.Or(ctx.Err(), ErrNotFound))
+	}
+	return resolved, size, nil
+}
+
+// List implements Store.
+func (s *S3) List(ctx context.Context, prefix, after string, visit func(name string) bool) error {
+	for version := range s.listVersions(ctx, prefix, after) {
+		if version.Err != nil {
+			return fmt.Errorf("list objects: prefix=%s: %w", prefix, version.Err)
+		}
+		if name := strings.TrimPrefix(version.Key, s.prefix); name > after && !version.IsDeleteMarker {
+			if after = name; !visit(name) {
+				break
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// ExtendLock implements Store.
+func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Time) error {
+	object, err := s.resolveVersion(ctx, object)
+	if err != nil {
+		return err
+	}
+	current, err := s.getLockTime(ctx, object)
+	if err == nil && current.Before(retainUntil) {
+		err = s.client.PutObjectRetention(ctx, s.bucket, s.prefix+object.Name, minio.PutObjectRetentionOptions{
+			Mode: new(minio.Compliance), RetainUntilDate: new(roundUpToSecond(retainUntil)), VersionID: object.Version,
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("extend lock: name=%s: %w", object.Name, mapS3Error(err))
+	}
+	return nil
+}
+
+// DeleteExpired implements Store.
+func (s *S3) DeleteExpired(ctx context.Context, object Object) error {
+	object, err := s.resolveVersion(ctx, object)
+	if err == nil {
+		err = mapS3Error(s.client.RemoveObject(ctx, s.bucket, s.prefix+object.Name, minio.RemoveObjectOptions{VersionID: object.Version}))
+	}
+	if err == nil || errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	// Servers report a lock with the same codes as a missing permission.
+	if lockTime, lockErr := s.getLockTime(ctx, object); lockErr == nil && lockTime.After(time.Now()) {
+		err = ErrLocked
+	}
+	return fmt.Errorf("delete object: name=%s: %w", object.Name, err)
+}
+
+func (s *S3) getLockTime(ctx context.Context, object Object) (time.Time, error) {
+	_, lockTime, err := s.client.GetObjectRetention(ctx, s.bucket, s.prefix+object.Name, object.Version)
+	if lockTime == nil {
+		return time.Time{}, err
+	}
+	return *lockTime, err
+}
+
+func (s *S3) resolveVersion(ctx context.Context, object Object) (_ Object, err error) {
+	if object.Version == "" {
+		object, _, err = s.Stat(ctx, object)
+	}
+	return object, err
+}
+
+func (s *S3) listVersions(ctx context.Context, prefix, after string) iter.Seq[minio.ObjectInfo] {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, WithVersions: true}
+	if after > prefix {
+		options.StartAfter = s.prefix + after
+	}
+	return s.client.ListObjectsIter(ctx, s.bucket, options)
+}
+
+func mapS3Error(err error) error {
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == "NoSuchKey" || response.Code == "NoSuchVersion":
+		return ErrNotFound
+	case response.StatusCode == http.StatusPreconditionFailed:
+		return ErrExists
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return ErrTruncated
+	default:
+		return err
+	}
+}
+
+func roundUpToSecond(instant time.Time) time.Time {
+	return instant.Add(time.Second - 1).Truncate(time.Second).UTC()
+}

@@ -1,0 +1,52 @@
+//go:build integration
+
+package vault_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/objectstore/objectstoretest"
+)
+
+// TestNodeRecoversFromABucketWithHiddenObjects lets the bucket's root overwrite and delete every key, and loses
+// the node's disk and the stores' log. The bucket and the keyring alone must suffice.
+func TestNodeRecoversFromABucketWithHiddenObjects(t *testing.T) {
+	server := objectstoretest.StartMinIO(t)
+	bucket := server.CreateBucket(t)
+	h := prepareHarness(t, testShardCount, "a1")
+	// The server refuses a lock that ends in its own past.
+	h.clock.Jump(time.Since(h.clock.Now()))
+	node := h.configs["a1"]
+	node.Storage.S3 = vault.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, Prefix: "vault", CredentialsFile: server.CredentialsFile}
+	require.NoError(t, node.Validate())
+	h.start("a1")
+	h.writeSegment(50, "a1")
+	h.writeSegment(50, "a1")
+	h.stops["a1"]()
+
+	objectCount := 0
+	for object := range server.Client.ListObjectsIter(t.Context(), bucket, minio.ListObjectsOptions{Prefix: "vault/a/", Recursive: true}) {
+		require.NoError(t, object.Err)
+		_, err := server.Client.PutObject(t.Context(), bucket, object.Key, strings.NewReader("forged"), 6, minio.PutObjectOptions{})
+		require.NoError(t, err)
+		if objectCount++; objectCount%3 != 0 {
+			require.NoError(t, server.Client.RemoveObject(t.Context(), bucket, object.Key, minio.RemoveObjectOptions{}))
+		}
+	}
+	require.GreaterOrEqual(t, objectCount, 5*testShardCount)
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	h.cluster.Truncate(0)
+
+	h.start("a1")
+	h.write(10)
+	require.Equal(t, h.getCommitTime(0, 1), h.waitUntilArchived("a1").GetShards()[0].GetRestorableIntervals()[0].GetStart().AsTime().UnixNano())
+	online, offline := h.countDamage("a1")
+	require.Zero(t, online+offline)
+}
