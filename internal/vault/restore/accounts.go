@@ -1,0 +1,112 @@
+package restore
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+// maxBufferedRows bounds the changed rows of one account that are held in memory. Those of a larger account
+// are scanned again for each stage of its steps.
+const maxBufferedRows = 8192
+
+// accountChanges is the changed rows of one name.
+type accountChanges struct {
+	name string
+	// row is the change of the account row, or nil.
+	row *rowChange
+	// rows holds the other changes, unless isTruncated is set.
+	rows        []*rowChange
+	isTruncated bool
+	// writers counts the writes to account and token rows. A write to a document also writes its owner's row.
+	writers []history.Writer
+	// target is the account row at the target time, or nil if the name had none.
+	target *logentry.AccountRow
+}
+
+// scanAccounts yields the selected accounts with changes, from the name start on.
+func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*accountChanges, error] {
+	return history.NewScan(func(emit func(*accountChanges) error) error {
+		var account *accountChanges
+		emitAccount := func() error {
+			if account == nil || c.principal != "" && account.findWriter(c.principal) < 0 {
+				return nil
+			}
+			if err := c.loadTarget(ctx, account); err != nil {
+				return err
+			}
+			return emit(account)
+		}
+		for change, err := range c.scan(ctx, c.names.Intersect(registry.NameRange{Start: start})) {
+			if err == nil && (account == nil || account.name != string(change.key.Name)) {
+				err, account = emitAccount(), &accountChanges{name: string(change.key.Name)}
+			}
+			if err != nil {
+				return err
+			}
+			account.addChange(change, c.maxBufferedRows)
+		}
+		return emitAccount()
+	})
+}
+
+func (a *accountChanges) addChange(change *rowChange, maxRows int) {
+	switch {
+	case change.key.Kind == logentry.KindAccount:
+		a.row = change
+	case a.isTruncated || len(a.rows) >= maxRows:
+		a.rows, a.isTruncated = nil, true
+	default:
+		a.rows = append(a.rows, change)
+	}
+	if isDocument(change.key.Kind) {
+		return
+	}
+	for _, writer := range change.writers {
+		if index := a.findWriter(writer.Principal); index >= 0 {
+			a.writers[index].WriteCount += writer.WriteCount
+		} else {
+			a.writers = append(a.writers, writer)
+		}
+	}
+}
+
+func (a *accountChanges) findWriter(principal string) int {
+	return slices.IndexFunc(a.writers, func(writer history.Writer) bool { return writer.Principal == principal })
+}
+
+func (c *comparison) loadTarget(ctx context.Context, account *accountChanges) (err error) {
+	row := new(logentry.AccountRow)
+	if account.row == nil {
+		err = c.readRow(ctx, logentry.NameKey(logentry.KindAccount, account.name), c.targetSequence, row)
+	} else if account.row.target != nil {
+		err = row.UnmarshalVT(account.row.target.Value)
+	}
+	if row.GetUid() != 0 {
+		account.target = row
+	}
+	return err
+}
+
+// scanKind yields the account's rows of one kind that differ, in key order.
+func (c *comparison) scanKind(ctx context.Context, account *accountChanges, kind logentry.Kind) iter.Seq2[*rowChange, error] {
+	return func(yield func(*rowChange, error) bool) {
+		visit := func(change *rowChange, err error) bool {
+			return err == nil && (change.key.Kind != kind || !change.differs) || yield(change, err)
+		}
+		if account.isTruncated {
+			// No name contains a byte below 2, so this range holds one name.
+			c.scan(ctx, registry.NameRange{Start: account.name, End: account.name + "\x01"})(visit)
+			return
+		}
+		for _, change := range account.rows {
+			if !visit(change, nil) {
+				return
+			}
+		}
+	}
+}

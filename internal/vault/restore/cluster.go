@@ -1,0 +1,125 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+const (
+	// leaderCallTimeout bounds one call to a shard's leader, with its retries.
+	leaderCallTimeout = 30 * time.Second
+	// jobCallTimeout bounds an operator's call on all shards. It is longer than an election, and shorter than
+	// the command's default timeout, so that the operator sees the cause.
+	jobCallTimeout = 6 * time.Second
+	minRetryDelay  = 10 * time.Millisecond
+	maxRetryDelay  = 500 * time.Millisecond
+	// maxParallelJobCalls bounds the shards that an operator's call reaches at once.
+	maxParallelJobCalls = 64
+)
+
+// Leader is the store that last reported to lead a shard.
+type Leader struct {
+	Client nodepb.RestoreApplyServiceClient
+	// Applied is its position at the time of that report.
+	Applied *logentry.Position
+}
+
+// FindLeaderFunc returns a shard's leader without blocking, or false if none is known.
+type FindLeaderFunc func(shard uint32) (Leader, bool)
+
+// jobMethod is a unary method of nodepb.RestoreApplyServiceClient.
+type jobMethod[Request any] func(nodepb.RestoreApplyServiceClient, context.Context, Request, ...grpc.CallOption) (*nodepb.RestoreJobsResponse, error)
+
+// getClient returns the client of the shard's leader, or an UNAVAILABLE error.
+func (find FindLeaderFunc) getClient(shard uint32) (nodepb.RestoreApplyServiceClient, error) {
+	leader, found := find(shard)
+	if !found {
+		return nil, status.Errorf(codes.Unavailable, "the vault reaches no leader of shard=%d", shard)
+	}
+	return leader.Client, nil
+}
+
+// callLeader repeats an idempotent call, with exponential backoff, while the leader is unreachable or pushes
+// back. It returns the job after the call, which is nil if the shard does not know it, also with a rejection.
+func callLeader[Request interface{ GetShard() uint32 }](ctx context.Context, find FindLeaderFunc, method jobMethod[Request], request Request) (*logentry.RestoreJobRow, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+	defer cancel()
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		var response *nodepb.RestoreJobsResponse
+		client, err := find.getClient(request.GetShard())
+		if err == nil {
+			response, err = method(client, ctx, request)
+		}
+		if err == nil {
+			var job *logentry.RestoreJobRow
+			if len(response.GetJobs()) > 0 {
+				job = response.GetJobs()[0]
+			}
+			return job, apierror.FromProto(response.GetError())
+		}
+		if code := status.Code(err); code != codes.Unavailable && code != codes.ResourceExhausted || sleep(ctx, delay) != nil {
+			return nil, err
+		}
+	}
+}
+
+func (find FindLeaderFunc) getJob(ctx context.Context, shard uint32, jobID string) (*logentry.RestoreJobRow, error) {
+	return callLeader(ctx, find, nodepb.RestoreApplyServiceClient.GetRestoreJobs, &nodepb.GetRestoreJobsRequest{Shard: shard, JobId: jobID})
+}
+
+// readPosition returns the current position of the shard's leader, by reading a range that holds no name.
+func (find FindLeaderFunc) readPosition(ctx context.Context, shard uint32) (*logentry.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	client, err := find.getClient(shard)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := client.ReadLiveRows(ctx, &nodepb.ReadLiveRowsRequest{Shard: shard, Kind: uint32(logentry.KindAccount), End: []byte{1}})
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := stream.Recv()
+	return chunk.GetPosition(), err
+}
+
+// collectJobs makes a call on every shard of the cluster, and returns the job rows by shard.
+func collectJobs(ctx context.Context, shardCount uint32, call func(context.Context, uint32) (*logentry.RestoreJobRow, error)) ([]*logentry.RestoreJobRow, error) {
+	ctx, cancel := context.WithTimeout(ctx, jobCallTimeout)
+	defer cancel()
+	jobs := make([]*logentry.RestoreJobRow, shardCount)
+	// One shard's failure does not stop the others, so a cancellation reaches as many as it can.
+	var group errgroup.Group
+	group.SetLimit(maxParallelJobCalls)
+	for shard := range shardCount {
+		group.Go(func() (err error) {
+			if jobs[shard], err = call(ctx, shard); err != nil {
+				return fmt.Errorf("shard=%d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return jobs, group.Wait()
+}
+
+// sleep returns ctx.Err() if ctx ends before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

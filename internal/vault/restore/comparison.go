@@ -1,0 +1,163 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+const (
+	// archiveTimeout is how long a restore waits for ingest to reach a position. A healthy shard has an entry
+	// every second, and the vault archives it within its flush interval.
+	archiveTimeout      = 3 * time.Second
+	archivePollInterval = 10 * time.Millisecond
+)
+
+// rowChange is a restorable row that was written after the target time, or differs from its state then.
+type rowChange struct {
+	key logentry.Key
+	// target is the row at the target time, or nil if it was absent.
+	target *history.Version
+	isLive bool
+	// liveValue is meaningful for accounts only.
+	liveValue []byte
+	differs   bool
+	// writers is empty if the change was found by reading the live rows.
+	writers []history.Writer
+}
+
+// changeScanner yields the changes of a range by name, then kind, then key.
+type changeScanner func(ctx context.Context, names registry.NameRange) iter.Seq2[*rowChange, error]
+
+// comparison is one shard's range at the target time, against a later state.
+type comparison struct {
+	shard *history.Shard
+	names registry.NameRange
+	// principal, unless empty, selects the accounts that it has written.
+	principal      string
+	targetSequence uint64
+	// watermark is the newest archived one. The live cluster would skip the tokens that it has passed.
+	watermark token.Expiry
+	scan      changeScanner
+	// usesLiveRows is false if history alone provides the changes.
+	usesLiveRows bool
+	// maxBufferedRows bounds the rows of one account that are held in memory.
+	maxBufferedRows int
+}
+
+// newComparison resolves the target time on a shard. The caller must then select the later state. The error
+// wraps history.ErrNotCovered if the history does not cover that time.
+func newComparison(ctx context.Context, shard *history.Shard, specification *tessalyv1.RestoreSpecification) (*comparison, error) {
+	names, err := registry.ValidateRestoreSpecification(specification)
+	if err != nil {
+		return nil, err
+	}
+	// A time beyond the range of UnixNano must not wrap around into the history.
+	target := specification.GetTargetTime().AsTime()
+	if !time.Unix(0, target.UnixNano()).Equal(target) {
+		return nil, fmt.Errorf("%w: time=%s", history.ErrNotCovered, target.Format(time.RFC3339))
+	}
+	waitForHead(ctx, shard, func(head *logentry.Position) bool { return head.GetCommitTime() >= target.UnixNano() })
+	c := &comparison{shard: shard, names: names, principal: specification.GetChangedByPrincipal(), maxBufferedRows: maxBufferedRows}
+	if c.targetSequence, err = shard.ResolveTime(target.UnixNano()); err != nil {
+		return nil, err
+	}
+	var watermark logentry.WatermarkRow
+	if err := c.readRow(ctx, logentry.SingletonKey(logentry.KindWatermark), c.getLastSequence(), &watermark); err != nil {
+		return nil, err
+	}
+	c.watermark = token.Expiry(watermark.GetExpiry())
+	return c, nil
+}
+
+// waitForHead waits, for at most archiveTimeout, until the shard's newest archived position is sufficient.
+func waitForHead(ctx context.Context, shard *history.Shard, isSufficient func(*logentry.Position) bool) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	for !isSufficient(shard.GetHead()) {
+		if sleep(ctx, archivePollInterval) != nil {
+			return
+		}
+	}
+}
+
+// getLastSequence returns the newest sequence at which the state is known.
+func (c *comparison) getLastSequence() uint64 {
+	last := c.targetSequence
+	for _, interval := range c.shard.ListIntervals() {
+		last = max(last, interval.LastSequence)
+	}
+	return last
+}
+
+// readRow decodes the archived row at sequence, and leaves row as it is if there is none.
+func (c *comparison) readRow(ctx context.Context, key []byte, sequence uint64, row interface{ UnmarshalVT([]byte) error }) error {
+	version, found, err := c.shard.GetVersion(ctx, key, sequence)
+	if found {
+		err = row.UnmarshalVT(version.Value)
+	}
+	if err != nil {
+		return fmt.Errorf("read row: key=%x sequence=%d: %w", key, sequence, err)
+	}
+	return nil
+}
+
+// hasEntriesThrough reports whether the vault has every entry from the target time through sequence.
+func (c *comparison) hasEntriesThrough(sequence uint64) bool {
+	return slices.ContainsFunc(c.shard.ListIntervals(), func(interval history.Interval) bool {
+		return interval.FirstSequence <= c.targetSequence && sequence <= interval.LastSequence
+	})
+}
+
+// selectState selects the state at sequence from history. If the vault does not have it in time, it selects the
+// live rows at or after sequence, which costs a scan of the whole range on both sides.
+func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, sequence uint64) error {
+	if sequence < c.targetSequence {
+		return errors.New("the live cluster is behind the archived state at the target time")
+	}
+	waitForHead(ctx, c.shard, func(head *logentry.Position) bool { return head.GetSequence() >= sequence })
+	if c.principal != "" && !c.hasEntriesThrough(sequence) {
+		return newPreconditionError(
+			"changed_by_principal=%q requires every entry after the target time, but the vault lacks some of sequences %d to %d on shard=%d; wait for the backfill, or restore without that filter",
+			c.principal, c.targetSequence+1, sequence, c.shard.GetNumber())
+	}
+	if c.usesLiveRows = !c.shard.IsRestorable(sequence); c.usesLiveRows {
+		c.scan = (&liveComparer{shard: c.shard, find: find, targetSequence: c.targetSequence, minimumSequence: sequence}).scanChanges
+	} else {
+		c.scan = newHistoryScanner(c.shard, c.targetSequence, sequence)
+	}
+	return nil
+}
+
+func newHistoryScanner(shard *history.Shard, from, to uint64) changeScanner {
+	return func(ctx context.Context, names registry.NameRange) iter.Seq2[*rowChange, error] {
+		return func(yield func(*rowChange, error) bool) {
+			for change, err := range shard.ScanChanges(ctx, convertNameRange(names), from, to) {
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				row := &rowChange{target: change.Before, isLive: change.After != nil, differs: !change.IsIdentical(), writers: change.Writers}
+				if row.isLive {
+					row.liveValue = change.After.Value
+				}
+				if row.key, err = logentry.ParseKey(change.Key); !yield(row, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+func convertNameRange(names registry.NameRange) history.NameRange {
+	return history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}
+}

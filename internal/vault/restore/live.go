@@ -1,0 +1,158 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+var restorableKinds = [...]logentry.Kind{logentry.KindAccount, logentry.KindToken, logentry.KindAccountDocument, logentry.KindTokenDocument}
+
+// liveComparer finds changes without any history after the target time, by merging the state at that time with
+// the live rows. Documents are compared by digest, so neither side transfers one.
+type liveComparer struct {
+	shard                           *history.Shard
+	find                            FindLeaderFunc
+	targetSequence, minimumSequence uint64
+}
+
+// liveStream is the live rows of one kind. row is the current one, and nil at the end.
+type liveStream struct {
+	stream  nodepb.RestoreApplyService_ReadLiveRowsClient
+	pending []*logentry.Row
+	row     *logentry.Row
+	key     logentry.Key
+}
+
+// liveRows merges the streams of all restorable kinds.
+type liveRows []*liveStream
+
+// compareKeys is the order of a changeScanner.
+func compareKeys(left, right *logentry.Key) int {
+	return cmp.Or(bytes.Compare(left.Name, right.Name), cmp.Compare(left.Kind, right.Kind), compareOwnedKeys(left, right))
+}
+
+// compareOwnedKeys orders the rows of one name, ignoring their kind.
+func compareOwnedKeys(left, right *logentry.Key) int {
+	return cmp.Or(cmp.Compare(left.UID, right.UID), bytes.Compare(left.TokenID[:], right.TokenID[:]))
+}
+
+func isDocument(kind logentry.Kind) bool {
+	return kind == logentry.KindAccountDocument || kind == logentry.KindTokenDocument
+}
+
+// scanChanges is a changeScanner.
+func (l *liveComparer) scanChanges(ctx context.Context, names registry.NameRange) iter.Seq2[*rowChange, error] {
+	return history.NewScan(func(emit func(*rowChange) error) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		rows, err := l.openRows(ctx, names)
+		if err != nil {
+			return err
+		}
+		for version, err := range l.shard.ScanState(ctx, convertNameRange(names), l.targetSequence) {
+			if err == nil {
+				err = rows.compareVersion(version, emit)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return rows.emitRowsBefore(nil, emit)
+	})
+}
+
+func (l *liveComparer) openRows(ctx context.Context, names registry.NameRange) (liveRows, error) {
+	client, err := l.find.getClient(l.shard.GetNumber())
+	if err != nil {
+		return nil, err
+	}
+	rows := make(liveRows, len(restorableKinds))
+	for index, kind := range restorableKinds {
+		rows[index] = new(liveStream)
+		rows[index].stream, err = client.ReadLiveRows(ctx, &nodepb.ReadLiveRowsRequest{
+			Shard: l.shard.GetNumber(), Kind: uint32(kind), Start: []byte(names.Start), End: []byte(names.End), MinimumSequence: l.minimumSequence,
+		})
+		if err == nil {
+			err = rows[index].advance()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+func (s *liveStream) advance() (err error) {
+	for len(s.pending) == 0 {
+		chunk, err := s.stream.Recv()
+		if errors.Is(err, io.EOF) {
+			s.row = nil
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read live rows: %w", err)
+		}
+		s.pending = chunk.GetRows()
+	}
+	s.row, s.pending = s.pending[0], s.pending[1:]
+	s.key, err = logentry.ParseKey(s.row.GetKey())
+	return err
+}
+
+// findFirst returns the stream with the lowest current row, or nil if all have ended.
+func (r liveRows) findFirst() (first *liveStream) {
+	for _, stream := range r {
+		if stream.row != nil && (first == nil || compareKeys(&stream.key, &first.key) < 0) {
+			first = stream
+		}
+	}
+	return first
+}
+
+// emitRowsBefore emits the live rows below bound, or all if it is nil, as absent at the target time.
+func (r liveRows) emitRowsBefore(bound *logentry.Key, emit func(*rowChange) error) error {
+	for first := r.findFirst(); first != nil && (bound == nil || compareKeys(&first.key, bound) < 0); first = r.findFirst() {
+		if err := emit(&rowChange{key: first.key, isLive: true, liveValue: first.row.GetValue(), differs: true}); err != nil {
+			return err
+		}
+		if err := first.advance(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareVersion emits the changes up to and including a row of the target time.
+func (r liveRows) compareVersion(version *history.Version, emit func(*rowChange) error) error {
+	key, err := logentry.ParseKey(version.Key)
+	if err != nil {
+		return err
+	}
+	if err := r.emitRowsBefore(&key, emit); err != nil {
+		return err
+	}
+	first := r.findFirst()
+	if first == nil || compareKeys(&first.key, &key) > 0 {
+		return emit(&rowChange{key: key, target: version, differs: true})
+	}
+	expected := version.Value
+	if isDocument(key.Kind) {
+		digest := version.GetDigest()
+		expected = digest[:]
+	}
+	if !bytes.Equal(first.row.GetValue(), expected) {
+		if err := emit(&rowChange{key: key, target: version, isLive: true, liveValue: first.row.GetValue(), differs: true}); err != nil {
+			return err
+		}
+	}
+	return first.advance()
+}

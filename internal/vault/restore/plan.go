@@ -1,0 +1,206 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+// otherPrincipals sums the undone writes of the principals beyond registry.MaxReportEntries.
+const otherPrincipals = "(others)"
+
+var revocationKinds = [...]logentry.Kind{
+	logentry.KindPrefixRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation, logentry.KindTokenRevocation,
+}
+
+// PlanRestore counts what a restore would change on this node's shards. It reads no document. The error wraps
+// history.ErrNotCovered if the history of a shard does not cover the target time.
+func (m *Manager) PlanRestore(ctx context.Context, specification *tessalyv1.RestoreSpecification) (*vaultv1.RestorePlan, error) {
+	if _, err := m.getShardCount(); err != nil {
+		return nil, err
+	}
+	shards := m.options.Archive.ListShards()
+	plans := make([]*vaultv1.RestorePlan, len(shards))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShards)
+	for index, shard := range shards {
+		group.Go(func() (err error) {
+			plans[index], err = m.planShard(ctx, shard, specification)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return MergePlans(plans), nil
+}
+
+func (m *Manager) planShard(ctx context.Context, shard *history.Shard, specification *tessalyv1.RestoreSpecification) (*vaultv1.RestorePlan, error) {
+	c, err := newComparison(ctx, shard, specification)
+	if err != nil {
+		return nil, err
+	}
+	plan, sequence := newPlan(), c.getLastSequence()
+	if position, err := m.options.FindLeader.readPosition(ctx, shard.GetNumber()); err == nil {
+		sequence = max(sequence, position.GetSequence())
+	} else {
+		plan.StaleSince = timestamppb.New(time.Unix(0, shard.GetHead().GetCommitTime()))
+	}
+	if err := c.selectState(ctx, m.options.FindLeader, sequence); err != nil {
+		return nil, err
+	}
+	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(sequence)
+	for account, err := range c.scanAccounts(ctx, "") {
+		if err == nil {
+			err = c.planAccount(ctx, account, plan)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
+		}
+	}
+	plan.KeptRevocationCount, err = c.countRevocations(ctx)
+	return plan, err
+}
+
+func newPlan() *vaultv1.RestorePlan {
+	return &vaultv1.RestorePlan{Changes: new(tessalyv1.RestoreReport), UndoneWrites: map[string]uint64{}}
+}
+
+func (c *comparison) planAccount(ctx context.Context, account *accountChanges, plan *vaultv1.RestorePlan) error {
+	hasSteps, grantsAccess := false, false
+	err := c.emitSteps(ctx, account, func(s step) error {
+		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()
+		s.addTo(plan.GetChanges())
+		return nil
+	})
+	if err != nil || !hasSteps {
+		return err
+	}
+	for _, writer := range account.writers {
+		// The sweep has no principal.
+		if writer.Principal != "" {
+			addUndoneWrites(plan, writer.Principal, uint64(writer.WriteCount))
+		}
+	}
+	if grantsAccess && !account.target.GetDisabled() {
+		plan.RegrantedAccountCount++
+		if slices.ContainsFunc(account.target.GetScopes(), registry.IsReservedScope) {
+			addAdminAccounts(plan, 1, account.name)
+		}
+	}
+	return nil
+}
+
+// grantsAccess reports whether the step can make a token valid, or give it a scope.
+func (s *step) grantsAccess() bool {
+	if s.message.GetRestoreToken() != nil {
+		return !s.isLiveToken
+	}
+	target, live := s.message.GetRestoreAccount().GetRow(), s.liveAccount
+	return target != nil && (live.GetUid() != target.GetUid() || live.GetDisabled() ||
+		slices.ContainsFunc(target.GetScopes(), func(scope string) bool { return !slices.Contains(live.GetScopes(), scope) }))
+}
+
+// addTo counts the step as the live cluster will.
+func (s *step) addTo(report *tessalyv1.RestoreReport) {
+	report.RestoredBytes += uint64(s.getSize())
+	switch {
+	case s.message.GetRemoveToken() != nil:
+		report.TokensRemoved++
+	case s.message.GetRestoreToken() != nil && s.isLiveToken:
+		report.TokensReverted++
+	case s.message.GetRestoreToken() != nil:
+		report.TokensRecreated++
+	case s.liveAccount.GetUid() == s.message.GetTargetUid():
+		report.AccountsReverted++
+	default:
+		if s.liveAccount != nil {
+			report.AccountsRemoved++
+		}
+		if s.message.GetTargetUid() != 0 {
+			report.AccountsRecreated++
+		}
+	}
+}
+
+// countRevocations counts the range's revocations that were archived after the target time.
+func (c *comparison) countRevocations(ctx context.Context) (count uint64, err error) {
+	last := c.getLastSequence()
+	for _, kind := range revocationKinds {
+		for change, err := range c.shard.ScanKindChanges(ctx, kind, c.targetSequence, last) {
+			isInRange := false
+			if err == nil && change.After != nil {
+				isInRange, err = c.isRevocationInRange(ctx, change.Key, last)
+			}
+			if err != nil {
+				return 0, fmt.Errorf("count revocations: shard=%d: %w", c.shard.GetNumber(), err)
+			}
+			if isInRange {
+				count++
+			}
+		}
+	}
+	return count, nil
+}
+
+func (c *comparison) isRevocationInRange(ctx context.Context, encodedKey []byte, sequence uint64) (bool, error) {
+	key, err := logentry.ParseKey(encodedKey)
+	switch {
+	case err != nil:
+		return false, err
+	case key.Kind == logentry.KindPrefixRevocation:
+		// Every shard has this row.
+		return c.shard.GetNumber() == 0 && registry.PrefixRange(string(key.Name)).Overlaps(c.names), nil
+	case key.Kind == logentry.KindTokenRevocation:
+		var marker logentry.TokenMarkerRow
+		err := c.readRow(ctx, logentry.IDKey(logentry.KindTokenMarker, key.TokenID), sequence, &marker)
+		return marker.GetAccount() != "" && c.names.Contains(marker.GetAccount()), err
+	default:
+		return c.names.Contains(string(key.Name)), nil
+	}
+}
+
+// MergePlans returns the sum of the plans of disjoint sets of shards.
+func MergePlans(parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
+	total := newPlan()
+	var jobs []*logentry.RestoreJobRow
+	for _, part := range parts {
+		jobs = append(jobs, &logentry.RestoreJobRow{Report: part.GetChanges()})
+		total.KeptRevocationCount += part.GetKeptRevocationCount()
+		total.RegrantedAccountCount += part.GetRegrantedAccountCount()
+		addAdminAccounts(total, part.GetRegrantedAdminAccountCount(), part.GetRegrantedAdminAccounts()...)
+		for principal, count := range part.GetUndoneWrites() {
+			addUndoneWrites(total, principal, count)
+		}
+		total.HistoryIncomplete = total.GetHistoryIncomplete() || part.GetHistoryIncomplete()
+		if since := part.GetStaleSince(); since != nil && (total.GetStaleSince() == nil || since.AsTime().Before(total.GetStaleSince().AsTime())) {
+			total.StaleSince = since
+		}
+	}
+	total.Changes = registry.SummarizeRestoreJobs(jobs).GetReport()
+	slices.Sort(total.GetRegrantedAdminAccounts())
+	return total
+}
+
+func addAdminAccounts(plan *vaultv1.RestorePlan, count uint64, names ...string) {
+	plan.RegrantedAdminAccountCount += count
+	listed := plan.GetRegrantedAdminAccounts()
+	plan.RegrantedAdminAccounts = slices.Concat(listed, names[:min(len(names), registry.MaxReportEntries-len(listed))])
+}
+
+func addUndoneWrites(plan *vaultv1.RestorePlan, principal string, count uint64) {
+	if _, isListed := plan.GetUndoneWrites()[principal]; !isListed && len(plan.GetUndoneWrites()) >= registry.MaxReportEntries {
+		principal = otherPrincipals
+	}
+	plan.UndoneWrites[principal] += count
+}

@@ -1,0 +1,126 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+const (
+	// maxBatchSize ends a batch. With one more document it is still below registry.MaxRestoreBatchSize. A shard's
+	// other writes queue behind a batch, so a larger one trades their latency for throughput.
+	maxBatchSize = 1 << 20
+	// readAheadBatchCount is the number of batches that wait between two stages of a transfer.
+	readAheadBatchCount = 2
+)
+
+// errOvertaken ends a transfer when another copy is ahead of it on the same shard.
+var errOvertaken = errors.New("another copy is applying the shard")
+
+// transfer sends one shard's steps through three concurrent stages: scan the index, read the documents, and
+// commit. Only one batch is at the leader at a time, because the cursor would skip a batch that a later one
+// overtook.
+type transfer struct {
+	*comparison
+	find  FindLeaderFunc
+	jobID string
+	pacer pacer
+}
+
+// run sends the steps of the accounts from start on. It does not finish the job.
+func (t *transfer) run(ctx context.Context, start string) error {
+	scanned, loaded := make(chan []step, readAheadBatchCount), make(chan []*nodepb.RestoreStep, readAheadBatchCount)
+	// A stage that fails closes its output like one that succeeds. What it has sent is a prefix of the steps, so
+	// the next stage may still apply it.
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(scanned)
+		return t.scanBatches(ctx, start, scanned)
+	})
+	group.Go(func() error {
+		defer close(loaded)
+		return t.loadBatches(ctx, scanned, loaded)
+	})
+	group.Go(func() error { return t.commitBatches(ctx, loaded) })
+	return group.Wait()
+}
+
+func (t *transfer) scanBatches(ctx context.Context, start string, output chan<- []step) error {
+	var batch []step
+	size := 0
+	addStep := func(s step) (err error) {
+		if batch, size = append(batch, s), size+s.getSize(); len(batch) == registry.MaxRestoreBatchSteps || size >= maxBatchSize {
+			err = send(ctx, output, batch)
+			batch, size = make([]step, 0, len(batch)), 0
+		}
+		return err
+	}
+	for account, err := range t.scanAccounts(ctx, start) {
+		if err == nil {
+			err = t.emitSteps(ctx, account, addStep)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return send(ctx, output, batch)
+}
+
+func (t *transfer) loadBatches(ctx context.Context, input <-chan []step, output chan<- []*nodepb.RestoreStep) error {
+	for batch := range input {
+		documents, messages := make([]*history.Version, len(batch)), make([]*nodepb.RestoreStep, len(batch))
+		for index, s := range batch {
+			documents[index], messages[index] = s.document, s.message
+		}
+		if err := t.shard.LoadValues(ctx, documents); err != nil {
+			return err
+		}
+		for _, s := range batch {
+			s.attachDocument()
+		}
+		if err := send(ctx, output, messages); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transfer) commitBatches(ctx context.Context, input <-chan []*nodepb.RestoreStep) error {
+	for steps := range input {
+		var applied *logentry.Position
+		if leader, found := t.find(t.shard.GetNumber()); found {
+			applied = leader.Applied
+		}
+		if err := sleep(ctx, t.pacer.computeDelay(time.Now(), t.shard.GetHead(), applied)); err != nil {
+			return err
+		}
+		request := &nodepb.ApplyRestoreStepsRequest{Shard: t.shard.GetNumber(), JobId: t.jobID, Steps: steps}
+		job, err := callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyRestoreSteps, request)
+		if err != nil {
+			return err
+		}
+		if job.GetCursorAccount() > steps[len(steps)-1].GetAccount() {
+			return errOvertaken
+		}
+	}
+	return nil
+}
+
+func send[T any](ctx context.Context, output chan<- T, value T) error {
+	select {
+	case output <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

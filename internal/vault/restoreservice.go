@@ -1,0 +1,144 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/restore"
+)
+
+// approvalDirectory is a subdirectory of Config.DataDirectory.
+const approvalDirectory = "approvals"
+
+// restoreService extends this node's restore.Manager to its whole copy.
+type restoreService struct {
+	vaultv1.UnimplementedRestoreServiceServer
+	server  *Server
+	manager *restore.Manager
+}
+
+// newRestoreService loads the approvals. The caller runs the manager.
+func newRestoreService(s *Server) (*restoreService, error) {
+	var zones []string
+	for _, member := range s.config.Nodes {
+		if !slices.Contains(zones, member.Zone) {
+			zones = append(zones, member.Zone)
+		}
+	}
+	manager, err := restore.NewManager(restore.Options{
+		Archive: s.archive, FindLeader: s.findLeader, Directory: filepath.Join(s.config.DataDirectory, approvalDirectory),
+		CopyIndex: slices.Index(zones, s.config.GetSelf().Zone), CopyCount: len(zones), Clock: s.clock, Logger: s.logger,
+	})
+	return &restoreService{server: s, manager: manager}, err
+}
+
+// findLeader is a restore.FindLeaderFunc. Of two stores that claim a shard, the deposed one is behind.
+func (s *Server) findLeader(shard uint32) (leader restore.Leader, found bool) {
+	replicas, _ := s.stores.ListReplicas(shard)
+	for _, replica := range replicas {
+		if replica.GetLeading() && (!found || replica.GetApplied().GetSequence() > leader.Applied.GetSequence()) {
+			leader, found = restore.Leader{Client: nodepb.NewRestoreApplyServiceClient(replica.Store.RestoreConnection), Applied: replica.GetApplied()}, true
+		}
+	}
+	return leader, found
+}
+
+func (r *restoreService) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
+	var parts []*vaultv1.RestorePlan
+	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.RestorePlan, error) {
+		return r.manager.PlanRestore(ctx, request.GetSpecification())
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RestorePlan, error) {
+		return vaultv1.NewRestoreServiceClient(connection).PlanRestore(ctx, request)
+	}) {
+		if result.err != nil {
+			return nil, r.describeError(ctx, request.GetSpecification(), result.err)
+		}
+		parts = append(parts, result.value)
+	}
+	return restore.MergePlans(parts), nil
+}
+
+// ApproveRestore approves on no node of a divided copy unless all can serve the job.
+func (r *restoreService) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRestoreRequest) (*vaultv1.ApproveRestoreResponse, error) {
+	var err error
+	if len(r.server.listCopyNodes(ctx)) > 1 && !request.GetValidateOnly() {
+		validation := proto.CloneOf(request)
+		validation.ValidateOnly = true
+		err = r.approveOnCopy(ctx, validation)
+	}
+	if err == nil {
+		err = r.approveOnCopy(ctx, request)
+	}
+	if err != nil {
+		return nil, r.describeError(ctx, request.GetSpecification(), err)
+	}
+	return new(vaultv1.ApproveRestoreResponse), nil
+}
+
+func (r *restoreService) approveOnCopy(ctx context.Context, request *vaultv1.ApproveRestoreRequest) (err error) {
+	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.ApproveRestoreResponse, error) {
+		return nil, r.manager.ApproveRestore(ctx, request, r.server.getOperator(ctx))
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ApproveRestoreResponse, error) {
+		return vaultv1.NewRestoreServiceClient(connection).ApproveRestore(ctx, request)
+	}) {
+		err = cmp.Or(err, result.err)
+	}
+	return err
+}
+
+func (r *restoreService) GetApproval(ctx context.Context, request *vaultv1.RestoreJobRequest) (*vaultv1.GetApprovalResponse, error) {
+	total := new(vaultv1.GetApprovalResponse)
+	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.GetApprovalResponse, error) {
+		return r.manager.GetApproval(request.GetJobId()), nil
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.GetApprovalResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+		defer cancel()
+		return vaultv1.NewRestoreServiceClient(connection).GetApproval(ctx, request)
+	}) {
+		total.Approval, total.Problems = cmp.Or(total.GetApproval(), result.value.GetApproval()), append(total.Problems, result.value.GetProblems()...)
+		if result.err != nil {
+			total.Problems = append(total.Problems, result.err.Error())
+		}
+	}
+	return total, nil
+}
+
+func (r *restoreService) GetRestore(ctx context.Context, request *vaultv1.RestoreJobRequest) (*tessalyv1.RestoreStatus, error) {
+	return r.manager.GetRestore(ctx, request.GetJobId())
+}
+
+func (r *restoreService) CancelRestore(ctx context.Context, request *vaultv1.RestoreJobRequest) (*tessalyv1.RestoreStatus, error) {
+	return r.manager.CancelRestore(ctx, request.GetJobId(), r.server.getOperator(ctx))
+}
+
+// describeError replaces one shard's refusal of a target time with the intervals that all shards can restore.
+func (r *restoreService) describeError(ctx context.Context, specification *tessalyv1.RestoreSpecification, err error) error {
+	if !errors.Is(err, history.ErrNotCovered) && status.Code(err) != codes.OutOfRange {
+		return err
+	}
+	copyStatus, err := (&vaultService{server: r.server}).GetStatus(ctx, new(vaultv1.GetStatusRequest))
+	if err != nil {
+		return err
+	}
+	var intervals []string
+	for _, interval := range copyStatus.GetRestorableIntervals() {
+		intervals = append(intervals, fmt.Sprintf("%s to %s", interval.GetStart().AsTime().Format(time.RFC3339Nano), interval.GetEnd().AsTime().Format(time.RFC3339Nano)))
+	}
+	return status.Errorf(codes.OutOfRange, "history does not cover target_time=%s; restorable intervals: %s",
+		specification.GetTargetTime().AsTime().Format(time.RFC3339Nano), cmp.Or(strings.Join(intervals, ", "), "none"))
+}
