@@ -71,6 +71,7 @@ Exit codes:
 		newServeCommand(app),
 		newClusterCommand(app),
 		newVaultCommand(app),
+		newRestoreCommand(app),
 		newDevCommand(app),
 		newDemoCommand(app),
 		newBenchCommand(app),

@@ -1,0 +1,258 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/client"
+)
+
+func newRestoreCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore",
+		Short: "Roll a range of accounts back to an earlier time",
+		Long: `Roll a range of accounts, with their tokens and documents, back to a time in the vault's history while the
+cluster serves. No restore undoes a revocation.
+
+A restore takes two authorities: a live operator opens it (--config), and a vault operator approves it
+(--vault-config). 'run' does both.`,
+		Example: `  tessaly restore plan --prefix payments/ --to '10m ago'
+  tessaly restore run --prefix payments/ --to 2027-01-07T14:30:00Z`,
+	}
+	command.AddCommand(
+		newRestorePlanCommand(app),
+		newRestoreOpenCommand(app),
+		newRestoreApproveCommand(app),
+		newRestoreRunCommand(app),
+		newRestoreStatusCommand(app),
+		newRestoreCancelCommand(app),
+	)
+	return command
+}
+
+// setRestoreAction gives command the flags that describe a restore, and an action on that restore.
+func setRestoreAction(app *application, command *cobra.Command, authority restoreAuthority, run func(context.Context, *restoreSession, client.Restore) error) {
+	var flags restoreFlags
+	flags.register(command)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		restore, err := flags.buildRestore()
+		if err != nil {
+			return err
+		}
+		return app.runRestoreSession(authority, func(s *restoreSession) error { return run(command.Context(), s, restore) })
+	}
+}
+
+func newRestorePlanCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "plan " + restoreUsage,
+		Short: "Show what a restore would change",
+		Long:  `Show what a restore would change, and write nothing. It needs only the vault operator's profile.`,
+		Example: `  tessaly restore plan --prefix payments/ --to '10m ago'
+  tessaly restore plan --prefix '' --to 2027-01-07T14:30:00Z --changed-by client:cleanup`,
+	}
+	setRestoreAction(app, command, vaultAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+		plan, err := s.planRestore(ctx, restore.BuildSpecification())
+		if err != nil {
+			return err
+		}
+		output := newRestorePlanOutput(restore.BuildSpecification(), plan)
+		return app.printResult(output, output.printText)
+	})
+	return command
+}
+
+func newRestoreOpenCommand(app *application) *cobra.Command {
+	var jobID string
+	command := &cobra.Command{
+		Use:   "open " + restoreUsage,
+		Short: "Open a restore job, for a vault operator to approve",
+		Long: `Open a restore job. It needs only the live operator's profile, and changes no record until a vault operator
+approves it. Writes from now on take precedence over the restore.`,
+		Example: `  tessaly restore open --prefix payments/ --to 2027-01-07T14:30:00Z --block client:cleanup`,
+	}
+	command.Flags().StringVar(&jobID, "job", "", "the job's `ID`, which makes the command safe to repeat (default random)")
+	setRestoreAction(app, command, liveAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+		if err := app.confirm(ctx, "Open a restore of %s?", newRestoreSpecificationOutput(restore.BuildSpecification())); err != nil {
+			return err
+		}
+		job, err := s.openRestore(ctx, jobID, restore)
+		if err != nil {
+			return err
+		}
+		app.printProgress("A vault operator continues with: tessaly restore approve %s", job.GetJobId())
+		return app.printRestore(job, nil)
+	})
+	return command
+}
+
+func newRestoreApproveCommand(app *application) *cobra.Command {
+	var waits bool
+	command := &cobra.Command{
+		Use:   "approve JOB",
+		Short: "Approve an open restore job, which the vault then applies",
+		Long: `Show the plan of an open job and approve exactly that job. It needs only the vault operator's profile. At a
+terminal it asks for confirmation. The vault then applies the job by itself.`,
+		Example: `  tessaly restore approve restore-5k2hx7qbm3wz4d6a --wait`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return app.runRestoreSession(vaultAuthority, func(s *restoreSession) error {
+				if err := s.reviewAndApprove(command.Context(), args[0]); err != nil {
+					return err
+				}
+				return s.reportRestore(command.Context(), args[0], waits)
+			})
+		},
+	}
+	registerWaitFlag(command, &waits)
+	return command
+}
+
+func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) error {
+	job, err := s.getRestore(ctx, jobID)
+	if err != nil {
+		return err
+	}
+	if err := checkNotCancelled(job); err != nil {
+		return err
+	}
+	plan, err := s.planRestore(ctx, job.GetSpecification())
+	if err != nil {
+		return err
+	}
+	s.app.printProgress("Job %s was opened by %s at %s.", jobID, job.GetOpenedBy(), convertTimestamp(job.GetOpenTime()))
+	newRestorePlanOutput(job.GetSpecification(), plan).printText(s.app.stderr)
+	// A script that names the job has made the decision already.
+	if isTerminal(s.app.stdin) {
+		if err := s.app.confirm(ctx, "Approve this restore?"); err != nil {
+			return err
+		}
+	}
+	return s.approveRestore(ctx, jobID, job.GetSpecification(), plan)
+}
+
+func newRestoreRunCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run " + restoreUsage,
+		Short: "Plan, open and approve a restore, and wait for it",
+		Long: `Show the plan, ask for confirmation, open and approve the job, and wait until every shard has finished. It needs
+both profiles. An interrupt ends the wait, not the job.
+
+The exit code is 1 if the job was cancelled, or left an account because its name was given to another account
+during the restore.`,
+		Example: `  tessaly restore run --prefix payments/ --to '10m ago'
+  tessaly restore run --start a --end m --to '2027-01-07 15:30:00+01:00' --yes --json`,
+	}
+	setRestoreAction(app, command, bothAuthorities, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+		return s.runRestore(ctx, restore)
+	})
+	return command
+}
+
+func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore) error {
+	specification := restore.BuildSpecification()
+	plan, err := s.planRestore(ctx, specification)
+	if err != nil {
+		return err
+	}
+	newRestorePlanOutput(specification, plan).printText(s.app.stderr)
+	if err := s.app.confirm(ctx, "Restore %s?", newRestoreSpecificationOutput(specification)); err != nil {
+		return err
+	}
+	job, err := s.openRestore(ctx, "", restore)
+	if err != nil {
+		return err
+	}
+	s.app.printProgress("Opened job %s.", job.GetJobId())
+	// The approval names the confirmed specification, not the one that the live cluster returned.
+	if err := s.approveRestore(ctx, job.GetJobId(), specification, plan); err != nil {
+		if getExitCode(err) == exitUnavailable {
+			return err
+		}
+		if _, cancelErr := s.cancelRestore(ctx, job.GetJobId()); cancelErr != nil {
+			s.app.printProgress("Warning: job %s was refused, but is still open: %v", job.GetJobId(), cancelErr)
+		}
+		return err
+	}
+	return s.waitForRestore(ctx, job.GetJobId(), &vaultv1.RestoreApproval{PlannedChanges: plan.GetChanges()})
+}
+
+func newRestoreStatusCommand(app *application) *cobra.Command {
+	var waits bool
+	command := &cobra.Command{
+		Use:   "status [JOB]",
+		Short: "Show a restore job, or list the open ones",
+		Long: `Show a job's state and report, with either profile. The vault operator's adds who approved the job and why it
+is stalled, if it is. Without JOB, list the open jobs, which needs the live operator's profile.`,
+		Example: `  tessaly restore status
+  tessaly restore status restore-5k2hx7qbm3wz4d6a --wait`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if len(args) == 1 {
+				return app.runRestoreSession(eitherAuthority, func(s *restoreSession) error { return s.reportRestore(command.Context(), args[0], waits) })
+			} else if waits {
+				return newUsageError("--wait requires JOB")
+			}
+			return app.runRestoreSession(liveAuthority, func(s *restoreSession) error { return s.listRestores(command.Context()) })
+		},
+	}
+	registerWaitFlag(command, &waits)
+	return command
+}
+
+func registerWaitFlag(command *cobra.Command, waits *bool) {
+	command.Flags().BoolVar(waits, "wait", false, "wait until the job is closed, and exit as 'restore run' does")
+}
+
+func (s *restoreSession) reportRestore(ctx context.Context, jobID string, waits bool) error {
+	approval := s.readApproval(ctx, jobID)
+	if waits {
+		return s.waitForRestore(ctx, jobID, approval.GetApproval())
+	}
+	job, err := s.getRestore(ctx, jobID)
+	if err != nil {
+		return err
+	}
+	return s.app.printRestore(job, approval)
+}
+
+func (s *restoreSession) listRestores(ctx context.Context) error {
+	jobs, err := s.live.ListRestores(ctx)
+	if err != nil {
+		return err
+	}
+	outputs := convertAll(jobs, func(job *client.RestoreStatus) *restoreOutput { return newRestoreOutput(job, nil) })
+	return s.app.printResult(map[string]any{"restores": outputs}, func(output io.Writer) {
+		printTable(output, []string{"JOB", "STATE", "OPENED BY", "RESTORES"}, convertAll(outputs, func(job *restoreOutput) []string {
+			return []string{job.JobID, job.State, job.OpenedBy, job.restoreSpecificationOutput.String()}
+		}))
+	})
+}
+
+func newRestoreCancelCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "cancel JOB",
+		Short: "Stop a restore job",
+		Long: `Stop a job, with either profile. What it has applied stays; to undo that too, restore the same range to the
+job's open time. The exit code is 1 if the job had already finished.`,
+		Example: `  tessaly restore cancel restore-5k2hx7qbm3wz4d6a`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return app.runRestoreSession(eitherAuthority, func(s *restoreSession) error {
+				job, err := s.cancelRestore(command.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				if err := app.printRestore(job, nil); err != nil || checkNotCancelled(job) != nil {
+					return err
+				}
+				return fmt.Errorf("restore job=%s had already finished", job.GetJobId())
+			})
+		},
+	}
+}

@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/client"
+)
+
+// approvalReadTimeout bounds the optional part of a status, so that a silent copy does not hold it up.
+const approvalReadTimeout = time.Second
+
+// restoreAuthority selects the profiles that a restore command needs.
+type restoreAuthority int
+
+const (
+	liveAuthority restoreAuthority = iota
+	vaultAuthority
+	bothAuthorities
+	// eitherAuthority uses each profile that is given.
+	eitherAuthority
+)
+
+// restoreSession holds a restore command's clients. The one of an authority that is not in use is nil.
+type restoreSession struct {
+	app   *application
+	live  *client.Client
+	vault *vaultClient
+}
+
+// runRestoreSession opens the clients of authority for the duration of run.
+func (app *application) runRestoreSession(authority restoreAuthority, run func(*restoreSession) error) (err error) {
+	usesLive, usesVault := authority != vaultAuthority, authority != liveAuthority
+	if authority == eitherAuthority {
+		usesLive, usesVault = app.getProfilePath() != "", cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable)) != ""
+		if !usesLive && !usesVault {
+			return newUsageError("no profile: pass --config FILE or --vault-config FILE, or set %s or %s", profileVariable, vaultProfileVariable)
+		}
+	}
+	s := &restoreSession{app: app}
+	if usesLive {
+		if s.live, err = app.openClient(); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, s.live.Close()) }()
+	}
+	if usesVault {
+		if s.vault, err = app.openVaultClient(""); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, s.vault.Close()) }()
+	}
+	return run(s)
+}
+
+// restoreMethod is a method of vaultv1.RestoreServiceClient.
+type restoreMethod[Request, Response any] func(vaultv1.RestoreServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+// callRestoreCopies calls each copy of vault in parallel.
+func callRestoreCopies[Request, Response any](ctx context.Context, vault *vaultClient, method restoreMethod[Request, Response], request Request) []copyResult[Response] {
+	return callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+		response, err := method(vaultv1.NewRestoreServiceClient(connection), ctx, request)
+		if status.Code(err) == codes.OutOfRange {
+			err = withExitCode(exitFailure, errors.New(status.Convert(err).Message()))
+		}
+		return response, err
+	})
+}
+
+// selectCopy returns a client that calls only the copy at index.
+func (s *restoreSession) selectCopy(index int) *vaultClient {
+	return &vaultClient{role: s.vault.role, copies: s.vault.copies[index : index+1]}
+}
+
+// selectError prefers a copy's refusal to another's silence.
+func selectError(first, second error) error {
+	if first == nil || second != nil && getExitCode(first) == exitUnavailable {
+		return second
+	}
+	return first
+}
+
+// callAnyCopy returns the first success among all copies.
+func (s *restoreSession) callAnyCopy(ctx context.Context, method restoreMethod[*vaultv1.RestoreJobRequest, *client.RestoreStatus], jobID string) (job *client.RestoreStatus, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s.app.timeout)
+	defer cancel()
+	results := make(chan copyResult[*client.RestoreStatus], len(s.vault.copies))
+	for index := range s.vault.copies {
+		go func() {
+			results <- callRestoreCopies(ctx, s.selectCopy(index), method, &vaultv1.RestoreJobRequest{JobId: jobID})[0]
+		}()
+	}
+	for range s.vault.copies {
+		result := <-results
+		if result.err == nil {
+			return result.value, nil
+		}
+		err = selectError(err, result.err)
+	}
+	return nil, err
+}
+
+func (s *restoreSession) getRestore(ctx context.Context, jobID string) (*client.RestoreStatus, error) {
+	if s.live != nil {
+		return s.live.GetRestore(ctx, jobID)
+	}
+	return s.callAnyCopy(ctx, vaultv1.RestoreServiceClient.GetRestore, jobID)
+}
+
+func (s *restoreSession) cancelRestore(ctx context.Context, jobID string) (*client.RestoreStatus, error) {
+	if s.live != nil {
+		return s.live.CancelRestore(ctx, jobID)
+	}
+	return s.callAnyCopy(ctx, vaultv1.RestoreServiceClient.CancelRestore, jobID)
+}
+
+// planRestore asks one copy after another, because a plan is costly and the copies' histories can differ. A plan
+// takes as long as its range is large, so --timeout does not apply.
+func (s *restoreSession) planRestore(ctx context.Context, specification *tessalyv1.RestoreSpecification) (plan *vaultv1.RestorePlan, err error) {
+	for index := range s.vault.copies {
+		result := callRestoreCopies(ctx, s.selectCopy(index), vaultv1.RestoreServiceClient.PlanRestore, &vaultv1.PlanRestoreRequest{Specification: specification})[0]
+		if result.err == nil && result.value.GetStaleSince() == nil {
+			return result.value, nil
+		}
+		plan, err = cmp.Or(plan, result.value), selectError(err, result.err)
+	}
+	if plan != nil {
+		return plan, nil
+	}
+	return nil, err
+}
+
+// openRestore names the job in an error that leaves the outcome unknown.
+func (s *restoreSession) openRestore(ctx context.Context, jobID string, restore client.Restore) (*client.RestoreStatus, error) {
+	jobID = cmp.Or(jobID, client.GenerateRestoreJobID())
+	job, err := s.live.OpenRestore(ctx, jobID, restore)
+	if err != nil && getExitCode(err) == exitUnavailable {
+		return nil, fmt.Errorf("%w; the job may be open, so run 'tessaly restore cancel %s'", err, jobID)
+	}
+	return job, err
+}
+
+// approveRestore succeeds if at least one copy has approved the job, which is enough to apply all of it. If it
+// fails with an exit code other than exitUnavailable, no copy has.
+func (s *restoreSession) approveRestore(ctx context.Context, jobID string, specification *tessalyv1.RestoreSpecification, plan *vaultv1.RestorePlan) error {
+	ctx, cancel := context.WithTimeout(ctx, s.app.timeout)
+	defer cancel()
+	results := callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
+		&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges()})
+	var errs []error
+	for _, result := range results {
+		if result.err != nil {
+			errs = append(errs, result.err)
+		}
+	}
+	if len(errs) < len(results) {
+		for _, err := range errs {
+			s.app.printProgress("Warning: a copy has not approved the job, and cannot take it over: %v", err)
+		}
+		return nil
+	}
+	if slices.ContainsFunc(errs, func(err error) bool { return getExitCode(err) == exitUnavailable }) {
+		return withExitCode(exitUnavailable, fmt.Errorf("%w\nrun 'tessaly restore approve %s' again, or cancel the job", errors.Join(errs...), jobID))
+	}
+	return errs[0]
+}
+
+// readApproval returns what the reachable copies know about a job, which is nothing without a vault profile.
+func (s *restoreSession) readApproval(ctx context.Context, jobID string) *vaultv1.GetApprovalResponse {
+	total := new(vaultv1.GetApprovalResponse)
+	if s.vault == nil {
+		return total
+	}
+	ctx, cancel := context.WithTimeout(ctx, approvalReadTimeout)
+	defer cancel()
+	for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.GetApproval, &vaultv1.RestoreJobRequest{JobId: jobID}) {
+		total.Approval = cmp.Or(total.GetApproval(), result.value.GetApproval())
+		for _, problem := range result.value.GetProblems() {
+			total.Problems = append(total.Problems, fmt.Sprintf("vault copy %s: %s", result.copyName, problem))
+		}
+		if result.err != nil {
+			total.Problems = append(total.Problems, result.err.Error())
+		}
+	}
+	return total
+}
