@@ -39,3 +39,8 @@ separate gains are unknown, and the difference is within what this machine's noi
 
 The longer write time in the second row suggests that the single flush goroutine is the next limit. Not tried:
 larger memtables, and sorting a batch before it is inserted.
+
+Through three stores in one process, with Raft and one shared disk (`go test ./internal/store -run none -bench
+BulkLoad -benchtime 96x`), 0.9 million tokens loaded at 261,000 per second, and the validity snapshots of 12 shards
+were read at 7.0 million rows per second. That is one run of 3.4 s on a busy machine, too short for compactions to
+reach a steady state, so it does not predict the time for 30 million.
