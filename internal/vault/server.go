@@ -53,14 +53,20 @@ func Open(ctx context.Context, config *Config, clock retention.Clock, logger *sl
 
 // Run ingests and serves until ctx ends or a listener fails.
 func (s *Server) Run(ctx context.Context) error {
+	restores, err := newRestoreService(s)
+	if err != nil {
+		return errors.Join(err, s.close())
+	}
 	grpcServer, httpServer := newGRPCServer(s.credentials), s.newHTTPServer()
 	vaultv1.RegisterVaultServiceServer(grpcServer, &vaultService{server: s})
+	vaultv1.RegisterRestoreServiceServer(grpcServer, restores)
 	vaultpb.RegisterPeerServiceServer(grpcServer, &ingest.PeerServer{Archive: s.archive})
 
 	s.logger.Info("vault node started", "copy", s.config.GetSelf().Zone, "grpc_address", s.grpcListener.Addr().String())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.credentials.Watch(ctx, s.logger); return nil })
 	group.Go(func() error { s.ingester.Run(ctx); return nil })
+	group.Go(func() error { restores.manager.Run(ctx); return nil })
 	group.Go(func() error { return ignoreError(grpcServer.Serve(s.grpcListener), grpc.ErrServerStopped) })
 	group.Go(func() error { return ignoreError(httpServer.ServeTLS(s.httpListener, "", ""), http.ErrServerClosed) })
 	group.Go(func() error {
