@@ -72,8 +72,7 @@ func (r commandRunner) buildCommand(args ...string) *exec.Cmd {
 	executable, err := os.Executable()
 	require.NoError(r.t, err)
 	command := exec.CommandContext(r.ctx, executable, args...)
-	// A race-enabled binary otherwise sleeps for a second before it exits.
-	command.Env = append(os.Environ(), "TESSALY_CONFIG=", "GORACE=atexit_sleep_ms=0")
+	command.Env = append(os.Environ(), "TESSALY_CONFIG=")
 	command.Env, command.Stdin = append(command.Env, r.environment...), strings.NewReader(r.stdin)
 	return command
 }

@@ -4,6 +4,7 @@
 package tests
 
 import (
+	"errors"
 	"os"
 	"runtime"
 	"testing"
@@ -24,13 +25,14 @@ const (
 )
 
 // clusterSlots bounds the number of clusters that run at once.
-var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/4, 2), 6))
+var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/4, 2), 4))
 
 func TestMain(m *testing.M) {
 	if os.Getenv(runCommandVariable) != "" {
 		os.Exit(cli.Main())
 	}
-	if err := os.Setenv(runCommandVariable, "1"); err != nil {
+	// A race-enabled process otherwise sleeps for a second before it exits.
+	if err := errors.Join(os.Setenv(runCommandVariable, "1"), os.Setenv("GORACE", "atexit_sleep_ms=0")); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())

@@ -16,7 +16,7 @@ import (
 const (
 	reasonRevoked = tessalyv1.InvalidReason_INVALID_REASON_REVOKED
 
-	monitorCheckInterval = 2 * time.Millisecond
+	monitorCheckInterval = 5 * time.Millisecond
 	monitorCheckTimeout  = 2 * time.Second
 	// confirmationCount is the number of further answers that waitForAnswers requires.
 	confirmationCount = 20

@@ -18,9 +18,9 @@ const (
 
 // checkQueue is a check stream that was opened before its gateway was paused.
 type checkQueue struct {
-	cluster   *testCluster
-	stream    tessalyv1.CheckService_CheckStreamClient
-	sentCount uint64
+	cluster                  *testCluster
+	stream                   tessalyv1.CheckService_CheckStreamClient
+	sentCount, receivedCount uint64
 }
 
 func (c *testCluster) openCheckQueue(gateway, secret string) *checkQueue {
@@ -28,7 +28,7 @@ func (c *testCluster) openCheckQueue(gateway, secret string) *checkQueue {
 	require.NoError(c.t, err)
 	queue := &checkQueue{cluster: c, stream: stream}
 	queue.sendChecks(secret)
-	queue.receiveResults(func(uint64, *tessalyv1.CheckResponse) {})
+	queue.receiveResults(queue.sentCount)
 	return queue
 }
 
@@ -44,13 +44,16 @@ func (q *checkQueue) sendChecks(secret string) (firstCheckID uint64) {
 	return firstCheckID
 }
 
-func (q *checkQueue) receiveResults(visit func(checkID uint64, result *tessalyv1.CheckResponse)) {
-	for q.sentCount > 0 {
+// receiveResults waits for all outstanding results, and requires that none from firstLateCheckID on is valid.
+func (q *checkQueue) receiveResults(firstLateCheckID uint64) {
+	for q.receivedCount < q.sentCount {
 		response, err := q.stream.Recv()
 		require.NoError(q.cluster.t, err)
 		for index, result := range response.GetResults() {
-			visit(response.GetCheckIds()[index], result)
-			q.sentCount--
+			if checkID := response.GetCheckIds()[index]; checkID >= firstLateCheckID {
+				require.NotEqual(q.cluster.t, tessalyv1.CheckResult_CHECK_RESULT_VALID, result.GetResult(), "check_id=%d", checkID)
+			}
+			q.receivedCount++
 		}
 	}
 }
@@ -69,11 +72,7 @@ func pauseAcrossRevocation(c *testCluster, paused string, beforeResume func()) {
 	beforeResume()
 	require.NoError(c.t, c.ResumeNode(paused))
 
-	queue.receiveResults(func(checkID uint64, result *tessalyv1.CheckResponse) {
-		if checkID >= firstLateCheckID {
-			require.NotEqual(c.t, tessalyv1.CheckResult_CHECK_RESULT_VALID, result.GetResult(), "check_id=%d", checkID)
-		}
-	})
+	queue.receiveResults(firstLateCheckID)
 	require.NoError(c.t, c.Heal())
 	monitor.waitForAnswers(c.listGateways()...)
 	c.requireInvalid(token.Token, reasonRevoked)
@@ -109,11 +108,7 @@ func TestDelayedHeartbeatResponsesDoNotConfirmADeposedLeader(t *testing.T) {
 
 		require.NoError(t, c.ResumeNode("a1"))
 		require.NoError(t, c.Heal())
-		queue.receiveResults(func(checkID uint64, result *tessalyv1.CheckResponse) {
-			if checkID >= firstLateCheckID {
-				require.NotEqual(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, result.GetResult(), "check_id=%d", checkID)
-			}
-		})
+		queue.receiveResults(firstLateCheckID)
 		monitor.waitForAnswers(c.listGateways()...)
 	})
 }
