@@ -153,6 +153,30 @@ func TestEmptyDiskRejoins(t *testing.T) {
 	c.requireChecks("c1", c.issueTokens("second"))
 }
 
+// The copy has the store ID of the bootstrap but no replicas, so the node creates them a second time.
+func TestDiskFromBeforeTheBootstrapCatchesUp(t *testing.T) {
+	c := newTestCluster(t)
+	dataDirectory, backup := c.loadConfig("a1").DataDirectory, filepath.Join(c.root, "backup")
+	c.startNode("a1")
+	c.waitForStatus("a1", func(s clusterStatus) bool { return s.findNode("a1").Reachable })
+	c.stopNode("a1")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
+	for _, name := range []string{"a1", "b1", "c1"} {
+		c.startNode(name)
+	}
+	c.runSuccessfully("cluster", "bootstrap", "--shards", fmt.Sprint(shardCount))
+	c.waitForStatus("a healthy cluster", clusterStatus.isSettled)
+	expected := c.issueTokens("first")
+
+	c.stopNode("a1")
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Rename(backup, dataDirectory))
+	c.startNode("a1")
+	c.waitForStatus("even leaders", hasEvenLeaders)
+	c.stopNode("b1")
+	c.requireChecks("a1", expected)
+}
+
 func TestRebootDuringOutageWaitsForOperator(t *testing.T) {
 	c := startTestCluster(t)
 	expected := c.issueTokens("first")
@@ -220,7 +244,7 @@ func TestDeadStoreIsReplacedAndRefilled(t *testing.T) {
 	c.requireChecks("a1", later)
 }
 
-func TestImpairedStoreGivesUpLeaders(t *testing.T) {
+func TestStoreWithWrongClockGivesUpLeaders(t *testing.T) {
 	c := startTestCluster(t)
 	leadsNothing := func(s clusterStatus) bool {
 		return s.findNode("a1").LeaderCount+s.findNode("c1").LeaderCount == shardCount
@@ -232,9 +256,6 @@ func TestImpairedStoreGivesUpLeaders(t *testing.T) {
 	require.InDelta(t, time.Hour.Seconds(), skewed.findNode("b1").ClockOffsetSeconds, 1)
 	require.NoError(t, c.setFaults("b1", &nodepb.SetFaultsRequest{ClockOffset: new(int64(0))}))
 	c.waitForStatus("even leaders", hasEvenLeaders)
-
-	require.NoError(t, c.setFaults("b1", &nodepb.SetFaultsRequest{ApplyDelay: new(int64(2 * time.Second))}))
-	c.waitForStatus("the delayed store to lead nothing", leadsNothing)
 }
 
 func TestServeRejectsWrongFiles(t *testing.T) {

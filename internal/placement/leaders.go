@@ -63,29 +63,21 @@ func canTakeOver(follower multiraft.FollowerStatus) bool {
 	return !follower.IsLearner && follower.CaughtUp && follower.CanLead
 }
 
-// leaderBalancer holds the state of the balancing task.
-type leaderBalancer struct {
-	manager *Manager
-	// commitIndexes holds each group's commit index at the previous step.
-	commitIndexes map[uint32]uint64
-	// laggingUntil is on the monotonic clock.
-	laggingUntil time.Duration
-}
-
-func (b *leaderBalancer) balanceLeaders(_ context.Context, view *clusterView) error {
-	options := &b.manager.options
-	isLeaderLagging := b.measureLag()
-	if b.manager.balancingSuspended.Load() {
+func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
+	options := &m.options
+	isLagging, isLeaderBlocked := m.lagDetector.observe(m.listReplicas(), options.DescribeShards(), options.Clock.Monotonic())
+	m.lagging.Store(isLagging)
+	if m.balancingSuspended.Load() {
 		return nil
 	}
-	shedAll := isLeaderLagging || view.stores[options.Self.StoreId].node.GetDraining()
+	shedAll := isLeaderBlocked || view.stores[options.Self.StoreId].node.GetDraining()
 	var errs []error
-	for _, planned := range planTransfers(view, b.manager.listLedReplicas(), shedAll) {
+	for _, planned := range planTransfers(view, m.listLedReplicas(), shedAll) {
 		replica := options.Host.Replica(planned.group)
 		if replica == nil {
 			continue
 		}
-		options.Logger.Info("transferring a leader", "group", planned.group, "to", NameStore(options.Topology, planned.targetID), "lagging", isLeaderLagging)
+		options.Logger.Info("transferring a leader", "group", planned.group, "to", NameStore(options.Topology, planned.targetID), "apply_blocked", isLeaderBlocked)
 		if err := replica.TransferLeadership(planned.targetID); err != nil {
 			errs = append(errs, fmt.Errorf("group=%d: %w", planned.group, err))
 		}
@@ -93,24 +85,34 @@ func (b *leaderBalancer) balanceLeaders(_ context.Context, view *clusterView) er
 	return errors.Join(errs...)
 }
 
-// measureLag updates Manager.lagging, and reports whether the lag affects a shard that this store leads.
-// Raft's match index does not show a slow apply, but a leader with one delays every write of its shard.
-func (b *leaderBalancer) measureLag() (isLeaderLagging bool) {
-	now := b.manager.options.Clock.Monotonic()
-	commitIndexes, shards := map[uint32]uint64{}, b.manager.options.DescribeShards()
-	for _, status := range b.manager.listReplicas() {
-		if status.Group == MetadataGroup || !status.Configuration.HasVoter(b.manager.options.Self.StoreId) {
+// lagDetector compares each replica's progress with its commit index at the previous observation. Raft's
+// match index shows neither kind of lag that it detects.
+type lagDetector struct {
+	commitIndexes map[uint32]uint64
+	// laggingUntil is on the monotonic clock.
+	laggingUntil time.Duration
+}
+
+// observe reports isLagging if the state database has recently been behind, which would delay the start of
+// a new term but does not delay a running leader. It reports isLeaderBlocked if a led shard has stopped
+// taking committed entries, as it does once its apply queue is full, which delays every write.
+func (d *lagDetector) observe(replicas []multiraft.Status, shards map[uint32]ShardState, now time.Duration) (isLagging, isLeaderBlocked bool) {
+	commitIndexes := map[uint32]uint64{}
+	for _, status := range replicas {
+		shard, isShard := shards[status.Group]
+		if !isShard {
 			continue
 		}
 		commitIndexes[status.Group] = status.CommitIndex
-		if shards[status.Group].AppliedIndex < b.commitIndexes[status.Group] {
-			b.laggingUntil = now + recoveryDuration
-			isLeaderLagging = isLeaderLagging || status.IsLeader
+		if shard.AppliedIndex < d.commitIndexes[status.Group] {
+			d.laggingUntil = now + recoveryDuration
+		}
+		if status.IsLeader && status.AppliedIndex < d.commitIndexes[status.Group] {
+			isLeaderBlocked = true
 		}
 	}
-	b.commitIndexes = commitIndexes
-	b.manager.lagging.Store(now < b.laggingUntil)
-	return isLeaderLagging
+	d.commitIndexes = commitIndexes
+	return now < d.laggingUntil, isLeaderBlocked
 }
 
 func (m *Manager) acceptsLeaders() bool {

@@ -61,8 +61,9 @@ type Manager struct {
 	options Options
 
 	balancingSuspended atomic.Bool
-	// lagging means that some replica's apply is more than one step behind its commit index.
-	lagging atomic.Bool
+	// Only the balancing task uses lagDetector. It publishes the result in lagging.
+	lagDetector lagDetector
+	lagging     atomic.Bool
 	// proposalMutex lets one topology proposal be in flight at a time.
 	proposalMutex sync.Mutex
 }
@@ -93,7 +94,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		if err := m.createInitialReplicas(ctx); err != nil {
 			return err
 		}
-		tasks.Go(func() { m.repeatStep(ctx, "balance leaders", (&leaderBalancer{manager: m}).balanceLeaders) })
+		tasks.Go(func() { m.repeatStep(ctx, "balance leaders", m.balanceLeaders) })
 		tasks.Go(func() { m.repeatStep(ctx, "reconfigure groups", m.reconfigureGroups) })
 		tasks.Go(func() { m.repeatStep(ctx, "remove moved replicas", m.removeMovedReplicas) })
 		tasks.Go(func() { m.repeatStep(ctx, "move replicas", m.moveReplicas) })

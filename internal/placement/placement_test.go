@@ -237,6 +237,26 @@ func TestPlanTransfers(t *testing.T) {
 	require.Empty(t, planTransfers(view, led, true), "one store refuses leaders, and the other has only just returned")
 }
 
+func TestLagDetector(t *testing.T) {
+	var detector lagDetector
+	for _, step := range []struct {
+		now                        time.Duration
+		commit, dispatched, stored uint64
+		isLagging, isLeaderBlocked bool
+	}{
+		{0, 10, 9, 8, false, false},
+		{time.Second, 20, 19, 10, false, false},
+		{2 * time.Second, 30, 29, 19, true, false},
+		{3 * time.Second, 40, 29, 19, true, true},
+		{4 * time.Second, 40, 40, 40, true, false},
+		{3*time.Second + recoveryDuration, 40, 40, 40, false, false},
+	} {
+		replica := multiraft.Status{Group: 1, Leadership: multiraft.Leadership{IsLeader: true}, CommitIndex: step.commit, AppliedIndex: step.dispatched}
+		isLagging, isLeaderBlocked := detector.observe([]multiraft.Status{replica}, map[uint32]ShardState{1: {AppliedIndex: step.stored}}, step.now)
+		require.Equal(t, []bool{step.isLagging, step.isLeaderBlocked}, []bool{isLagging, isLeaderBlocked}, "now=%s", step.now)
+	}
+}
+
 func TestApplyChange(t *testing.T) {
 	current := buildTopology(t, 2, 1, 1, 1)
 	apply := func(change *nodepb.TopologyChange) error {

@@ -1,0 +1,38 @@
+# Connections and certificates between nodes
+
+All figures come from one shared 32-core machine.
+
+## Noticing a silent peer
+
+A partition that drops packets leaves streams open, and nothing reconnects until they fail.
+
+| Option | Outcome |
+|---|---|
+| gRPC client keepalive | grpc-go raises any interval to 10 s. Not tried further. |
+| Server pings and a read deadline at the client | Rejected on paper: the server pings only an idle client, so a one-way Raft stream would look dead. |
+| `TCP_USER_TIMEOUT` alone | Rejected on paper: a proxy or a paused process still acknowledges at the TCP level. |
+| Count intervals without received bytes, and send a health check after one | Chosen. A busy connection pays one atomic store per read. |
+
+The socket is closed after six silent intervals of 500 ms. Counting intervals, not elapsed time, keeps a process that
+resumes from a pause from closing connections that are fine.
+
+## The codec's buffer pool
+
+gRPC's default pool has no tier between 32 KiB and 1 MiB, and zeroes a buffer's whole capacity. Marshalling a 40 KiB
+message (`go test -bench . ./internal/transport/codec`, three runs) took 11.2 to 15.6 µs with it, and 1.2 to 2.3 µs with
+a tier for each power of two. The codec has its own pool.
+
+## Verifying certificates
+
+The role selects the CA, and CAs and the deny list change at run time, so chains are verified in `VerifyConnection` and
+again for each request. A cache per version of the files makes the repeated verification one map look-up with no
+allocation. A check per request does not reach a stream that is already open, so connections are also tracked and
+verified again every second. That also closes a connection whose certificate has expired since its handshake, which would
+otherwise fail every call for as long as it stayed open.
+
+The first deny list matched SHA-256 fingerprints of whole certificates. That is unsound: an ECDSA signature (r, s) is also
+valid as (r, -s), so a thief can derive a certificate with another fingerprint. The list now matches serial numbers and
+digests of the public key, which the signature covers.
+
+The CA replacement in docs/deployment.md was followed on four running processes. The cluster stayed healthy with no
+restart, and the old operator profile was refused afterwards. It was not run under load.
