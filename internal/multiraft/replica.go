@@ -203,6 +203,9 @@ func (r *Replica) isTransferring() bool { return r.node.BasicStatus().LeadTransf
 // maxBytes. It may read the disk. It fails with ErrCompacted if first is below FirstIndex, and returns
 // no entry if first is not committed yet. Entry.Configuration is not set.
 func (r *Replica) ReadEntries(first, end uint64, maxBytes int) ([]Entry, error) {
+	if firstIndex := r.log.FirstIndex(); first < firstIndex {
+		return nil, fmt.Errorf("read entries: group=%d first_index=%d, expected at least %d: %w", r.group, first, firstIndex, ErrCompacted)
+	}
 	r.mutex.Lock()
 	readableIndex := r.readableIndex
 	r.mutex.Unlock()

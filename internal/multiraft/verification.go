@@ -27,7 +27,7 @@ func (r *Replica) IsVerified() bool { return r.view.Load() != nil }
 
 // ForceVerification makes the replica vote by its own log alone: it ends the wait for other voters
 // and drops the vote floor. If the disk is an older copy, acknowledged writes can be lost, so only
-// an operator may ask for it.
+// an operator may ask for it, and on no more replicas than a majority needs.
 func (r *Replica) ForceVerification() error {
 	r.mutex.Lock()
 	finished := make(chan error, 1)
