@@ -31,6 +31,9 @@ If another copy has only a later part, the vault takes that copy's image too, an
 The stores' remaining entries between their truncation point and the image are not pulled. No image precedes them, so they
 would make no time restorable, and the reported gap would no longer equal the interval in which a restore is refused.
 
+A backfill that closes a gap discards the imported image after it. The first version kept it as the base of all later
+states, so a store could have planted rows by claiming a truncation, with no gap left to show for it.
+
 ## Forks
 
 A contradicted chain stops the shard, and the node stops acknowledging it. The stores eventually truncate, which would

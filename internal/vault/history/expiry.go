@@ -49,7 +49,7 @@ func (s *Shard) raiseFloor(ctx context.Context) error {
 	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
 		// The policy or the clock may have changed since the floor was chosen.
 		now, jumped := s.guard.Observe()
-		if !jumped && retention.FindOldestNeededImage(state, now).GetPosition().GetSequence() >= floor.GetSequence() {
+		if !jumped && retention.FindOldestNeededImage(state, now).GetPosition().GetSequence() == floor.GetSequence() {
 			expireState(state, floor, first)
 		}
 		return nil

@@ -19,9 +19,11 @@ type RowBatches = iter.Seq2[[]*logentry.Row, error]
 // BuildImage writes an image of the newest sealed position from the vault's own history, so that the history
 // before it can expire. It does nothing if that position has an image.
 func (s *Shard) BuildImage(ctx context.Context) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
 	committed, _ := s.getCommitted()
 	position := getHead(committed)
-	return s.AddImage(ctx, position, s.ReadAllRows(ctx, position.GetSequence()))
+	return s.writeImage(ctx, &vaultpb.Image{Position: position}, s.ReadAllRows(ctx, position.GetSequence()), func(*vaultpb.ShardState) {})
 }
 
 // AddImage stores an image of a position that is archived or lies in a gap, unless it has one.
@@ -34,7 +36,7 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 	if err := s.CheckPosition(ctx, position); err != nil && !isInGap {
 		return err
 	}
-	return s.writeImage(ctx, position, rows, func(*vaultpb.ShardState) {})
+	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(*vaultpb.ShardState) {})
 }
 
 // AddHeadImage stores a store's image. One beyond the head becomes the head and leaves a gap before it. With
@@ -52,7 +54,7 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 		return fmt.Errorf("add image: sequence=%d commit_time=%d hash=%x, expected a position after sequence=%d commit_time=%d",
 			position.GetSequence(), position.GetCommitTime(), position.GetHash(), head.GetSequence(), head.GetCommitTime())
 	}
-	return s.writeImage(ctx, position, rows, func(state *vaultpb.ShardState) {
+	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(state *vaultpb.ShardState) {
 		if epoch != nil {
 			state.PendingEpoch = nil
 			state.Epochs = append(state.Epochs, &vaultpb.Epoch{
@@ -66,11 +68,13 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 }
 
 // writeImage commits one manifest per segment, and a last one that declares the image complete.
-func (s *Shard) writeImage(ctx context.Context, position *logentry.Position, rows RowBatches, update func(*vaultpb.ShardState)) error {
+func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBatches, update func(*vaultpb.ShardState)) error {
+	position := image.GetPosition()
 	if base, err := findBase(s.GetState(), position.GetSequence()); err == nil && base == position.GetSequence() {
 		return nil
 	}
-	writer := imageWriter{shard: s, image: &vaultpb.Image{Id: s.archive.allocateSegmentID(), Position: position}}
+	image.Id = s.archive.allocateSegmentID()
+	writer := imageWriter{shard: s, image: image}
 	defer func() {
 		if writer.staged != nil {
 			writer.staged.discard()
@@ -89,14 +93,22 @@ func (s *Shard) writeImage(ctx context.Context, position *logentry.Position, row
 	}
 	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
 		now, _ := s.guard.Observe()
-		writer.image.CreateTime = now.UnixNano()
-		state.Images = append(state.Images, writer.image)
+		image.CreateTime = now.UnixNano()
+		state.Images = append(state.Images, image)
 		slices.SortStableFunc(state.Images, func(left, right *vaultpb.Image) int {
 			return cmp.Compare(left.GetPosition().GetSequence(), right.GetPosition().GetSequence())
 		})
 		state.Extents = addExtent(state.GetExtents(), position, position)
 		update(state)
 		return nil
+	})
+}
+
+// dropRedundantImports removes each imported image that the entries now reach from an earlier image. Otherwise a
+// store could claim a truncation, send forged rows, and let the backfill hide that there ever was a gap.
+func dropRedundantImports(state *vaultpb.ShardState) {
+	state.Images = slices.DeleteFunc(slices.Clone(state.GetImages()), func(image *vaultpb.Image) bool {
+		return image.GetImported() && findFirstImage(state, findExtent(state, image.GetPosition().GetSequence())) != image
 	})
 }
 

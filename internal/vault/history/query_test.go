@@ -248,6 +248,19 @@ func TestBackfillRejectsAnotherHistory(t *testing.T) {
 	f.requireState(9)
 }
 
+func TestBackfillSupersedesAForgedImage(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(20)
+	f.generate(20)
+	forged := []*logentry.Row{{Key: logentry.NameKey(logentry.KindAccount, "forged"), Value: []byte("x")}}
+	require.NoError(t, f.shard.AddHeadImage(t.Context(), f.log.GetHead(), yieldOnce(forged)))
+	f.write(5)
+	f.backfill(f.shard.ListGaps()[0])
+	f.requireState(40)
+	f.requireState(45)
+	f.requireIntact()
+}
+
 func TestDisagreeingCommitTimesAreFlagged(t *testing.T) {
 	f := newFixture(t, 1)
 	for _, offset := range []time.Duration{-time.Hour, 0, time.Hour, time.Hour} {

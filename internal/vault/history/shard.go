@@ -174,6 +174,7 @@ func mergeEntries(state, addition *vaultpb.ShardState) {
 		return
 	}
 	state.Extents = addExtent(state.GetExtents(), added.GetAfter(), added.GetLast())
+	dropRedundantImports(state)
 	state.OriginTime = max(state.GetOriginTime(), addition.GetOriginTime())
 	state.Flags = &vaultpb.CommitTimeFlags{
 		FutureCount: state.GetFlags().GetFutureCount() + addition.GetFlags().GetFutureCount(),

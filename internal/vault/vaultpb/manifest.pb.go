@@ -567,11 +567,13 @@ func (x *Extent) GetLast() *logentry.Position {
 
 // Image is a complete set of rows at one position.
 type Image struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Position      *logentry.Position     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	SegmentCount  uint32                 `protobuf:"varint,3,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	CreateTime    int64                  `protobuf:"varint,4,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Position     *logentry.Position     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	SegmentCount uint32                 `protobuf:"varint,3,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	CreateTime   int64                  `protobuf:"varint,4,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	// The rows came from a store or another copy, so no hash chain vouches for them.
+	Imported      bool `protobuf:"varint,5,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *Image) GetCreateTime() int64 {
 		return x.CreateTime
 	}
 	return 0
+}
+
+func (x *Image) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
 }
 
 // PermanentGap says that no store and no other copy had the entries in (after, last].
@@ -930,13 +939,14 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x05flags\x18\x0e \x01(\v2*.tessaly.vault.internal.v1.CommitTimeFlagsR\x05flags\"p\n" +
 	"\x06Extent\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
-	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\x98\x01\n" +
+	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\xb4\x01\n" +
 	"\x05Image\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12#\n" +
 	"\rsegment_count\x18\x03 \x01(\rR\fsegmentCount\x12\x1f\n" +
 	"\vcreate_time\x18\x04 \x01(\x03R\n" +
-	"createTime\"\xbe\x01\n" +
+	"createTime\x12\x1a\n" +
+	"\bimported\x18\x05 \x01(\bR\bimported\"\xbe\x01\n" +
 	"\fPermanentGap\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x1f\n" +
