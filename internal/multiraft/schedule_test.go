@@ -20,6 +20,7 @@ func (m *simulation) injectFaults() {
 	const stepCount, maxPacketCount = 4000, 200
 	rate := func(maximum float64) float64 { return maximum * math.Pow(m.random.Float64(), 2) }
 	campaignRate, rebootRate, restoreRate, delayRate, lossRate := 0.02+rate(0.6), rate(0.01), rate(0.03), rate(0.1), rate(0.02)
+	killRate := rebootRate
 	syncRates := make([]float64, len(m.stores))
 	for i := range syncRates {
 		syncRates[i] = 0.05 + rate(1)
@@ -30,7 +31,7 @@ func (m *simulation) injectFaults() {
 		switch {
 		case occurs(rebootRate):
 			m.restart(s)
-		case occurs(rebootRate):
+		case occurs(killRate):
 			m.killProcess(s)
 		case occurs(rebootRate / 10):
 			for _, s := range m.stores {

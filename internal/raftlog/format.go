@@ -142,7 +142,8 @@ func (e *frameEncoder) addRecord(r record) {
 		buffer = append(buffer, byte(r.entryType))
 	case kindMetadata:
 	}
-	e.buffer = append(buffer, r.data...)
+	buffer = append(buffer, r.data...)
+	e.buffer = buffer
 
 	encoded := e.buffer[start:]
 	byteOrder.PutUint32(encoded[4:], uint32(len(encoded)-recordHeaderSize))
