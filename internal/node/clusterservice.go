@@ -121,7 +121,8 @@ func (s *clusterService) ForceVerification(ctx context.Context, request *tessaly
 	}
 	response := &tessalyv1.ForceVerificationResponse{}
 	for _, replica := range s.node.host.Replicas() {
-		if replica.IsVerified() {
+		// A verified replica is still blocked if it has no leader and its log is below its vote floor.
+		if state := replica.Status(); state.Verified && (!state.Recovering || state.LeaderID != 0) {
 			continue
 		}
 		s.node.logger.Warn("trusting the disk without evidence", "operator", operator.Name, "group", replica.Group())
