@@ -58,18 +58,19 @@ func (q *checkQueue) receiveResults(firstLateCheckID uint64) {
 	}
 }
 
-// pauseAcrossRevocation pauses a gateway with checks queued, revokes through b1, queues more checks,
-// runs beforeResume and resumes it. None of the later checks may be valid.
-func pauseAcrossRevocation(c *testCluster, paused string, beforeResume func()) {
+// pauseAcrossRevocation pauses a gateway with checks queued, revokes through b1, queues more checks and
+// resumes it. None of the later checks may be valid. The gateway is also isolated, because it could
+// otherwise read the revocation from its socket before it answers its queue.
+func pauseAcrossRevocation(c *testCluster, paused string) {
 	monitor, token := c.startMonitor(ledgerAccount)
 	c.pinLeader(ledgerAccount, "a1")
 	monitor.waitForAnswers(paused)
 	queue := c.openCheckQueue(paused, token.Token)
 	require.NoError(c.t, c.PauseNode(paused))
+	require.NoError(c.t, c.Isolate(paused))
 	queue.sendChecks(token.Token)
 	monitor.revokeToken(token, "b1")
 	firstLateCheckID := queue.sendChecks(token.Token)
-	beforeResume()
 	require.NoError(c.t, c.ResumeNode(paused))
 
 	queue.receiveResults(firstLateCheckID)
@@ -79,15 +80,14 @@ func pauseAcrossRevocation(c *testCluster, paused string, beforeResume func()) {
 }
 
 func TestPausedGatewayGivesNoStaleAnswer(t *testing.T) {
-	runOnBothPaths(t, devcluster.Options{GatewaysPerZone: 1}, func(t *testing.T, c *testCluster) {
-		// Isolation keeps the revocation from reaching the gateway before it answers its queue.
-		pauseAcrossRevocation(c, "gateway-c1", func() { require.NoError(t, c.Isolate("gateway-c1")) })
+	runOnBothPaths(t, devcluster.Options{GatewaysPerZone: 1}, func(_ *testing.T, c *testCluster) {
+		pauseAcrossRevocation(c, "gateway-c1")
 	})
 }
 
 func TestPausedLeaderGivesNoStaleAnswer(t *testing.T) {
 	runOnBothPaths(t, devcluster.Options{}, func(_ *testing.T, c *testCluster) {
-		pauseAcrossRevocation(c, "a1", func() { c.waitForLeader(ledgerAccount, "b1", "c1") })
+		pauseAcrossRevocation(c, "a1")
 	})
 }
 

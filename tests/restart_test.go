@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -178,11 +179,13 @@ func TestLostDiskDoesNotUndoARevocation(t *testing.T) {
 			require.NoError(t, loseDisk(c))
 			c.startNodes("b1", "c1")
 			for _, name := range []string{"b1", "c1"} {
-				registryClient := c.openGatewayClient(name)
-				requireRefusals(c, map[string]func(context.Context) error{name + " check": func(ctx context.Context) error {
-					_, err := registryClient.Check(ctx, token.Token)
+				c.waitUntil(func() error {
+					_, err := c.GetNodeStatus(c.ctx, name)
 					return err
-				}})
+				})
+			}
+			for start := time.Now(); time.Since(start) < refusalTimeout; time.Sleep(pollInterval) {
+				require.Empty(t, c.GetLeaders(c.ctx)[c.GetShard(ledgerAccount)], "a leader was elected without the revocation")
 			}
 
 			c.startNodes("a1")

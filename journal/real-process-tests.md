@@ -1,0 +1,33 @@
+# Tests on real processes
+
+## Problem
+
+The simulation covers the freshness protocol, but not the code around it: transport, Raft, storage and restart. Fault
+tests on real processes cover that, but a test whose fault misses its window passes whatever the system does.
+
+## The server binary
+
+Building `cmd/tessaly` from `TestMain` was the first plan. The test cache would not notice a change to the servers, and
+`-race` would not reach them. The test binary now runs the command line itself when an environment variable is set.
+
+## Do the tests detect a bug?
+
+Two bugs were put in by hand, one at a time.
+
+| Injected bug | Detected at first | Missed at first | Correction |
+|---|---|---|---|
+| The leader releases a write without waiting for lease holders | isolated zone, one-way cut, delayed heartbeat responses, clock step | paused gateway, paused leader, zone cut with lagging followers | A paused process found the revocation in its socket and read it before the queued checks. The pause tests now isolate it before the revocation, and both detect the bug. |
+| A restarted voter skips the verification of its disk | old disk | old disk after a reboot, empty disk | The test took the refusal of a gateway that was still starting as proof, and went on at once. It now requires three seconds without a leader, and detects the bug after a reboot too. |
+
+The zone cut test still passes with the first bug, because the validity stream delivers the revocation within the
+500 ms before the cut. The empty disk test still passes with the second, because an empty directory has a new Raft ID
+and never reaches that code.
+
+The snapshot test had a similar weakness by construction: the proxy delivers withheld appends after a cut heals, so
+the revocation could have reached the follower in the log. The test now changes the leader during the cut, and the new
+leader sends that follower only probes.
+
+## A wrong guess
+
+The first demo run stopped after healing, which looked like a gateway that never recovers. It had recovered: a client
+with one endpoint returns a refusal instead of retrying it, and the demo asked in the first milliseconds.
