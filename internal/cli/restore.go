@@ -229,7 +229,7 @@ func (s *restoreSession) listRestores(ctx context.Context) error {
 	outputs := convertAll(jobs, func(job *client.RestoreStatus) *restoreOutput { return newRestoreOutput(job, nil) })
 	return s.app.printResult(map[string]any{"restores": outputs}, func(output io.Writer) {
 		printTable(output, []string{"JOB", "STATE", "OPENED BY", "RESTORES"}, convertAll(outputs, func(job *restoreOutput) []string {
-			return []string{job.JobID, job.State, job.OpenedBy, job.restoreSpecificationOutput.String()}
+			return []string{job.JobID, job.State, job.OpenedBy, job.String()}
 		}))
 	})
 }
