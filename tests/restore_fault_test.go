@@ -76,10 +76,11 @@ func TestRestoreAcrossGapKeepsRevocationInIt(t *testing.T) {
 		"vault.backlog_budget": "1MiB", "raft.retained_log_size": "1MiB", "raft.segment_size": "1MiB", "store.flush_interval": "1s",
 	}})
 	i := c.prepareIncident()
-	require.NoError(t, c.Isolate("vault"))
+	// A partition would not do: the entries that the stores had sent would arrive when it heals.
+	require.NoError(t, c.StopNodes(c.listVaultNodes()...))
 	revokeTime := c.causeIncident(i)
 	c.truncateLogs()
-	require.NoError(t, c.Heal())
+	c.startNodes(c.listVaultNodes()...)
 	afterGap := c.commitWrite(client.CreateAccount{Name: "after-gap"}).CommitTime
 	for _, vaultCopy := range c.waitForArchive(afterGap) {
 		require.NotEmpty(t, vaultCopy.Gaps)
@@ -211,4 +212,16 @@ func TestCancelledRestoreCanBeUndone(t *testing.T) {
 
 	require.Equal(t, restoreCounts{AccountsRemoved: appliedCount}, c.restorePrefix("app/", cancelled.GetOpenTime().AsTime()).restoreCounts)
 	require.Empty(t, c.listAccountNames("app/"))
+}
+
+func TestRestoreOpensNoJobWhileTheVaultIsCutOff(t *testing.T) {
+	c := startRestoreCluster(t, devcluster.Options{})
+	i := c.prepareIncident()
+	require.NoError(t, c.Isolate("vault"))
+	c.causeIncident(i)
+	c.runner.runRestoreCommand(exitUnavailable, "run", "--yes", "--prefix", "app/", "--to", formatTime(i.target))
+	require.NoError(t, c.Heal())
+	c.waitForArchive(c.commitWrite(client.CreateAccount{Name: "after-partition"}).CommitTime)
+	// An open job would overlap this one.
+	c.restoreIncident(i)
 }

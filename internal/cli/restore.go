@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -161,6 +162,9 @@ func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore)
 		return err
 	}
 	newRestorePlanOutput(specification, plan).printText(s.app.stderr)
+	if plan.GetStaleSince() != nil {
+		return withExitCode(exitUnavailable, errors.New("no copy of the vault reaches every shard of the live cluster; no job was opened"))
+	}
 	if err := s.app.confirm(ctx, "Restore %s?", newRestoreSpecificationOutput(specification)); err != nil {
 		return err
 	}

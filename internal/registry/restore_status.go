@@ -23,7 +23,7 @@ func SummarizeRestoreJobs(jobs []*logentry.RestoreJobRow) *tessalyv1.RestoreStat
 			openTime = fenceTime
 		}
 		closeTime = max(closeTime, job.GetCloseTime())
-		addReport(status.GetReport(), job.GetReport())
+		AddRestoreReport(status.GetReport(), job.GetReport())
 	}
 	slices.Sort(status.GetReport().GetConflicts())
 	slices.SortStableFunc(status.GetReport().GetKeptWrites(), func(a, b *tessalyv1.KeptWrite) int { return cmp.Compare(a.GetAccount(), b.GetAccount()) })
@@ -51,7 +51,8 @@ func SummarizeRestoreJobs(jobs []*logentry.RestoreJobRow) *tessalyv1.RestoreStat
 	return status
 }
 
-func addReport(total, part *tessalyv1.RestoreReport) {
+// AddRestoreReport adds the report of some shards to total.
+func AddRestoreReport(total, part *tessalyv1.RestoreReport) {
 	total.AccountsRecreated += part.GetAccountsRecreated()
 	total.AccountsReverted += part.GetAccountsReverted()
 	total.AccountsRemoved += part.GetAccountsRemoved()

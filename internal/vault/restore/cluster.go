@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -49,28 +50,33 @@ func (find FindLeaderFunc) getClient(shard uint32) (nodepb.RestoreApplyServiceCl
 	return leader.Client, nil
 }
 
-// callLeader repeats an idempotent call, with exponential backoff, while the leader is unreachable or pushes
-// back. It returns the job after the call, which is nil if the shard does not know it, also with a rejection.
-func callLeader[Request interface{ GetShard() uint32 }](ctx context.Context, find FindLeaderFunc, method jobMethod[Request], request Request) (*logentry.RestoreJobRow, error) {
-	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+// retry repeats an idempotent call to the shard's leader, with exponential backoff and for at most timeout, while
+// the leader is unreachable or pushes back.
+func (find FindLeaderFunc) retry(ctx context.Context, shard uint32, timeout time.Duration, call func(context.Context, nodepb.RestoreApplyServiceClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		var response *nodepb.RestoreJobsResponse
-		client, err := find.getClient(request.GetShard())
+		client, err := find.getClient(shard)
 		if err == nil {
-			response, err = method(client, ctx, request)
-		}
-		if err == nil {
-			var job *logentry.RestoreJobRow
-			if len(response.GetJobs()) > 0 {
-				job = response.GetJobs()[0]
-			}
-			return job, apierror.FromProto(response.GetError())
+			err = call(ctx, client)
 		}
 		if code := status.Code(err); code != codes.Unavailable && code != codes.ResourceExhausted || sleep(ctx, delay) != nil {
-			return nil, err
+			return err
 		}
 	}
+}
+
+// callLeader returns the job after a call, which is nil if the shard does not know it.
+func callLeader[Request interface{ GetShard() uint32 }](ctx context.Context, find FindLeaderFunc, method jobMethod[Request], request Request) (*logentry.RestoreJobRow, error) {
+	var response *nodepb.RestoreJobsResponse
+	err := find.retry(ctx, request.GetShard(), leaderCallTimeout, func(ctx context.Context, client nodepb.RestoreApplyServiceClient) (err error) {
+		response, err = method(client, ctx, request)
+		return err
+	})
+	if err = cmp.Or(err, apierror.FromProto(response.GetError())); err != nil || len(response.GetJobs()) == 0 {
+		return nil, err
+	}
+	return response.GetJobs()[0], nil
 }
 
 func (find FindLeaderFunc) getJob(ctx context.Context, shard uint32, jobID string) (*logentry.RestoreJobRow, error) {
@@ -78,19 +84,17 @@ func (find FindLeaderFunc) getJob(ctx context.Context, shard uint32, jobID strin
 }
 
 // readPosition returns the current position of the shard's leader, by reading a range that holds no name.
-func (find FindLeaderFunc) readPosition(ctx context.Context, shard uint32) (*logentry.Position, error) {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	client, err := find.getClient(shard)
-	if err != nil {
-		return nil, err
-	}
-	stream, err := client.ReadLiveRows(ctx, &nodepb.ReadLiveRowsRequest{Shard: shard, Kind: uint32(logentry.KindAccount), End: []byte{1}})
-	if err != nil {
-		return nil, err
-	}
-	chunk, err := stream.Recv()
-	return chunk.GetPosition(), err
+func (find FindLeaderFunc) readPosition(ctx context.Context, shard uint32) (position *logentry.Position, err error) {
+	err = find.retry(ctx, shard, archiveTimeout, func(ctx context.Context, client nodepb.RestoreApplyServiceClient) error {
+		stream, err := client.ReadLiveRows(ctx, &nodepb.ReadLiveRowsRequest{Shard: shard, Kind: uint32(logentry.KindAccount), End: []byte{1}})
+		if err != nil {
+			return err
+		}
+		chunk, err := stream.Recv()
+		position = chunk.GetPosition()
+		return err
+	})
+	return position, err
 }
 
 // collectJobs makes a call on every shard of the cluster, and returns the job rows by shard.

@@ -173,9 +173,8 @@ func (c *comparison) isRevocationInRange(ctx context.Context, encodedKey []byte,
 // MergePlans returns the sum of the plans of disjoint sets of shards.
 func MergePlans(parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
 	total := newPlan()
-	var jobs []*logentry.RestoreJobRow
 	for _, part := range parts {
-		jobs = append(jobs, &logentry.RestoreJobRow{Report: part.GetChanges()})
+		registry.AddRestoreReport(total.GetChanges(), part.GetChanges())
 		total.KeptRevocationCount += part.GetKeptRevocationCount()
 		total.RegrantedAccountCount += part.GetRegrantedAccountCount()
 		addAdminAccounts(total, part.GetRegrantedAdminAccountCount(), part.GetRegrantedAdminAccounts()...)
@@ -187,7 +186,6 @@ func MergePlans(parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
 			total.StaleSince = since
 		}
 	}
-	total.Changes = registry.SummarizeRestoreJobs(jobs).GetReport()
 	slices.Sort(total.GetRegrantedAdminAccounts())
 	return total
 }
