@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -65,6 +66,9 @@ type gateway struct {
 	probeSignal chan struct{}
 	// avoidRequestsUntil is the elapsed time until which writes and reads prefer other gateways.
 	avoidRequestsUntil atomic.Int64
+	// lastReplyTime is the elapsed time at which an attempt last ended before its timeout.
+	lastReplyTime  atomic.Int64
+	livenessProbes singleflight.Group
 }
 
 // startGateway creates a gateway and starts its goroutines. The caller holds routingMutex.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// firstAttemptTimeout bounds the wait for one gateway while there are others. It exceeds the
-	// write stall after a node's failure, and doubles each time that it expires.
+	// firstAttemptTimeout bounds the wait for one responsive gateway while there are others. It exceeds
+	// the write stall after a node's failure, and doubles each time that it expires.
 	firstAttemptTimeout = 2 * time.Second
 	minRetryDelay       = 10 * time.Millisecond
 	maxRetryDelay       = 250 * time.Millisecond
@@ -44,17 +44,21 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 	attemptTimeout, retryDelay := firstAttemptTimeout, minRetryDelay
 	var failure *Error
 	var triedGateways uint64
+	attemptCount := 0
 	for c.lifetime.Err() == nil {
 		g := c.selectRequestGateway(triedGateways)
 		if triedGateways&g.bit != 0 {
 			triedGateways = 0
 		}
 		triedGateways |= g.bit
+		attemptCount++
 		if !c.hasFailover() {
 			attemptTimeout = c.options.RequestTimeout
 		}
 		startTime := c.readElapsed()
-		err := g.runAttempt(ctx, attemptTimeout, send)
+		// If every gateway seems silent, they or this process are busy, and further attempts would add load.
+		mayAbandon := attemptCount < len(c.routing.Load().gateways)
+		err := g.runAttempt(ctx, attemptTimeout, mayAbandon, send)
 		if err == nil {
 			return nil
 		}
@@ -81,10 +85,22 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 	return newClosedError()
 }
 
-func (g *gateway) runAttempt(ctx context.Context, timeout time.Duration, send func(context.Context, *attempt) error) error {
+// runAttempt calls send. If mayAbandon is set, it cancels the call once the gateway is silent.
+func (g *gateway) runAttempt(ctx context.Context, timeout time.Duration, mayAbandon bool, send func(context.Context, *attempt) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return send(ctx, &attempt{ClientConn: g.requestConnection})
+	if mayAbandon {
+		defer time.AfterFunc(silenceCheckDelay, func() {
+			if g.waitForSilence(ctx) {
+				cancel()
+			}
+		}).Stop()
+	}
+	err := send(ctx, &attempt{ClientConn: g.requestConnection})
+	if ctx.Err() == nil {
+		g.lastReplyTime.Store(int64(g.client.readElapsed()))
+	}
+	return err
 }
 
 // selectRequestGateway prefers a gateway that this request has not tried, then one that has not

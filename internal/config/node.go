@@ -91,6 +91,8 @@ type Store struct {
 	// FlushInterval bounds how much log a restart applies again, and how long truncation waits.
 	FlushInterval    Duration `toml:"flush_interval"`
 	MaxTokenLifetime Duration `toml:"max_token_lifetime"`
+	// MinimumFreeSpace is the part of the disk that is kept for revocations.
+	MinimumFreeSpace ByteSize `toml:"minimum_free_space"`
 }
 
 // Vault configures how a store keeps its log for the vault.
@@ -128,7 +130,7 @@ func DefaultNode() Node {
 		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB},
 		Lease: Lease{Duration: Duration{750 * time.Millisecond}, Margin: Duration{250 * time.Millisecond}, MaxHolders: 16},
 		Store: Store{
-			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB,
+			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MinimumFreeSpace: GiB,
 			FlushInterval: Duration{30 * time.Second}, MaxTokenLifetime: Duration{90 * 24 * time.Hour},
 		},
 		Vault: Vault{BacklogBudget: 32 * GiB},

@@ -14,6 +14,9 @@ import (
 	"github.com/tessaly/registry/internal/provision"
 )
 
+// minimumFreeSpace is lower than the default, so that a nearly full laptop can run the demo.
+const minimumFreeSpace = 256 * config.MiB
+
 // writeLiveConfiguration rewrites the configuration of every gateway and store, and the operator's
 // profile. The first call also creates the CA and the certificates.
 func (c *Cluster) writeLiveConfiguration(manifest *Manifest, options *Options, addresses dialAddresses) error {
@@ -64,6 +67,7 @@ func (c *Cluster) buildNodeConfig(manifest *Manifest, node Node, options *Option
 	}
 	// The processes stand for separate hosts, and pausing one does not stop its callers' clocks.
 	nodeConfig.Gateway.TrustSameHostCallers = true
+	nodeConfig.Store.MinimumFreeSpace = minimumFreeSpace
 	nodeConfig.Testing.FaultInjection = true
 	if options.DisableLeases {
 		nodeConfig.Lease.Duration, nodeConfig.Gateway.DisableLeases = config.Duration{}, true

@@ -10,9 +10,6 @@ import (
 	"github.com/tessaly/registry/internal/vault"
 )
 
-// vaultMinimumFreeSpace is lower than the default, so that a nearly full laptop can run the demo.
-const vaultMinimumFreeSpace = 256 * config.MiB
-
 // writeVaultConfiguration rewrites the configuration of every vault node, and the vault operator's
 // profile. The first call also creates the vault's CA, keys and certificates.
 func (c *Cluster) writeVaultConfiguration(manifest *Manifest, options *Options, addresses dialAddresses) error {
@@ -45,7 +42,7 @@ func (c *Cluster) writeVaultConfiguration(manifest *Manifest, options *Options, 
 func (c *Cluster) buildVaultConfig(manifest *Manifest, node Node, addresses map[string]string) vault.Config {
 	vaultConfig := vault.DefaultConfig()
 	vaultConfig.Name, vaultConfig.DataDirectory = node.Name, node.DataDirectory
-	vaultConfig.MinimumFreeSpace = vaultMinimumFreeSpace
+	vaultConfig.MinimumFreeSpace = minimumFreeSpace
 	vaultConfig.Listen = vault.Listen{GRPCAddress: node.GRPCAddress, HTTPAddress: node.HTTPAddress}
 	vaultConfig.TLS.CAFile = provision.Directory(c.directory).CAFile()
 	vaultConfig.Stores = map[string]string{}

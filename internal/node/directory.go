@@ -27,6 +27,9 @@ const (
 // lostDiskAdvice ends an error that no restart can repair.
 const lostDiskAdvice = "move the data directory away and start again; the node then rejoins as a new store and copies its replicas from the others"
 
+// fullDiskAdvice ends an error after which the data directory is intact.
+const fullDiskAdvice = "add disk space without deleting anything in the data directory, and start again"
+
 // directoryOwner binds a data directory to one node of one cluster.
 type directoryOwner struct {
 	FormatVersion int    `json:"format_version"`

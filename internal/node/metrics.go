@@ -24,6 +24,10 @@ func (n *node) registerMetrics() {
 		newGauge("tessaly_unreachable_peers", "The number of members whose last probe failed.",
 			func() float64 { return float64(n.countUnreachablePeers()) }),
 	)
+	if n.store != nil {
+		n.metrics.MustRegister(newGauge("tessaly_store_free_bytes", "The free space of the data directory's disk.",
+			func() float64 { return float64(n.store.GetFreeBytes()) }))
+	}
 }
 
 func (n *node) countUnreachablePeers() (count int) {

@@ -51,14 +51,37 @@ type node struct {
 	nodeListener, grpcListener, httpListener net.Listener
 
 	stopping atomic.Bool
+	// stopCause receives the failure, or nil, with which the shutdown begins.
+	stopCause chan error
 	// closers release the node's resources in reverse order.
 	closers []func() error
 }
 
 // Run serves until ctx ends, and then shuts down gracefully and returns nil. It returns an error if the
 // node cannot start, or after it has stopped because a component failed.
-func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (err error) {
-	n := &node{config: configuration, logger: logger.With("node", configuration.Name), clock: &clock.Clock{}, metrics: prometheus.NewRegistry()}
+//
+// If the shutdown exceeds stopTimeout, Run returns while components still run, and the process must exit.
+func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) error {
+	n := &node{
+		config: configuration, logger: logger.With("node", configuration.Name), clock: &clock.Clock{}, metrics: prometheus.NewRegistry(),
+		stopCause: make(chan error, 1),
+	}
+	finished := make(chan error, 1)
+	go func() { finished <- n.run(ctx) }()
+	select {
+	case err := <-finished:
+		return err
+	case cause := <-n.stopCause:
+		select {
+		case err := <-finished:
+			return err
+		case <-time.After(stopTimeout):
+			return errors.Join(cause, fmt.Errorf("the node did not stop within timeout=%s; the next start recovers from the Raft log", stopTimeout))
+		}
+	}
+}
+
+func (n *node) run(ctx context.Context) (err error) {
 	n.startTime = n.clock.Monotonic()
 	defer func() {
 		for _, closeResource := range slices.Backward(n.closers) {
@@ -170,6 +193,7 @@ func (n *node) createPlacement() {
 	}
 	if n.store != nil {
 		options.Host, options.CanLead, options.DescribeShards = n.host, n.canLead, n.describeShards
+		options.IsLowOnSpace = n.isLowOnSpace
 	}
 	n.placement = placement.NewManager(options)
 }

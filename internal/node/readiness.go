@@ -35,6 +35,9 @@ func (n *node) listProblems() []string {
 	if n.gateway != nil && n.findMembershipProblem() == "" {
 		problems = append(problems, n.listStoreProblems()...)
 	}
+	if n.store != nil && n.isLowOnSpace() {
+		problems = append(problems, fmt.Sprintf("the disk has less than store.minimum_free_space=%s", n.config.Store.MinimumFreeSpace))
+	}
 	if !n.monitor.IsClockSynchronized() {
 		problems = append(problems, fmt.Sprintf("the wall clock differs from the majority's by more than %s", clock.MaxSkew))
 	}

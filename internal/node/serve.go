@@ -23,6 +23,8 @@ const (
 	callDrainTimeout = 250 * time.Millisecond
 	// closeTimeout bounds the wait for the last responses after the gateway has stopped.
 	closeTimeout = time.Second
+	// stopTimeout bounds the whole shutdown, which a stalled or full disk can block forever.
+	stopTimeout = 30 * time.Second
 )
 
 // stage is a set of goroutines that stop together.
@@ -70,7 +72,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	storage.tasks.Go(func() { n.credentials.Watch(storage.ctx, n.logger) })
 	storage.tasks.Go(func() { n.monitor.Run(storage.ctx) })
 	if n.store != nil {
-		storage.start("store", n.store.Run)
+		storage.start("store", n.runStore)
 	}
 	front.start("placement", n.placement.Run)
 	front.tasks.Go(func() { n.logReadiness(front.ctx) })
@@ -87,6 +89,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 		n.logger.Error("stopping after a failure", "error", err)
 	}
 	n.stopping.Store(true)
+	n.stopCause <- err
 	drained := make(chan struct{})
 	servers.tasks.Go(func() {
 		defer close(drained)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,16 +24,30 @@ func (n *node) openStore() (err error) {
 	if !n.config.HasRole(config.RoleStore) {
 		return nil
 	}
-	n.store, err = store.Open(n.buildStoreOptions())
-	if errors.Is(err, multiraft.ErrCorrupt) {
-		return fmt.Errorf("%w; %s", err, lostDiskAdvice)
-	}
-	if err != nil {
-		return err
+	if n.store, err = store.Open(n.buildStoreOptions()); err != nil {
+		return addDiskAdvice(err)
 	}
 	n.closers = append(n.closers, n.store.Close)
 	n.host, n.self.StoreId = n.store.Host(), n.store.ID()
 	return nil
+}
+
+func (n *node) runStore(ctx context.Context) error { return addDiskAdvice(n.store.Run(ctx)) }
+
+// addDiskAdvice tells the operator what to do about a damaged or full disk.
+func addDiskAdvice(err error) error {
+	switch {
+	case store.IsCorrupt(err):
+		return fmt.Errorf("%w; %s", err, lostDiskAdvice)
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+		return fmt.Errorf("%w; %s", err, fullDiskAdvice)
+	default:
+		return err
+	}
+}
+
+func (n *node) isLowOnSpace() bool {
+	return n.store.GetFreeBytes() < int64(n.config.Store.MinimumFreeSpace)
 }
 
 func (n *node) buildStoreOptions() store.Options {
@@ -58,6 +73,7 @@ func (n *node) buildStoreOptions() store.Options {
 		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration},
 		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
+		IsShortOfSpace:     func(group uint32) bool { return n.placement.IsShortOfSpace(group) },
 		CacheBytes:         int64(n.config.Store.BlockCacheSize),
 		MemTableBytes:      int64(n.config.Store.MemtableSize),
 		FlushInterval:      n.config.Store.FlushInterval.Duration,

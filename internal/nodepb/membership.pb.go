@@ -78,9 +78,10 @@ type ProbeResponse struct {
 	WallTime int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The sorted names of the node and its configured peers. Set only before the bootstrap.
 	ConfiguredMembers []string `protobuf:"bytes,5,rep,name=configured_members,json=configuredMembers,proto3" json:"configured_members,omitempty"`
-	// The store is not draining or stopping, its clock is right, and it applies entries without delay.
+	// The store is not draining or stopping, its clock is right, and its disk is neither slow nor low on space.
 	AcceptsLeaders bool        `protobuf:"varint,6,opt,name=accepts_leaders,json=acceptsLeaders,proto3" json:"accepts_leaders,omitempty"`
 	LedGroups      []*LedGroup `protobuf:"bytes,7,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
+	LowOnSpace     bool        `protobuf:"varint,8,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -162,6 +163,13 @@ func (x *ProbeResponse) GetLedGroups() []*LedGroup {
 		return x.LedGroups
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetLowOnSpace() bool {
+	if x != nil {
+		return x.LowOnSpace
+	}
+	return false
 }
 
 // LedGroup is the state of a group at its leader.
@@ -401,7 +409,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
 	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"9\n" +
 	"\fProbeRequest\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xcb\x02\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xed\x02\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -410,7 +418,9 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x12configured_members\x18\x05 \x03(\tR\x11configuredMembers\x12'\n" +
 	"\x0faccepts_leaders\x18\x06 \x01(\bR\x0eacceptsLeaders\x128\n" +
 	"\n" +
-	"led_groups\x18\a \x03(\v2\x19.tessaly.node.v1.LedGroupR\tledGroups\"~\n" +
+	"led_groups\x18\a \x03(\v2\x19.tessaly.node.v1.LedGroupR\tledGroups\x12 \n" +
+	"\flow_on_space\x18\b \x01(\bR\n" +
+	"lowOnSpace\"~\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1d\n" +

@@ -70,7 +70,7 @@ func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 	if m.balancingSuspended.Load() {
 		return nil
 	}
-	shedAll := isLeaderBlocked || view.stores[options.Self.StoreId].node.GetDraining()
+	shedAll := isLeaderBlocked || options.IsLowOnSpace() || view.stores[options.Self.StoreId].node.GetDraining()
 	var errs []error
 	for _, planned := range planTransfers(view, m.listLedReplicas(), shedAll) {
 		replica := options.Host.Replica(planned.group)
@@ -117,7 +117,7 @@ func (d *lagDetector) observe(replicas []multiraft.Status, shards map[uint32]Sha
 
 func (m *Manager) acceptsLeaders() bool {
 	member, found := m.options.Topology.NodeByStoreID(m.options.Self.StoreId)
-	return found && !member.Draining && m.options.CanLead() && !m.lagging.Load()
+	return found && !member.Draining && m.options.CanLead() && !m.options.IsLowOnSpace() && !m.lagging.Load()
 }
 
 // WaitForHandover returns once no follower can take over a group from this store, or ctx ends. The caller

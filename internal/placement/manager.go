@@ -33,10 +33,12 @@ type Options struct {
 	// moves them.
 	ReplaceStoreAfter time.Duration
 
-	// Host, CanLead and DescribeShards are nil if the node is not a store.
+	// Host, CanLead, IsLowOnSpace and DescribeShards are nil if the node is not a store.
 	Host *multiraft.Host
 	// CanLead is the hook of the same name in multiraft.Options.
 	CanLead func() bool
+	// IsLowOnSpace reports whether the store's disk is nearly full.
+	IsLowOnSpace func() bool
 	// DescribeShards returns the state of the store's shard replicas by group.
 	DescribeShards func() map[uint32]ShardState
 
@@ -62,8 +64,9 @@ type Manager struct {
 
 	balancingSuspended atomic.Bool
 	// Only the balancing task uses lagDetector. It publishes the result in lagging.
-	lagDetector lagDetector
-	lagging     atomic.Bool
+	lagDetector        lagDetector
+	lagging            atomic.Bool
+	groupsShortOfSpace atomic.Pointer[[]uint32]
 	// proposalMutex lets one topology proposal be in flight at a time.
 	proposalMutex sync.Mutex
 }
@@ -95,6 +98,7 @@ func (m *Manager) Run(ctx context.Context) error {
 			return err
 		}
 		tasks.Go(func() { m.repeatStep(ctx, "balance leaders", m.balanceLeaders) })
+		tasks.Go(func() { m.repeatStep(ctx, "track disk space", m.trackDiskSpace) })
 		tasks.Go(func() { m.repeatStep(ctx, "reconfigure groups", m.reconfigureGroups) })
 		tasks.Go(func() { m.repeatStep(ctx, "remove moved replicas", m.removeMovedReplicas) })
 		tasks.Go(func() { m.repeatStep(ctx, "move replicas", m.moveReplicas) })

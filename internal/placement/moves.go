@@ -89,7 +89,8 @@ func (p *movePlanner) planBalancing() {
 
 func (p *movePlanner) selectTarget(placed *nodepb.GroupPlacement, sourceID uint64) *nodepb.Node {
 	return selectStore(p.view.topology, subtractIDs(placed.StoreIds, []uint64{sourceID}), p.replicaCounts, func(node *nodepb.Node) bool {
-		return node.StoreId != sourceID && p.view.stores[node.StoreId].stable
+		store := p.view.stores[node.StoreId]
+		return node.StoreId != sourceID && store.stable && !store.lowOnSpace
 	})
 }
 

@@ -32,6 +32,7 @@ type storeView struct {
 	stable         bool
 	unreachableFor time.Duration
 	acceptsLeaders bool
+	lowOnSpace     bool
 	// leaderCount excludes the metadata group.
 	leaderCount int
 }
@@ -50,7 +51,7 @@ func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now 
 			store.unreachableFor = now - peer.Since
 		case peer.Report.Node.GetStoreId() == node.StoreId:
 			store.stable = now-peer.Since >= minReachableDuration
-			store.acceptsLeaders = peer.Report.AcceptsLeaders
+			store.acceptsLeaders, store.lowOnSpace = peer.Report.AcceptsLeaders, peer.Report.LowOnSpace
 			store.leaderCount = view.addLedGroups(peer.Report)
 		}
 		view.stores[node.StoreId] = store

@@ -67,32 +67,75 @@ type Task struct {
 // The error is RESOURCE_EXHAUSTED if the task was refused and has no effect. After UNAVAILABLE or the end
 // of ctx, the entry may still commit.
 func (s *Store) Submit(ctx context.Context, shard uint32, task Task) (registry.Outcome, error) {
-	running, err := s.findLeader(shard)
+	outcomes, err := s.submitParts(ctx, shard, []Task{task})
 	if err != nil {
 		return registry.Outcome{}, err
 	}
-	startTime, byteCount := s.options.Clock.Monotonic(), int64(task.ByteCount+taskOverheadBytes)
-	defer s.admittedBytes.Add(-byteCount)
-	queued := &job{Task: task, ctx: ctx, done: make(chan error, 1)}
-	if admittedBytes := s.admittedBytes.Add(byteCount) - byteCount; admittedBytes >= maxAdmittedBytes[task.Priority] {
-		err = status.Errorf(codes.ResourceExhausted, "store has admitted_bytes=%d, priority=%s needs less than %d",
-			admittedBytes, task.Priority, maxAdmittedBytes[task.Priority])
-	} else if err = running.queue.push(queued); err == nil {
-		err = queued.wait()
-	}
-	s.metrics.recordTask(task.Priority, s.options.Clock.Monotonic()-startTime, err)
-	if err != nil {
-		return registry.Outcome{}, err
-	}
-	return queued.outcome, nil
+	return outcomes[0], nil
 }
 
-// job is a submitted task. Exactly one result is sent on done, after outcome is set.
+// submitParts is Submit for tasks of one priority that are admitted together. Each is queued when the one
+// before it has entered the log, so more urgent tasks can come between them, and none commits unless all
+// earlier ones do.
+func (s *Store) submitParts(ctx context.Context, shard uint32, tasks []Task) ([]registry.Outcome, error) {
+	running, err := s.findLeader(shard)
+	if err != nil {
+		return nil, err
+	}
+	var first *job
+	startTime, byteCount := s.options.Clock.Monotonic(), int64(taskOverheadBytes)
+	for _, task := range slices.Backward(tasks) {
+		first = &job{Task: task, ctx: ctx, next: first, done: make(chan error, 1)}
+		byteCount += int64(task.ByteCount)
+	}
+	defer s.admittedBytes.Add(-byteCount)
+	var outcomes []registry.Outcome
+	if err = s.checkCapacity(shard, first.Priority, s.admittedBytes.Add(byteCount)-byteCount); err == nil {
+		err = running.queue.push(first)
+	}
+	if err == nil {
+		outcomes, err = first.collectOutcomes()
+	}
+	s.metrics.recordTask(first.Priority, s.options.Clock.Monotonic()-startTime, err)
+	return outcomes, err
+}
+
+func (s *Store) checkCapacity(shard uint32, priority Priority, admittedBytes int64) error {
+	if admittedBytes >= maxAdmittedBytes[priority] {
+		return status.Errorf(codes.ResourceExhausted, "store has admitted_bytes=%d, priority=%s needs less than %d",
+			admittedBytes, priority, maxAdmittedBytes[priority])
+	}
+	if priority != PriorityRevocation && s.options.IsShortOfSpace(GetGroup(shard)) {
+		return status.Errorf(codes.ResourceExhausted, "shard=%d accepts only revocations, because its stores are below store.minimum_free_space", shard)
+	}
+	return nil
+}
+
+// job is a submitted task. Once it is queued, exactly one result is sent on done, after outcome is set.
 type job struct {
 	Task
-	ctx     context.Context
+	ctx context.Context
+	// next is queued when this job has entered the log.
+	next    *job
 	outcome registry.Outcome
 	done    chan error
+}
+
+// collectOutcomes waits for the job and those that follow it.
+func (j *job) collectOutcomes() ([]registry.Outcome, error) {
+	var outcomes []registry.Outcome
+	for part := j; part != nil; part = part.next {
+		err := part.wait()
+		if part != j && status.Code(err) == codes.ResourceExhausted {
+			// That code promises that nothing took effect.
+			err = status.Errorf(codes.Unavailable, "part=%d: %s", len(outcomes), status.Convert(err).Message())
+		}
+		if err != nil {
+			return nil, err
+		}
+		outcomes = append(outcomes, part.outcome)
+	}
+	return outcomes, nil
 }
 
 func (j *job) wait() error {
@@ -127,10 +170,26 @@ func (q *jobQueue) push(added *job) error {
 		return status.Errorf(codes.ResourceExhausted, "shard=%d priority=%s queue is full: length=%d bytes=%d",
 			q.shard, priority, len(q.jobs[priority]), q.byteCounts[priority])
 	}
-	q.jobs[priority] = append(q.jobs[priority], added)
-	q.byteCounts[priority] += added.ByteCount
-	q.signal()
+	q.appendJob(added)
 	return nil
+}
+
+// pushSuccessors queues the next part of each proposed job. Those were admitted with their first part.
+func (q *jobQueue) pushSuccessors(proposed []*job) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, previous := range proposed {
+		if previous.next != nil {
+			q.appendJob(previous.next)
+		}
+	}
+}
+
+// appendJob requires q.mutex.
+func (q *jobQueue) appendJob(added *job) {
+	q.jobs[added.Priority] = append(q.jobs[added.Priority], added)
+	q.byteCounts[added.Priority] += added.ByteCount
+	q.signal()
 }
 
 func (q *jobQueue) signal() {

@@ -142,7 +142,9 @@ func (l *leader) proposeQueuedJobs() {
 		}
 		next.done <- err
 	}
-	l.propose(proposal)
+	if l.propose(proposal) {
+		l.queue.pushSuccessors(proposal.jobs)
+	}
 	l.queue.signalIfNotEmpty()
 }
 

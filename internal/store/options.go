@@ -50,6 +50,9 @@ type Options struct {
 	ArchiveCopyCount int
 	// BacklogBudgetBytes bounds the log that is kept for the vault. Low free disk space lowers it.
 	BacklogBudgetBytes int64
+	// IsShortOfSpace, if set, reports whether a group's shard must refuse everything but revocations. It
+	// must not block.
+	IsShortOfSpace func(group uint32) bool
 	// CacheBytes is the size of the block cache. Up to four memtables of MemTableBytes are taken from it.
 	CacheBytes    int64
 	MemTableBytes int64
@@ -77,6 +80,9 @@ func (o *Options) normalize() error {
 	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
 	o.Clock = cmp.Or(o.Clock, new(clock.Clock))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.IsShortOfSpace == nil {
+		o.IsShortOfSpace = func(uint32) bool { return false }
+	}
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

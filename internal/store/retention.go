@@ -97,16 +97,19 @@ func (s *Store) advanceTruncationLimits() {
 	}
 }
 
+// GetFreeBytes returns the free space of the data directory's disk as of the last second, or math.MaxInt64
+// if that is unknown. It performs no I/O.
+func (s *Store) GetFreeBytes() int64 { return s.freeBytes.Load() }
+
+// computeBacklogBudget also records the free space.
 func (s *Store) computeBacklogBudget(logBytes int64) (int64, error) {
-	if s.options.ArchiveCopyCount == 0 {
-		return 0, nil
-	}
 	usage, err := s.options.FS.GetDiskUsage(s.options.DataDirectory)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		return s.options.BacklogBudgetBytes, nil
 	} else if err != nil {
 		return 0, fmt.Errorf("read disk usage: directory=%s: %w", s.options.DataDirectory, err)
 	}
+	s.freeBytes.Store(int64(usage.AvailBytes))
 	reservedBytes := int64(min(usage.TotalBytes/reservedDiskDivisor, maxReservedDiskBytes))
 	return max(min(s.options.BacklogBudgetBytes, logBytes+int64(usage.AvailBytes)-reservedBytes), 0), nil
 }

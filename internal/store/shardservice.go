@@ -3,10 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"slices"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
@@ -16,10 +12,6 @@ import (
 	"github.com/tessaly/registry/internal/store/statedb"
 )
 
-// operationOverheadBytes is the approximate memory of a decoded operation and its result, apart from
-// the encoded bytes.
-const operationOverheadBytes = 256
-
 // shardService serves gateways. shard.proto states the contract of each method.
 type shardService struct {
 	nodepb.UnimplementedShardServiceServer
@@ -27,29 +19,15 @@ type shardService struct {
 }
 
 func (s *shardService) Write(ctx context.Context, request *nodepb.WriteRequest) (*nodepb.WriteResponse, error) {
-	priority := PriorityRevocation
-	if slices.ContainsFunc(request.GetOperations(), func(operation *tessalyv1.Operation) bool { return !registry.IsRevocation(operation) }) {
-		priority = PriorityWrite
-	}
-	outcome, err := s.store.Submit(ctx, request.GetShard(), Task{
-		Priority:           priority,
-		Principal:          request.GetPrincipal().GetName(),
-		RequestID:          request.GetRequestId(),
-		ObservedCommitTime: request.GetObservedCommitTime(),
-		ByteCount:          request.SizeVT() + len(request.GetOperations())*operationOverheadBytes,
-		Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
-			outcome, err := registry.Evaluate(reader, environment, request)
-			if err != nil {
-				s.store.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)
-				return registry.Outcome{}, status.Error(codes.Internal, err.Error())
-			}
-			return outcome, nil
-		},
-	})
+	outcomes, err := s.store.submitParts(ctx, request.GetShard(), s.store.buildWriteTasks(request))
 	if err != nil {
 		return nil, err
 	}
-	return &nodepb.WriteResponse{Results: outcome.Results}, nil
+	response := &nodepb.WriteResponse{Results: outcomes[0].Results}
+	for _, outcome := range outcomes[1:] {
+		response.Results = append(response.Results, outcome.Results...)
+	}
+	return response, nil
 }
 
 func (s *shardService) Read(ctx context.Context, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,8 @@ type Store struct {
 	revocationLimiter revocationLimiter
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64
+	// freeBytes is the free space of the disk at the last maintenance step, or math.MaxInt64 if unknown.
+	freeBytes atomic.Int64
 	// admittedBytes is the size of the requests that wait for evaluation or release, over all shards.
 	admittedBytes atomic.Int64
 	// applyQueueBytes bounds the committed entries that wait for the state database, over all shards.
@@ -68,8 +71,7 @@ type Store struct {
 	replicas map[uint32]*replica
 }
 
-// Open opens or creates the data directory, which it locks, and recovers the replicas in it. An error
-// that wraps multiraft.ErrCorrupt means that the directory must be replaced with an empty one.
+// Open opens or creates the data directory, which it locks, and recovers the replicas in it. See IsCorrupt.
 func Open(options Options) (*Store, error) {
 	if err := options.normalize(); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
@@ -93,6 +95,7 @@ func Open(options Options) (*Store, error) {
 		replicas:        make(map[uint32]*replica),
 	}
 	s.backlogBudgetBytes.Store(options.BacklogBudgetBytes)
+	s.freeBytes.Store(math.MaxInt64)
 	s.running, s.stop = context.WithCancelCause(context.Background())
 	if err := s.openHost(); err != nil {
 		s.stop(err)
@@ -108,6 +111,12 @@ func Open(options Options) (*Store, error) {
 		options.Metrics.MustRegister(statusCollector{s})
 	}
 	return s, nil
+}
+
+// IsCorrupt reports whether an error of Open or Run means that the data directory must be replaced with an
+// empty one.
+func IsCorrupt(err error) bool {
+	return errors.Is(err, multiraft.ErrCorrupt) || errors.Is(err, statedb.ErrCorrupt)
 }
 
 func (s *Store) openHost() (err error) {
@@ -176,6 +185,8 @@ func (s *Store) runMaintenance() error {
 		select {
 		case <-s.running.Done():
 			return errStopped
+		case <-s.db.Failed():
+			return s.db.Err()
 		case <-ticker.C:
 		}
 		now := s.options.Clock.Monotonic()

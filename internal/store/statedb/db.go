@@ -50,16 +50,20 @@ type DB struct {
 	pebbleOptions    *pebble.Options
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
+	// usable ends when fail is called.
+	usable context.Context
+	fail   context.CancelCauseFunc
 }
 
 // Open opens or creates the database, and deletes the files of unfinished imports.
 func Open(options Options) (*DB, error) {
 	db := &DB{pebbleOptions: buildPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	db.watchFailures()
 	var err error
 	if db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions); err != nil {
-		return nil, fmt.Errorf("open state database: directory=%s: %w", options.Directory, err)
+		return nil, fmt.Errorf("open state database: directory=%s: %w", options.Directory, markCorruption(err))
 	}
-	if err := errors.Join(db.checkFormatVersion(), db.resetStagingDirectory()); err != nil {
+	if err := errors.Join(db.checkFormatVersion(), db.resetStagingDirectory(), db.Err()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open state database: directory=%s: %w", options.Directory, err), db.pebble.Close())
 	}
 	return db, nil
@@ -95,10 +99,16 @@ func (db *DB) Close() error { return errors.Join(db.Flush(), db.pebble.Close()) 
 
 // Flush makes every committed batch durable.
 func (db *DB) Flush() error {
-	if err := db.pebble.Flush(); err != nil {
+	flushed, err := db.pebble.AsyncFlush()
+	if err != nil {
 		return fmt.Errorf("flush state database: %w", err)
 	}
-	return nil
+	select {
+	case <-flushed:
+		return nil
+	case <-db.Failed():
+		return db.Err()
+	}
 }
 
 // ReadAppliedState returns the shard's newest AppliedState, or an error that wraps ErrShardNotFound.

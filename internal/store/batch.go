@@ -1,0 +1,78 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+const (
+	// maxPartOperations bounds the operations of one entry, and so how long a batch keeps a shard's leader
+	// from a revocation. It is part of the stored format: a repeated request must split the same way.
+	maxPartOperations = 256
+	// operationOverheadBytes is the approximate memory of a decoded operation and its result, apart from
+	// the encoded bytes.
+	operationOverheadBytes = 256
+)
+
+// buildWriteTasks divides a request into consecutive parts, each of which becomes one entry.
+func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
+	priority := PriorityRevocation
+	if slices.ContainsFunc(request.GetOperations(), func(operation *tessalyv1.Operation) bool { return !registry.IsRevocation(operation) }) {
+		priority = PriorityWrite
+	}
+	// reused is the first part's rejection if another request has used the ID. That request may have had
+	// fewer parts, so the later parts cannot find this out themselves.
+	var reused *tessalyv1.WriteResult
+	parts := splitRequest(request)
+	tasks := make([]Task, len(parts))
+	for index, part := range parts {
+		tasks[index] = Task{
+			Priority:           priority,
+			Principal:          request.GetPrincipal().GetName(),
+			RequestID:          request.GetRequestId(),
+			ObservedCommitTime: request.GetObservedCommitTime(),
+			ByteCount:          part.SizeVT() + len(part.GetOperations())*operationOverheadBytes,
+			Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
+				if reused != nil {
+					return registry.Outcome{Results: slices.Repeat([]*tessalyv1.WriteResult{reused}, len(part.GetOperations()))}, nil
+				}
+				outcome, err := registry.Evaluate(reader, environment, part)
+				if err != nil {
+					s.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)
+					return registry.Outcome{}, status.Error(codes.Internal, err.Error())
+				}
+				if len(outcome.Results) > 0 && outcome.Results[0].GetError().GetReason() == tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED {
+					reused = outcome.Results[0]
+				}
+				return outcome, nil
+			},
+		}
+	}
+	return tasks
+}
+
+// splitRequest gives each later part a request ID with a space, which no caller's ID contains.
+func splitRequest(request *nodepb.WriteRequest) []*nodepb.WriteRequest {
+	if len(request.GetOperations()) <= maxPartOperations {
+		return []*nodepb.WriteRequest{request}
+	}
+	var parts []*nodepb.WriteRequest
+	for operations := range slices.Chunk(request.GetOperations(), maxPartOperations) {
+		part := &nodepb.WriteRequest{
+			Shard: request.GetShard(), Principal: request.GetPrincipal(), RequestId: request.GetRequestId(),
+			Fingerprint: request.GetFingerprint(), Operations: operations,
+		}
+		if len(parts) > 0 && part.GetRequestId() != "" {
+			part.RequestId = fmt.Sprintf("%s %d", request.GetRequestId(), len(parts))
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}

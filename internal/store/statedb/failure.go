@@ -1,0 +1,51 @@
+package statedb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// ErrCorrupt reports that a file of the database is damaged or missing.
+var ErrCorrupt = errors.New("state database is corrupt")
+
+// diskErrors do not end without an operator. Pebble would repeat the flush or compaction forever, and block
+// every write once its memtables are full.
+var diskErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EROFS}
+
+// Failed returns a channel that is closed once the database has found corruption or cannot write its disk.
+func (db *DB) Failed() <-chan struct{} { return db.usable.Done() }
+
+// Err returns why Failed is closed, or nil.
+func (db *DB) Err() error { return context.Cause(db.usable) }
+
+// watchFailures adds the listeners that close Failed.
+func (db *DB) watchFailures() {
+	db.usable, db.fail = context.WithCancelCause(context.Background())
+	listener := db.pebbleOptions.EventListener
+	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		db.fail(fmt.Errorf("%w: file=%s: %w", ErrCorrupt, info.Path, info.Details))
+	}
+	logError := listener.BackgroundError
+	listener.BackgroundError = func(err error) {
+		if db.Err() == nil {
+			logError(err)
+		}
+		if slices.ContainsFunc(diskErrors, func(target error) bool { return errors.Is(err, target) }) {
+			db.fail(fmt.Errorf("write state database: %w", err))
+		}
+	}
+}
+
+// markCorruption adds ErrCorrupt to an error of pebble.Open that no restart can repair.
+func markCorruption(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
