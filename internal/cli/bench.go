@@ -26,13 +26,15 @@ func newBenchCommand(app *application) *cobra.Command {
 		Use:   "bench",
 		Short: "Measure a cluster under load, and verify every answer",
 		Long: `Without --config, a benchmark starts, loads and removes its own local cluster. With --config it
-drives that cluster, where its accounts stay under the prefix bench/. TESSALY_CONFIG is ignored.`,
+drives that cluster, where its accounts stay under the prefix bench/. TESSALY_CONFIG and
+TESSALY_VAULT_CONFIG are ignored.`,
 		Example: `  tessaly bench check --accounts 20000 --tokens 300000 --duration 10s
   tessaly bench write --accounts 20000 --tokens 300000 --duration 10s --rate 0`,
 	}
 	command.AddCommand(
 		newBenchCheckCommand(app),
 		newBenchWriteCommand(app),
+		newBenchRestoreCommand(app),
 		newBenchLoadCommand(app),
 		newBenchMergeCommand(app),
 	)
@@ -41,7 +43,6 @@ drives that cluster, where its accounts stay under the prefix bench/. TESSALY_CO
 
 func newBenchCheckCommand(app *application) *cobra.Command {
 	settings := newBenchSettings()
-	workload := &settings.options.Workload
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Measure checks while tokens are issued and revoked",
@@ -52,21 +53,28 @@ The defaults are the standard load. The exit code is 1 if any answer was wrong.`
   tessaly bench check --protocol grpc --connections 10000
   tessaly bench check --rate 0 --write-rate 0 --gateway-cores 2
   tessaly bench check --fault isolate-zone --fault-at 10s --duration 20s
+  tessaly bench check --tokens 3000000 --document-bytes 1024 --fault isolate-vault --fault-duration 10m
   tessaly bench check --config client.toml --state-file dataset.json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if workload.WriteRate < 0 {
-				return newUsageError("--write-rate=%d, expected 0 or more", workload.WriteRate)
-			}
-			return runBenchmark(app, command, settings, &workload.CheckRate)
-		},
+	}
+	setCheckLoad(app, command, settings)
+	return command
+}
+
+// setCheckLoad gives command the flags and the action of a benchmark whose --rate is that of the checks.
+func setCheckLoad(app *application, command *cobra.Command, settings *benchSettings) {
+	workload := &settings.options.Workload
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if workload.WriteRate < 0 {
+			return newUsageError("--write-rate=%d, expected 0 or more", workload.WriteRate)
+		}
+		return runBenchmark(app, command, settings, &workload.CheckRate)
 	}
 	flags := command.Flags()
 	flags.IntVar(&workload.CheckRate, "rate", workload.CheckRate, "checks per second; 0 finds the peak in a closed loop")
 	flags.IntVar(&workload.WriteRate, "write-rate", workload.WriteRate, "writes per second; 0 sends none")
 	flags.IntVar(&workload.Concurrency, "concurrency", defaultCheckConcurrency, "checks in flight with --rate 0")
 	settings.registerRunFlags(command)
-	return command
 }
 
 func newBenchWriteCommand(app *application) *cobra.Command {

@@ -36,7 +36,7 @@ func (s *benchSettings) registerDatasetFlags(command *cobra.Command) {
 
 func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags, options := command.Flags(), &s.options
-	flags.DurationVar(&options.Duration, "duration", options.Duration, "measured period, rounded up to whole seconds")
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "shortest measured period, rounded up to whole seconds")
 	flags.DurationVar(&options.WarmUp, "warm-up", options.WarmUp, "unmeasured load before the measured period")
 	flags.IntVar(&options.Workload.DocumentBytes, "document-bytes", options.Workload.DocumentBytes, "mean document size of a write; 0 sends none")
 	s.registerDatasetFlags(command)
@@ -58,6 +58,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.IntVar(&options.CoresPerGateway, "gateway-cores", 0, "own cluster: confine each gateway to this many cores")
 	flags.StringVar((*string)(&options.Fault), "fault", "", fmt.Sprintf("own cluster: inject one of %v", benchmark.Faults))
 	flags.DurationVar(&options.FaultOffset, "fault-at", options.FaultOffset, "offset of the fault in the measured period")
+	flags.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "length of isolate-vault; the measured period includes the catch-up")
 	flags.BoolVar(&options.ColdStart, "cold-start", false, "own cluster: restart a gateway afterwards and measure its start")
 
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU profiles of the servers and the generator to this `directory`")
@@ -73,6 +74,10 @@ func (s *benchSettings) buildOptions(app *application, command *cobra.Command) (
 	options, flags := s.options, command.Flags()
 	options.Progress, options.IsTerminal = app.stderr, isTerminal(app.stderr)
 	options.Callers.GatewayAddress = app.endpoint
+	options.VaultProfileFile, options.OpenVault = app.vaultConfigPath, app.openBenchVault
+	if flags.Changed("fault-duration") && options.Fault != benchmark.FaultIsolateVault {
+		return options, newUsageError("--fault-duration requires --fault %s; every other fault lasts until the end", benchmark.FaultIsolateVault)
+	}
 	if flags.Changed("tokens") && !flags.Changed("accounts") {
 		// Keep the standard number of tokens per account.
 		standard := benchmark.StandardOptions().Dataset

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,7 @@ func (o *benchOutput) registerFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&o.includeSamples, "samples", false, "add the histograms that 'bench merge' needs (the default with several workers)")
 }
 
-// printBenchReport returns an error if any answer was wrong.
+// printBenchReport returns an error if any answer was wrong, or a restored record differs.
 func printBenchReport(app *application, report *benchmark.Report, output benchOutput) error {
 	if !output.includeTimeSeries {
 		report.TimeSeries = nil
@@ -43,6 +44,9 @@ func printBenchReport(app *application, report *benchmark.Report, output benchOu
 	}
 	if report.WrongCount > 0 {
 		return withExitCode(exitFailure, fmt.Errorf("verification failed: wrong_count=%d, expected 0", report.WrongCount))
+	}
+	if restore := report.RestoreFigures; restore != nil && restore.MismatchCount > 0 {
+		return withExitCode(exitFailure, fmt.Errorf("verification failed: mismatch_count=%d, expected 0:\n%s", restore.MismatchCount, strings.Join(restore.MismatchExamples, "\n")))
 	}
 	return nil
 }
@@ -87,7 +91,44 @@ func buildBenchFields(report *benchmark.Report) []field {
 	if start := report.ColdStart; start != nil {
 		add("cold start", "%s ready in %.1f s, %s", start.Node, start.ReadySeconds, formatMemory(start.MemoryFigures))
 	}
+	addVaultFields(report, add)
 	return fields
+}
+
+func addVaultFields(report *benchmark.Report, add func(name, format string, args ...any)) {
+	if lag := report.VaultLagFigures; lag != nil {
+		add("vault lag", "p50 %.2f s, p99 %.2f s, maximum %.2f s", lag.VaultLagP50, lag.VaultLagP99, lag.VaultLagMax)
+	}
+	if outage := report.VaultOutage; outage != nil {
+		reported := "no gap reported"
+		if outage.GapReportedSeconds != nil {
+			reported = fmt.Sprintf("gap reported after %.1f s", *outage.GapReportedSeconds)
+		}
+		add("vault outage", "%.0f s, %s, caught up in %.1f s, %d permanent gaps", outage.OutageSeconds, reported, outage.CatchUpSeconds, outage.PermanentGapCount)
+		add("during the outage", "%s", formatTraffic(outage.Outage))
+		add("during the catch-up", "%s", formatTraffic(outage.CatchUp))
+	}
+	restore := report.RestoreFigures
+	if restore == nil {
+		return
+	}
+	if restore.DeleteTraffic != nil {
+		add("deletions", "%.0f/s", restore.DeletesPerSecond)
+		add("during the deletions", "%s", formatTraffic(*restore.DeleteTraffic))
+	}
+	add("restore", "%d accounts and %s in %.2f s (plan %.2f s), %s/s, archived after %.2f s", restore.RestoredAccountCount,
+		formatRestoredBytes(float64(restore.RestoredBytes)), restore.RestoreSeconds, restore.PlanSeconds,
+		formatRestoredBytes(restore.RestoredBytesPerSecond), restore.RestoreArchivedSeconds)
+	add("during the restore", "%s", formatTraffic(restore.RestoreTraffic))
+	if restore.DiskBytesPerSecond > 0 {
+		add("disk limit", "%s/s; writing each byte %d times, the restore reached %.2f of it",
+			formatRestoredBytes(restore.DiskBytesPerSecond), restore.WritesPerRestoredByte, restore.DiskLimitRatio)
+	}
+	add("mismatches", "%d", restore.MismatchCount)
+}
+
+func formatTraffic(traffic benchmark.TrafficFigures) string {
+	return fmt.Sprintf("checks %s; revoke p99 %.2f ms; %d failed", formatPercentiles(traffic.CheckP50, traffic.CheckP99, traffic.CheckP999), traffic.RevokeP99, traffic.FailedCount)
 }
 
 func formatPercentiles(p50, p99, p999 float64) string {

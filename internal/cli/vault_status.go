@@ -91,9 +91,7 @@ that no store and no other copy could fill. The command succeeds if any copy ans
 			defer client.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), app.timeout)
 			defer cancel()
-			results := callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.GetStatusResponse, error) {
-				return vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, &vaultv1.GetStatusRequest{})
-			})
+			results := callVaultCopies(ctx, client, getVaultStatus)
 			best := slices.MinFunc(results, compareVaultCopies)
 			if best.err != nil {
 				return best.err
@@ -104,6 +102,10 @@ that no store and no other copy could fill. The command succeeds if any copy ans
 	}
 	registerCopyFlag(command, &copyName)
 	return command
+}
+
+func getVaultStatus(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.GetStatusResponse, error) {
+	return vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, &vaultv1.GetStatusRequest{})
 }
 
 // compareVaultCopies orders copies that answered first, then by fewer gaps, then by the newer position.

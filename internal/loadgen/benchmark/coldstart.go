@@ -9,6 +9,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loadgen"
 )
 
 const (
@@ -54,7 +55,7 @@ func (t *Target) measureColdStart(ctx context.Context, name string) (*ColdStartF
 				MemoryFigures: computeMemoryFigures(status),
 			}, nil
 		}
-		if err := sleepUntil(ctx, time.Now().Add(coldStartPollPeriod)); err != nil {
+		if err := loadgen.SleepUntil(ctx, time.Now().Add(coldStartPollPeriod)); err != nil {
 			return nil, fmt.Errorf("wait for node=%s: problems=%q: %w", name, status.GetProblems(), errors.Join(err, statusErr))
 		}
 	}

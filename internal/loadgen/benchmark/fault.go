@@ -13,7 +13,7 @@ import (
 )
 
 // Fault names a failure that the benchmark injects into its own cluster. It affects the last gateway
-// that receives traffic, that gateway's zone, or the first store of that zone.
+// that receives traffic, that gateway's zone, the first store of that zone, or the whole vault.
 type Fault string
 
 // The faults.
@@ -24,10 +24,11 @@ const (
 	FaultPauseGateway Fault = "pause-gateway"
 	FaultDelayApply   Fault = "delay-apply"
 	FaultSlowDisk     Fault = "slow-disk"
+	FaultIsolateVault Fault = "isolate-vault"
 )
 
 // Faults lists every fault.
-var Faults = []Fault{FaultKillZone, FaultIsolateZone, FaultKillGateway, FaultPauseGateway, FaultDelayApply, FaultSlowDisk}
+var Faults = []Fault{FaultKillZone, FaultIsolateZone, FaultKillGateway, FaultPauseGateway, FaultDelayApply, FaultSlowDisk, FaultIsolateVault}
 
 const (
 	applyDelay = 2 * time.Second
@@ -77,6 +78,8 @@ func (t *Target) injectFault(ctx context.Context, fault Fault, callers *CallerSe
 		return nil, setStoreFaults(&nodepb.SetFaultsRequest{ApplyDelay: new(int64(applyDelay))})
 	case FaultSlowDisk:
 		return nil, setStoreFaults(&nodepb.SetFaultsRequest{SyncDelay: new(int64(syncDelay))})
+	case FaultIsolateVault:
+		return nil, t.cluster.Isolate(string(devcluster.RoleVault))
 	default:
 		return nil, fmt.Errorf("fault=%q, expected one of %v", fault, Faults)
 	}

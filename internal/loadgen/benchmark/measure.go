@@ -28,11 +28,15 @@ type measurement struct {
 	options *Options
 	target  *Target
 	callers *CallerSet
+	// restore is nil unless the options have one.
+	restore *restoreRun
 
 	load        *loadgen.Load
 	measured    period
 	checkOnly   period
 	failedNodes []string
+	outage      *vaultOutage
+	lagSamples  []lagSample
 }
 
 func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, error) {
@@ -51,7 +55,7 @@ func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, e
 	if m.load, err = loadgen.Start(model, workload, m.callers.Callers, options.StartTime); err != nil {
 		return nil, err
 	}
-	options.printProgress("warming up for %s from %s, then measuring for %s",
+	options.printProgress("warming up for %s from %s, then measuring for at least %s",
 		m.measured.start, m.load.StartTime().Format(time.RFC3339), m.measured.end-m.measured.start)
 	err = m.observePeriods(ctx)
 	result := m.load.Stop()
@@ -64,7 +68,7 @@ func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, e
 func (m *measurement) observePeriods(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		if err := m.measureCPU(groupContext, &m.measured); err != nil {
+		if err := m.measurePeriod(groupContext, &m.measured, m.runProcedure); err != nil {
 			return err
 		}
 		m.load.StopWrites()
@@ -74,34 +78,60 @@ func (m *measurement) observePeriods(ctx context.Context) error {
 		m.checkOnly.start = m.measured.end + settleDuration
 		m.checkOnly.end = m.checkOnly.start + min(m.measured.end-m.measured.start, maxCheckOnlyDuration)
 		m.options.printProgress("measuring CPU per check without writes")
-		return m.measureCPU(groupContext, &m.checkOnly)
+		return m.measurePeriod(groupContext, &m.checkOnly, func(context.Context) error { return nil })
 	})
-	if m.options.Fault != "" {
+	if m.options.Fault != "" && m.options.Fault != FaultIsolateVault {
 		group.Go(func() error { return m.injectFault(groupContext) })
 	}
 	if m.options.ProfileDirectory != "" {
 		group.Go(func() error { return m.captureProfiles(groupContext) })
 	}
+	if m.target.vault != nil {
+		defer m.startLagSampler(ctx)()
+	}
 	return group.Wait()
 }
 
-func (m *measurement) sleepUntilOffset(ctx context.Context, offset time.Duration) error {
-	return sleepUntil(ctx, m.load.StartTime().Add(offset))
-}
-
-func (m *measurement) measureCPU(ctx context.Context, interval *period) error {
-	var readings [2]cpuReading
-	for index, offset := range []time.Duration{interval.start, interval.end} {
-		err := m.sleepUntilOffset(ctx, offset)
-		if err == nil {
-			readings[index], err = m.target.readCPU(ctx)
-		}
-		if err != nil {
-			return err
+// runProcedure runs the restore or the vault outage, if the options have one.
+func (m *measurement) runProcedure(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*MaxDuration)
+	defer cancel()
+	switch {
+	case m.restore != nil:
+		err = m.restore.run(ctx, m.load.StartTime())
+	case m.options.Fault == FaultIsolateVault:
+		if err = m.injectFault(ctx); err == nil {
+			m.outage, err = m.target.observeVaultOutage(ctx, m.options, m.load.StartTime())
 		}
 	}
-	interval.cpuTime = readings[1].subtract(readings[0])
-	return nil
+	return err
+}
+
+func (m *measurement) sleepUntilOffset(ctx context.Context, offset time.Duration) error {
+	return loadgen.SleepUntil(ctx, m.load.StartTime().Add(offset))
+}
+
+// measurePeriod calls procedure at the start of interval, and extends interval until that has returned.
+func (m *measurement) measurePeriod(ctx context.Context, interval *period, procedure func(context.Context) error) error {
+	readCPUAt := func(offset time.Duration) (cpuReading, error) {
+		if err := m.sleepUntilOffset(ctx, offset); err != nil {
+			return cpuReading{}, err
+		}
+		return m.target.readCPU(ctx)
+	}
+	first, err := readCPUAt(interval.start)
+	if err != nil {
+		return err
+	}
+	if err := procedure(ctx); err != nil {
+		return err
+	}
+	if m.restore != nil || m.outage != nil {
+		interval.end = max(interval.end, roundUpToSecond(time.Since(m.load.StartTime())))
+	}
+	last, err := readCPUAt(interval.end)
+	interval.cpuTime = last.subtract(first)
+	return err
 }
 
 func (m *measurement) getFaultOffset() time.Duration {
@@ -123,7 +153,7 @@ func (m *measurement) captureProfiles(ctx context.Context) error {
 	if err := m.sleepUntilOffset(ctx, m.measured.start); err != nil {
 		return err
 	}
-	if err := m.target.captureProfiles(ctx, m.options.ProfileDirectory, m.measured.end-m.measured.start); err != nil {
+	if err := m.target.captureProfiles(ctx, m.options.ProfileDirectory, roundUpToSecond(m.options.Duration)); err != nil {
 		m.options.printProgress("warning: %v", err)
 	}
 	return nil
@@ -156,7 +186,14 @@ func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Resul
 		CheckOnlyCount:   series.Slice(m.checkOnly.start, m.checkOnly.end).Sum().CheckLatency.Count(),
 		CheckOnlyCPUTime: m.checkOnly.cpuTime,
 		TotalWrongCount:  series.Sum().WrongCount,
+		VaultLags:        selectLags(m.lagSamples, m.measured),
 	})
+	if m.restore != nil {
+		report.RestoreFigures = m.restore.completeFigures(series)
+	}
+	if m.outage != nil {
+		report.VaultOutage = m.outage.completeFigures(series)
+	}
 	if options.Fault != "" {
 		report.Fault = computeFaultFigures(options.Fault, m.failedNodes, m.callers, result, m.getFaultOffset(), m.measured.end)
 	}

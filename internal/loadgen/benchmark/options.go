@@ -73,6 +73,10 @@ type Options struct {
 	// Profile selects an existing cluster. If it is nil, Cluster describes a temporary local one.
 	Profile *client.Options
 	Cluster devcluster.Options
+	// VaultProfileFile is the vault operator's profile for an existing cluster. It may be empty.
+	VaultProfileFile string
+	// OpenVault connects with such a profile. If it is nil, the report has no vault figures.
+	OpenVault func(profileFile string) (Vault, error)
 	// CoresPerGateway, unless zero, confines each gateway that receives traffic to its own cores.
 	CoresPerGateway int
 
@@ -91,9 +95,13 @@ type Options struct {
 	WorkerIndex int
 	WorkerCount int
 
-	// Fault, unless empty, is injected FaultOffset after the warm-up and stays until the end.
-	Fault       Fault
-	FaultOffset time.Duration
+	// Fault, unless empty, is injected FaultOffset after the warm-up. FaultIsolateVault lasts FaultDuration, and
+	// extends the measured period until the vault has caught up. Any other stays until the end.
+	Fault         Fault
+	FaultOffset   time.Duration
+	FaultDuration time.Duration
+	// Restore, unless nil, starts after the warm-up, and extends the measured period until it has finished.
+	Restore *RestoreOptions
 	// ColdStart restarts one gateway after the load and measures its start.
 	ColdStart bool
 	// ProfileDirectory, unless empty, receives CPU profiles of the measured period.
@@ -107,21 +115,22 @@ type Options struct {
 // StandardOptions returns the standard load on a local cluster.
 func StandardOptions() Options {
 	return Options{
-		Cluster:     devcluster.Options{NodesPerZone: 1, ShardCount: devcluster.DefaultShardCount, ZoneRTT: devcluster.DefaultZoneRTT},
-		Dataset:     DatasetOptions{Seed: 1, AccountCount: 2_000_000, TokenCount: 30_000_000},
-		Callers:     CallerOptions{Protocol: ProtocolClient, Path: PathLease},
-		Workload:    loadgen.StandardWorkload(),
-		WarmUp:      5 * time.Second,
-		Duration:    time.Minute,
-		WorkerCount: 1,
-		FaultOffset: 10 * time.Second,
-		Progress:    io.Discard,
+		Cluster:       devcluster.Options{NodesPerZone: 1, ShardCount: devcluster.DefaultShardCount, ZoneRTT: devcluster.DefaultZoneRTT},
+		Dataset:       DatasetOptions{Seed: 1, AccountCount: 2_000_000, TokenCount: 30_000_000},
+		Callers:       CallerOptions{Protocol: ProtocolClient, Path: PathLease},
+		Workload:      loadgen.StandardWorkload(),
+		WarmUp:        5 * time.Second,
+		Duration:      time.Minute,
+		WorkerCount:   1,
+		FaultOffset:   10 * time.Second,
+		FaultDuration: 10 * time.Minute,
+		Progress:      io.Discard,
 	}
 }
 
 // Validate reports the first option that is out of range or contradicts another.
 func (o *Options) Validate() error {
-	for _, validate := range []func() error{o.Workload.Validate, o.Callers.validate, o.validateSizes, o.validateCluster} {
+	for _, validate := range []func() error{o.Workload.Validate, o.Callers.validate, o.validateSizes, o.validateCluster, o.validateVault} {
 		if err := validate(); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 		}
@@ -175,6 +184,23 @@ func (o *Options) validateCluster() error {
 		return errors.New("fault and cold_start exclude each other")
 	}
 	return nil
+}
+
+func (o *Options) validateVault() error {
+	hasVault := o.OpenVault != nil && (o.Profile == nil && !o.Cluster.DisableVault || o.VaultProfileFile != "")
+	switch {
+	case o.Profile == nil && o.VaultProfileFile != "":
+		return errors.New("vault_config needs an existing cluster; pass --config")
+	case !hasVault && (o.Restore != nil || o.Fault == FaultIsolateVault):
+		return errors.New("a restore and fault=isolate-vault need a vault; omit --no-vault, or pass --vault-config with --config")
+	case o.Fault == FaultIsolateVault && (o.FaultDuration <= 0 || o.FaultDuration > MaxDuration):
+		return fmt.Errorf("fault_duration=%s, expected more than 0 and at most %s", o.FaultDuration, MaxDuration)
+	case o.Restore == nil:
+		return nil
+	case o.Fault == FaultIsolateVault:
+		return errors.New("a restore and fault=isolate-vault exclude each other")
+	}
+	return o.Restore.validate()
 }
 
 // computeShare returns this worker's part of a total, rounded up. Zero and loadgen.Peak stay as they are.

@@ -15,6 +15,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/loadgen"
 )
 
 // captureProfiles writes a CPU profile of the generator and of every gateway process for the next
@@ -52,7 +53,7 @@ func profileOwnProcess(ctx context.Context, duration time.Duration) ([]byte, err
 	if err := pprof.StartCPUProfile(&profile); err != nil {
 		return nil, err
 	}
-	err := sleepUntil(ctx, time.Now().Add(duration))
+	err := loadgen.SleepUntil(ctx, time.Now().Add(duration))
 	pprof.StopCPUProfile()
 	return profile.Bytes(), err
 }

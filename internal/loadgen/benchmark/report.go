@@ -19,11 +19,15 @@ type Report struct {
 	TrafficFigures
 	CPUFigures
 	MemoryFigures
+	// VaultLagFigures is nil without a vault profile.
+	*VaultLagFigures
+	*RestoreFigures
 	// PreloadSeconds is zero if the dataset came from a state file.
 	PreloadSeconds float64 `json:"preload_seconds"`
 
-	Fault     *FaultFigures     `json:"fault,omitempty"`
-	ColdStart *ColdStartFigures `json:"cold_start,omitempty"`
+	Fault       *FaultFigures       `json:"fault,omitempty"`
+	VaultOutage *VaultOutageFigures `json:"vault_outage,omitempty"`
+	ColdStart   *ColdStartFigures   `json:"cold_start,omitempty"`
 	// TimeSeries has the figures of each measured second.
 	TimeSeries []TrafficFigures `json:"time_series,omitempty"`
 	// Samples is what MergeReports needs.
@@ -141,6 +145,8 @@ type Samples struct {
 	CheckOnlyCPUTime CPUTime `json:"check_only_cpu_seconds"`
 	// TotalWrongCount includes the warm-up and the check-only period.
 	TotalWrongCount int64 `json:"total_wrong_count"`
+	// VaultLags has the lag of each copy, in seconds, at each poll in the measured period.
+	VaultLags []float64 `json:"vault_lags,omitempty"`
 }
 
 // CPUFigures describes the CPU cost. "Server" means every gateway, store and vault process.
@@ -196,6 +202,7 @@ func (r *Report) setFigures(samples *Samples) {
 	r.TrafficFigures = ComputeTrafficFigures(samples.Series)
 	r.WrongCount = samples.TotalWrongCount
 	r.CPUFigures = computeCPUFigures(samples, r.TrafficFigures)
+	r.VaultLagFigures = computeVaultLagFigures(samples.VaultLags)
 	r.TimeSeries = make([]TrafficFigures, len(samples.Series))
 	for second := range samples.Series {
 		r.TimeSeries[second] = ComputeTrafficFigures(samples.Series[second : second+1])
@@ -219,6 +226,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 		samples.Series.Merge(report.Samples.Series)
 		samples.CheckOnlyCount += report.Samples.CheckOnlyCount
 		samples.TotalWrongCount += report.Samples.TotalWrongCount
+		samples.VaultLags = append(samples.VaultLags, report.Samples.VaultLags...)
 		samples.CPUTime.addWorker(report.Samples.CPUTime, len(reports))
 		samples.CheckOnlyCPUTime.addWorker(report.Samples.CheckOnlyCPUTime, len(reports))
 	}
@@ -232,6 +240,8 @@ func (r *Report) checkMergeable(other *Report) error {
 		return fmt.Errorf("version=%d, expected %d", other.Version, reportVersion)
 	case other.Samples == nil || slices.Contains(other.Samples.Series, nil):
 		return errors.New("samples are missing; run the benchmark with --samples")
+	case other.RestoreFigures != nil:
+		return errors.New("the report is that of a restore, expected one of 'bench check' or 'bench write'")
 	case len(other.WorkerIndexes) != 1 || slices.Contains(r.WorkerIndexes, other.WorkerIndexes[0]):
 		return fmt.Errorf("worker_indexes=%v, expected one index that no other report has", other.WorkerIndexes)
 	case other.DurationSeconds != r.DurationSeconds || other.Protocol != r.Protocol || other.Path != r.Path:

@@ -7,12 +7,13 @@ import (
 	"os"
 	"time"
 
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/loadgen"
 )
 
 // Run runs one benchmark. A report may accompany an error, if a step after the measurement failed.
-// Wrong answers are not an error; the report counts them.
+// Wrong answers and mismatches are not an error; the report counts them.
 func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
@@ -22,6 +23,9 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, closeTarget()) }()
+	if err := target.openVault(ctx, &options); err != nil {
+		return nil, err
+	}
 
 	if options.StateFile != "" {
 		model, err := loadgen.AcquireModel(options.StateFile)
@@ -102,6 +106,17 @@ func openSelectedTarget(ctx context.Context, options *Options) (target *Target, 
 }
 
 func measureModel(ctx context.Context, options *Options, target *Target, model *loadgen.Model) (report *Report, err error) {
+	m := &measurement{options: options, target: target}
+	if options.Restore != nil {
+		operator, err := client.New(buildClientOptions(target.profile, "", target.endpoints...))
+		if err != nil {
+			return nil, err
+		}
+		defer operator.Close()
+		if m.restore, err = prepareRestore(ctx, options, target, operator, model.Dataset()); err != nil {
+			return nil, err
+		}
+	}
 	callerOptions := options.Callers
 	callerOptions.ConnectionCount = options.computeShare(callerOptions.ConnectionCount)
 	callers, err := target.OpenCallers(ctx, model.Dataset(), callerOptions)
@@ -117,8 +132,17 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 		defer func() { err = errors.Join(err, restoreAffinity()) }()
 	}
 
-	if report, err = (&measurement{options: options, target: target, callers: callers}).run(ctx, model); err != nil {
+	m.callers = callers
+	if report, err = m.run(ctx, model); err != nil {
 		return report, err
+	}
+	if m.restore != nil {
+		if err := m.restore.verify(ctx); err != nil {
+			return nil, err
+		}
+		if err := m.restore.measureDisk(ctx); err != nil {
+			return report, err
+		}
 	}
 	if report.MemoryFigures, err = target.readMemory(ctx, callers); err != nil {
 		return report, err
@@ -129,13 +153,4 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 		report.ColdStart, err = target.measureColdStart(ctx, name)
 	}
 	return report, err
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -2,6 +2,7 @@ package benchmark
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type Target struct {
 	// control has the profile's identity, and fails over between all gateways.
 	control   *client.Client
 	endpoints []*tessalyv1.Endpoint
+	// vault is nil unless openVault found one.
+	vault Vault
 }
 
 // OpenTarget connects to the cluster of a profile and lists its gateways.
@@ -53,7 +56,12 @@ func OpenLocalTarget(ctx context.Context, cluster *devcluster.Cluster) (*Target,
 }
 
 // Close closes the connections. The cluster keeps running.
-func (t *Target) Close() error { return t.control.Close() }
+func (t *Target) Close() error {
+	if t.vault != nil {
+		return errors.Join(t.vault.Close(), t.control.Close())
+	}
+	return t.control.Close()
+}
 
 // selectGateways returns the gateways that receive traffic. In a local cluster that has gateway-only
 // nodes, those are the only ones.
