@@ -45,10 +45,11 @@ func (h *Holder[Change]) TryLease(now Instant, sendTime int64, query Query) bool
 
 // Submit calls the query's Answer or Refuse exactly once, now or from a later call.
 //
-// A query that waits for a release under a lease also asks for a grant. If a dead lease holder stalls
-// the release, the grant lowers the floor below the pending change, and the query need not wait.
+// A query that waits for a release under a lease asks for a grant only at the next Tick, since the release
+// usually comes first. If a dead lease holder stalls it, the grant lowers the floor below the pending change.
 func (h *Holder[Change]) Submit(now Instant, sendTime int64, query Query) {
-	if h.enqueue(now, waiter{query: query, floor: h.computeLeaseFloor(now, sendTime), firstRequest: h.lastRequest.number + 1}) {
+	floor := h.computeLeaseFloor(now, sendTime)
+	if h.enqueue(now, waiter{query: query, floor: floor, firstRequest: h.lastRequest.number + 1}) && floor == noFloor {
 		h.isRequestNeeded = true
 	}
 }
@@ -98,13 +99,17 @@ func (h *Holder[Change]) answerWaiters() {
 	h.waiters = remaining
 }
 
-// Tick refuses the queries that have timed out, or all of them if the holder is cut off.
+// Tick refuses the queries that have timed out, or all of them if the holder is cut off, and asks for a
+// grant for those that still wait.
 func (h *Holder[Change]) Tick(now Instant) {
 	if h.IsCutOff(now) {
 		h.refuseWaiters(Never)
 	} else {
 		h.refuseWaiters(now.Monotonic)
 	}
+	h.isRequestNeeded = h.isRequestNeeded || slices.ContainsFunc(h.waiters, func(candidate waiter) bool {
+		return candidate.firstRequest == h.lastRequest.number+1
+	})
 }
 
 // refuseWaiters refuses the queries whose deadline is at or before limit.

@@ -186,11 +186,11 @@ func (s *shard) tick(now freshness.Instant) bool {
 	if s.holder == nil {
 		return false
 	}
+	s.holder.Tick(now)
 	if s.holder.NeedsRequest(now) {
 		s.holder.MarkRequestDue(now)
 		s.scheduleMessage()
 	}
-	s.holder.Tick(now)
 	if leader := s.leader.Load(); leader != nil && s.holder.IsCutOff(now) {
 		leader.abandonCalls()
 	}
