@@ -27,6 +27,9 @@ const (
 	entryOverhead   = 24
 	claimOverhead   = 16
 
+	// deferralTimeout is how long a message that no write waits for may wait for another to travel with.
+	deferralTimeout = 4 * time.Millisecond
+
 	streamErrorLogInterval = 10 * time.Second
 )
 
@@ -58,12 +61,12 @@ func (h *Host) getPeer(storeID uint64) *peer {
 }
 
 // sendMessage never blocks. Appends keep their order, and so do all other messages.
-func (h *Host) sendMessage(log *raftlog.Group, message *raftpb.Message) {
-	p := h.getPeer(message.GetTo())
+func (h *Host) sendMessage(log *raftlog.Group, message *raftpb.Message, isDeferrable bool) {
+	p, item := h.getPeer(message.GetTo()), outgoing{log: log, message: message, isDeferrable: isDeferrable}
 	if message.GetType() == raftpb.MsgApp {
-		p.appendLink.enqueue(outgoing{log: log, message: message})
+		p.appendLink.enqueue(item)
 	} else {
-		p.controlLink.enqueue(outgoing{log: log, message: message})
+		p.controlLink.enqueue(item)
 	}
 }
 
@@ -75,13 +78,16 @@ func (h *Host) dialPeer(storeID uint64, lane transport.Lane) (nodepb.RaftService
 	return nodepb.NewRaftServiceClient(connection), nil
 }
 
-// outgoing is one item of a batch: a group's message, or one of the last three fields.
+// outgoing is one item of a batch: a group's message, or a request, response or health report.
 type outgoing struct {
 	log      *raftlog.Group
 	message  *raftpb.Message
 	request  *nodepb.ConfirmationRequest
 	response *nodepb.ConfirmationResponse
 	health   *nodepb.StoreHealth
+
+	// isDeferrable lets the item wait up to deferralTimeout for a batch that is sent anyway.
+	isDeferrable bool
 }
 
 func (o outgoing) estimateSize() int {
@@ -92,8 +98,7 @@ func (o outgoing) estimateSize() int {
 	return size
 }
 
-// link is the stream of one lane to one peer. It needs no timer: what is queued during one send
-// forms the next batch.
+// link is the stream of one lane to one peer. What is queued during one send forms the next batch.
 type link struct {
 	host          *Host
 	storeID       uint64
@@ -104,10 +109,14 @@ type link struct {
 	mutex      sync.Mutex
 	queue      []outgoing
 	queueBytes int
+	// deferralTimer is left running when the queue is sent, which is cheaper than moving it.
+	deferralTimer     *time.Timer
+	isDeferralPending bool
 }
 
 func (h *Host) startLink(storeID uint64, lane transport.Lane, maxQueueBytes int) *link {
 	l := &link{host: h, storeID: storeID, lane: lane, maxQueueBytes: maxQueueBytes, signal: make(chan struct{}, 1)}
+	l.deferralTimer = time.AfterFunc(deferralTimeout, l.endDeferral)
 	h.startTask(l.run)
 	return l
 }
@@ -121,7 +130,20 @@ func (l *link) enqueue(item outgoing) {
 	}
 	l.queue = append(l.queue, item)
 	l.queueBytes += item.estimateSize()
-	sendSignal(l.signal)
+	if !item.isDeferrable {
+		sendSignal(l.signal)
+	} else if !l.isDeferralPending {
+		l.isDeferralPending = true
+		l.deferralTimer.Reset(deferralTimeout)
+	}
+}
+
+func (l *link) endDeferral() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isDeferralPending = false; len(l.queue) > 0 {
+		sendSignal(l.signal)
+	}
 }
 
 // swapQueue returns the queued items, and reuses the array of previous.

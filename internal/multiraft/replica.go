@@ -63,6 +63,8 @@ type Replica struct {
 	configuration Configuration
 	// unsyncedWriteCount counts the log writes whose responses have not been delivered.
 	unsyncedWriteCount int
+	// lastAcknowledged is the index and term of the last append response.
+	lastAcknowledged raftlog.Position
 
 	applied    AppliedState
 	applyQueue []applyTask

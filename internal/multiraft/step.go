@@ -44,7 +44,7 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 		return r.mayCampaign()
 	case raftpb.MsgHeartbeat:
 		if rejection := checkHeartbeat(message, r.hardState, r.log.Contains); rejection != nil {
-			r.host.sendMessage(r.log, rejection)
+			r.host.sendMessage(r.log, rejection, false)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if message.GetTerm() == r.leadership.Term {
@@ -127,9 +127,24 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		r.startSnapshotTransfer(message.GetTo(), message.GetTerm())
 	case message.GetType() == raftpb.MsgHeartbeat:
 		annotateHeartbeat(message, r.log.Term)
-		r.host.sendMessage(r.log, message)
+		r.host.sendMessage(r.log, message, false)
 	default:
-		r.host.sendMessage(r.log, message)
+		r.host.sendMessage(r.log, message, r.isDeferrable(message))
+	}
+}
+
+// isDeferrable reports whether a message only carries a new commit index to a follower, or repeats an
+// acknowledgement. These are half of all messages, and no write waits for them.
+func (r *Replica) isDeferrable(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		return len(message.GetEntries()) == 0
+	case raftpb.MsgAppResp:
+		previous := r.lastAcknowledged
+		r.lastAcknowledged = raftlog.Position{Index: message.GetIndex(), Term: message.GetTerm()}
+		return !message.GetReject() && r.lastAcknowledged == previous
+	default:
+		return false
 	}
 }
 
