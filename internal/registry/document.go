@@ -20,14 +20,16 @@ const (
 // The fastest level skips ahead when it finds no matches, so incompressible input costs little. Frames
 // have no checksum, because the hash chain and the storage engine already cover their bytes.
 var (
-	getDocumentEncoder = sync.OnceValue(func() *zstd.Encoder {
+	// A shared encoder rotates through one hash table per core, each cold in the cache. A pool hands a
+	// core the table that it used last.
+	documentEncoders = sync.Pool{New: func() any {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(MaxDocumentSize), zstd.WithLowerEncoderMem(true))
+			zstd.WithWindowSize(MaxDocumentSize), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
 		if err != nil {
 			panic(fmt.Sprintf("create zstd encoder: %v", err))
 		}
-		return encoder
-	})
+		return &documentEncoder{encoder: encoder}
+	}}
 	getDocumentDecoder = sync.OnceValue(func() *zstd.Decoder {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxDocumentSize))
 		if err != nil {
@@ -35,8 +37,12 @@ var (
 		}
 		return decoder
 	})
-	compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
+
+type documentEncoder struct {
+	encoder *zstd.Encoder
+	buffer  []byte
+}
 
 // CompressDocument returns the stored form of a document, which is at most one byte longer.
 func CompressDocument(document []byte) []byte {
@@ -44,11 +50,11 @@ func CompressDocument(document []byte) []byte {
 		return document
 	}
 	if len(document) >= minCompressedDocumentSize {
-		buffer, _ := compressionBuffers.Get().(*[]byte)
-		defer compressionBuffers.Put(buffer)
-		*buffer = getDocumentEncoder().EncodeAll(document, append((*buffer)[:0], documentFormatZstd))
-		if len(*buffer) < len(document) {
-			return bytes.Clone(*buffer)
+		pooled, _ := documentEncoders.Get().(*documentEncoder)
+		defer documentEncoders.Put(pooled)
+		pooled.buffer = pooled.encoder.EncodeAll(document, append(pooled.buffer[:0], documentFormatZstd))
+		if len(pooled.buffer) < len(document) {
+			return bytes.Clone(pooled.buffer)
 		}
 	}
 	return append([]byte{documentFormatRaw}, document...)
