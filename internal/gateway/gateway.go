@@ -80,6 +80,7 @@ type Gateway struct {
 
 	snapshotSlots *semaphore.Weighted
 	admission     admission
+	allowances    allowances
 	ownAddresses  ownAddresses
 }
 
@@ -201,6 +202,7 @@ func (g *Gateway) tick(rotateSamples bool) {
 		}
 	}
 	g.majorityClock.update(offsetsByZone, now)
+	g.allowances.removeExpired(now.Monotonic)
 
 	isReady := true
 	for _, ticked := range g.getShards() {

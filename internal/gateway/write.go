@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
 )
 
 // writeOne runs one operation and turns its rejection into an error.
@@ -143,35 +141,6 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 		}
 	}
 	return parts, nil
-}
-
-// chargeRevocations debits the caller's rate limit at the one shard that keeps it, so that the limit does
-// not multiply with the number of gateways or shards.
-func (g *Gateway) chargeRevocations(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) error {
-	request := &nodepb.ChargeRevocationsRequest{Principal: principal}
-	for _, operation := range operations {
-		if registry.IsRevocation(operation) {
-			request.Count++
-		}
-	}
-	if request.GetCount() == 0 || principal.GetOperator() {
-		return nil
-	}
-	access := registry.NewAccess(principal)
-	if !access.AllowsAny(registry.PermissionRevoke) {
-		return nil // The leader rejects each revocation.
-	}
-	target, err := g.findShard(token.SlotOf(principal.GetName()))
-	if err != nil {
-		return err
-	}
-	request.Shard = target.number
-	var response *nodepb.ChargeRevocationsResponse
-	err = g.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
-		response, err = client.ChargeRevocations(ctx, request)
-		return err
-	})
-	return cmp.Or(err, apierror.FromProto(response.GetError()))
 }
 
 // forwardWrite returns one result for each operation, also if the call fails.
