@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"unsafe"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -125,12 +126,14 @@ func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenSt
 func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
 	sendTime = caller.filterSendTime(sendTime)
 	access, err := caller.authorizeChecks(ctx, sendTime)
-	if err != nil {
-		return nil, err
+	var finished *check
+	if err == nil {
+		finished, err = g.runCheck(ctx, access, tokenString, sendTime)
 	}
-	finished, err := g.runCheck(ctx, access, tokenString, sendTime)
-	if err != nil {
+	if errors.Is(err, errNotFresh) {
 		g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Inc()
+	}
+	if err != nil {
 		return nil, err
 	}
 	g.metrics.countChecks(finished.response)

@@ -114,6 +114,11 @@ func (g *Gateway) RegisterServices(server *grpc.Server) {
 	reflection.Register(server)
 }
 
+// GetServices returns the public services, for protocol adapters that call them in the same process.
+func (g *Gateway) GetServices() (tessalyv1.CheckServiceServer, tessalyv1.RegistryServiceServer, tessalyv1.RestoreServiceServer) {
+	return checkService{gateway: g}, registryService{gateway: g}, restoreService{gateway: g}
+}
+
 // Run waits for a topology and then follows every shard. When ctx ends, it stops answering, returns its
 // leases and ends the open check streams.
 func (g *Gateway) Run(ctx context.Context) error {

@@ -51,6 +51,11 @@ func newMetrics(gateway *Gateway) *metrics {
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_VALID] = checks.WithLabelValues("valid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_INVALID] = checks.WithLabelValues("invalid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE] = checks.WithLabelValues("unavailable")
+	// A series that first appears with a burst of deletes would show Prometheus no increase.
+	kinds := new(tessalyv1.Operation).ProtoReflect().Descriptor().Fields()
+	for index := range kinds.Len() {
+		created.operations.WithLabelValues(string(kinds.Get(index).Name()), "committed")
+	}
 	return created
 }
 

@@ -87,7 +87,7 @@ func (c *httpConnection) sendRequest(token string, deadline time.Time) (*http.Re
 	if err := c.socket.SetDeadline(deadline); err != nil {
 		return nil, err
 	}
-	c.request = fmt.Appendf(c.request[:0], "GET /v1/auth HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", c.options.Address, token)
+	c.request = fmt.Appendf(c.request[:0], "GET /v1/auth?trust_send_time=true HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", c.options.Address, token)
 	if !c.options.OmitSendTime {
 		now := time.Now()
 		c.request = fmt.Appendf(c.request, "Tessaly-Send-Time: %d.%09d\r\n", now.Unix(), now.Nanosecond())

@@ -9,36 +9,57 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tessaly/registry/internal/adapter"
 )
 
 const (
-	httpReadTimeout    = 10 * time.Second
+	httpHeaderTimeout = 10 * time.Second
+	// httpRequestTimeout bounds the upload of a request, and separately its handling and response.
+	httpRequestTimeout = 2 * time.Minute
 	httpIdleTimeout    = 2 * time.Minute
 	maxHTTPHeaderBytes = 64 << 10
 	// maxConcurrentScrapes bounds the work that callers of /metrics, who need no credential, can cause.
 	maxConcurrentScrapes = 4
 )
 
-func (n *node) newHTTPServer() *http.Server {
+func (n *node) newAdapterServices() *adapter.Services {
+	services := &adapter.Services{Cluster: &clusterService{node: n}}
+	if n.gateway != nil {
+		services.Check, services.Registry, services.Restore = n.gateway.GetServices()
+		services.Authenticate = n.gateway.Authenticate
+	}
+	return services
+}
+
+func (n *node) newHTTPServer() (*http.Server, error) {
 	mux := http.NewServeMux()
+	handler, err := n.newAdapterServices().RegisterHTTP(mux)
+	if err != nil {
+		return nil, err
+	}
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", n.handleReadiness)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	if n.config.Testing.FaultInjection {
+		// Benchmarks compare the protocol adapters with this handler.
+		mux.HandleFunc("/debug/empty", func(http.ResponseWriter, *http.Request) {})
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
 	return &http.Server{
-		Handler:           mux,
+		Handler:           handler,
 		TLSConfig:         n.credentials.PublicServerConfig(),
-		ReadHeaderTimeout: httpReadTimeout,
+		ReadHeaderTimeout: httpHeaderTimeout,
+		ReadTimeout:       httpRequestTimeout,
+		WriteTimeout:      httpRequestTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		// Load balancers that probe the port would otherwise fill the log with handshake errors.
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
-	}
+	}, nil
 }
 
 func (n *node) handleReadiness(response http.ResponseWriter, _ *http.Request) {

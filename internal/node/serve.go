@@ -62,7 +62,11 @@ func (s *stage) stop() {
 // serve runs every component, and stops them in an order that costs callers no failed request: callers move
 // away first, then leaders, then the gateway returns its leases while the stores can still receive them.
 func (n *node) serve(ctx context.Context) (err error) {
-	nodeServer, publicServer, httpServer := n.newNodeServer(), n.newPublicServer(), n.newHTTPServer()
+	httpServer, err := n.newHTTPServer()
+	if err != nil {
+		return err
+	}
+	nodeServer, publicServer := n.newNodeServer(), n.newPublicServer()
 	failures := make(chan error, 1)
 	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
 
@@ -139,6 +143,7 @@ func (n *node) newPublicServer() *grpc.Server {
 	if n.gateway != nil {
 		n.gateway.RegisterServices(server)
 	}
+	n.newAdapterServices().RegisterGRPC(server)
 	if n.config.Testing.FaultInjection {
 		n.logger.Warn("testing.fault_injection is on; do not use this configuration in production")
 		nodepb.RegisterTestingServiceServer(server, &testingService{node: n})

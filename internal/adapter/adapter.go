@@ -1,0 +1,78 @@
+// Package adapter translates other protocols into calls of the public API, in the same process: OAuth
+// introspection and revocation, proxy subrequests, Envoy external authorization, Kubernetes TokenReview
+// and HTTP/JSON. It holds no registry state, so an adapter has the authentication, freshness and metrics of
+// a gRPC call.
+//
+// Only a successful call decides whether a token is valid. Every error becomes the protocol's refusal.
+package adapter
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"net/http"
+	"strings"
+
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
+	"google.golang.org/grpc"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// Services is the public API of one node. Each service takes the caller's identity from the gRPC peer and
+// metadata in its context. A node without a gateway sets only Cluster.
+type Services struct {
+	Cluster  tessalyv1.ClusterServiceServer
+	Check    tessalyv1.CheckServiceServer
+	Registry tessalyv1.RegistryServiceServer
+	Restore  tessalyv1.RestoreServiceServer
+	// Authenticate returns the caller's principal.
+	Authenticate func(context.Context) (*nodepb.Principal, error)
+}
+
+// RegisterHTTP adds the HTTP protocols to mux, under /v1/ and /oauth2/, and returns the server's handler.
+func (s *Services) RegisterHTTP(mux *http.ServeMux) (http.Handler, error) {
+	jsonAPI, err := s.newJSONHandler()
+	if err != nil {
+		return nil, err
+	}
+	// A browser attaches an installed client certificate to the requests of any site.
+	crossOrigin := http.NewCrossOriginProtection()
+	mux.Handle("/v1/", crossOrigin.Handler(jsonAPI))
+	if s.Check == nil {
+		return mux, nil
+	}
+	mux.HandleFunc(subrequestPath, s.handleSubrequest)
+	mux.HandleFunc("POST /v1/tokenreview", s.handleTokenReview)
+	mux.HandleFunc("POST /oauth2/introspect", s.handleIntrospection)
+	mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..".
+		if strings.HasPrefix(request.URL.Path, subrequestPath+"/") {
+			s.handleSubrequest(response, request)
+		} else {
+			mux.ServeHTTP(response, request)
+		}
+	}), nil
+}
+
+// RegisterGRPC registers Envoy's external authorization service, if the node has a gateway.
+func (s *Services) RegisterGRPC(server grpc.ServiceRegistrar) {
+	if s.Check != nil {
+		authv3.RegisterAuthorizationServer(server, envoyService{services: s})
+	}
+}
+
+func (s *Services) checkToken(ctx context.Context, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
+	return s.Check.Check(ctx, &tessalyv1.CheckRequest{Token: tokenString, SendTimeUnixNanos: sendTime})
+}
+
+func isValid(checked *tessalyv1.CheckResponse) bool {
+	return checked.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_VALID
+}
+
+// formatUID returns 16 hexadecimal digits, as the command line does.
+func formatUID(uid uint64) string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uid))
+}

@@ -1,0 +1,145 @@
+package adapter
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+)
+
+const (
+	// maxSmallBodyBytes bounds a body that is read before its sender is authenticated.
+	maxSmallBodyBytes = 64 << 10
+
+	sendTimeHeader = "Tessaly-Send-Time"
+	// trustSendTimeQuery is the caller's statement that it sets sendTimeHeader itself. Proxies forward an
+	// end user's headers by default, but the URL that they call comes from their configuration.
+	trustSendTimeQuery = "trust_send_time=true"
+
+	bearerChallenge = `Bearer realm="tessaly"`
+)
+
+// The server only reads header values, so responses share these.
+var (
+	noStoreValue         = []string{"no-store"}
+	jsonContentTypeValue = []string{"application/json"}
+)
+
+// buildCallerContext presents an HTTP caller as a gRPC peer. authorization holds the caller's own
+// Authorization values, never the token under test.
+func buildCallerContext(request *http.Request, authorization []string) context.Context {
+	remote := &peer.Peer{}
+	if address, err := netip.ParseAddrPort(request.RemoteAddr); err == nil {
+		remote.Addr = net.TCPAddrFromAddrPort(address)
+	}
+	if request.TLS != nil {
+		remote.AuthInfo = credentials.TLSInfo{State: *request.TLS}
+	}
+	ctx := peer.NewContext(request.Context(), remote)
+	if len(authorization) == 0 {
+		return ctx
+	}
+	return metadata.NewIncomingContext(ctx, metadata.MD{"authorization": authorization})
+}
+
+// readSendTime returns the caller's send time in Unix nanoseconds, or zero, which selects the barrier path.
+func readSendTime(request *http.Request) int64 {
+	values := request.Header[sendTimeHeader]
+	if request.URL.RawQuery != trustSendTimeQuery || len(values) != 1 {
+		return 0
+	}
+	return parseUnixSeconds(values[0])
+}
+
+// parseUnixSeconds converts seconds with up to nine decimals to nanoseconds, and anything else to zero.
+func parseUnixSeconds(text string) int64 {
+	const maxDecimals = 9
+	whole, fraction, hasFraction := strings.Cut(text, ".")
+	seconds, err := strconv.ParseUint(whole, 10, 32)
+	var nanoseconds uint64
+	if err == nil && hasFraction {
+		nanoseconds, err = strconv.ParseUint(fraction, 10, 32)
+	}
+	if err != nil || len(fraction) > maxDecimals {
+		return 0
+	}
+	for range maxDecimals - len(fraction) {
+		nanoseconds *= 10
+	}
+	return int64(seconds)*int64(time.Second) + int64(nanoseconds)
+}
+
+// parseBearerToken returns the token of an Authorization value, or "", which a check reports as malformed.
+func parseBearerToken(authorization string) string {
+	scheme, credential, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(credential)
+}
+
+func readSmallBody(response http.ResponseWriter, request *http.Request) (body []byte, err error) {
+	if size := request.ContentLength; size >= 0 && size <= maxSmallBodyBytes {
+		body = make([]byte, size)
+		_, err = io.ReadFull(request.Body, body)
+	} else {
+		body, err = io.ReadAll(http.MaxBytesReader(response, request.Body, maxSmallBodyBytes))
+	}
+	if err != nil {
+		return nil, newArgumentError("read the request body of at most %d bytes: %v", maxSmallBodyBytes, err)
+	}
+	return body, nil
+}
+
+func newArgumentError(format string, args ...any) error {
+	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, format, args...)
+}
+
+// writeHeader sends the status, with the headers that it calls for. No response may be cached, because
+// a cached answer outlives a revocation.
+func writeHeader(response http.ResponseWriter, statusCode int) {
+	header := response.Header()
+	header["Cache-Control"] = noStoreValue
+	switch statusCode {
+	case http.StatusUnauthorized:
+		if header.Get("WWW-Authenticate") == "" {
+			header.Set("WWW-Authenticate", bearerChallenge)
+		}
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		header.Set("Retry-After", "1")
+	}
+	response.WriteHeader(statusCode)
+}
+
+func writeJSON(response http.ResponseWriter, statusCode int, document any) {
+	response.Header()["Content-Type"] = jsonContentTypeValue
+	writeHeader(response, statusCode)
+	_ = json.NewEncoder(response).Encode(document) // Only the write can fail, if the caller has left.
+}
+
+// writeStatus sends err as a google.rpc.Status.
+func writeStatus(response http.ResponseWriter, err error) {
+	converted := status.Convert(err)
+	writeStatusWithCode(response, runtime.HTTPStatusFromCode(converted.Code()), converted)
+}
+
+func writeStatusWithCode(response http.ResponseWriter, statusCode int, failure *status.Status) {
+	message := failure.Proto()
+	message.Message = strings.ToValidUTF8(message.GetMessage(), "?")
+	encoded, _ := jsonMarshaler.Marshal(message) // Valid UTF-8 and an ErrorInfo always have a JSON form.
+	writeJSON(response, statusCode, json.RawMessage(encoded))
+}
