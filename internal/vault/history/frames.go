@@ -58,7 +58,7 @@ func (s *Shard) searchTime(low, high uint64, instant int64) (uint64, error) {
 // sums them. It reads only the index.
 func (s *Shard) ScanActivity(ctx context.Context, start, end int64) iter.Seq2[*vaultpb.Activity, error] {
 	start, end = start-start%int64(time.Second), end-end%int64(time.Second)+int64(time.Second)-1
-	return newScan(func(emit func(*vaultpb.Activity) error) error {
+	return NewScan(func(emit func(*vaultpb.Activity) error) error {
 		for _, extent := range s.GetState().GetExtents() {
 			after, err := s.searchTime(extent.GetAfter().GetSequence(), extent.GetLast().GetSequence(), start-1)
 			if err == nil {

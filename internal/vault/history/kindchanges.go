@@ -11,7 +11,7 @@ import (
 // revocation. The rows are ordered by key length, then by key, and have no Name.
 func (s *Shard) ScanKindChanges(ctx context.Context, kind logentry.Kind, from, to uint64) iter.Seq2[*Change, error] {
 	start := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
-	return newScan(func(emit func(*Change) error) error {
+	return NewScan(func(emit func(*Change) error) error {
 		return s.scanRows(ctx, start, logentry.PrefixEnd(start), []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
 			change, changed, err := readChange(c, snapshots[0], snapshots[1])
 			if err != nil || !changed {
@@ -21,7 +21,3 @@ func (s *Shard) ScanKindChanges(ctx context.Context, kind logentry.Kind, from, t
 		})
 	})
 }
-
-// NewScan adapts a function that emits values to an iterator like those of this package, whose last pair
-// carries any error. scan must return the error of emit.
-func NewScan[T any](scan func(emit func(T) error) error) iter.Seq2[T, error] { return newScan(scan) }

@@ -71,7 +71,7 @@ func (c *Change) IsIdentical() bool {
 // ScanChanges yields the restorable rows of names that changed in (from, to], in the order of ScanState. Both
 // sequences must be restorable; gaps between them are allowed. It reads no document.
 func (s *Shard) ScanChanges(ctx context.Context, names NameRange, from, to uint64) iter.Seq2[*Change, error] {
-	return newScan(func(emit func(*Change) error) error {
+	return NewScan(func(emit func(*Change) error) error {
 		if from > to {
 			return fmt.Errorf("scan changes: from=%d is above to=%d", from, to)
 		}
@@ -147,7 +147,7 @@ func (s *Shard) GetVersion(ctx context.Context, key []byte, sequence uint64) (ve
 // ScanKeyHistory yields the writes and deletions of the row with a non-empty key, newest first. An image's
 // version is included only if no archived entry accounts for its value.
 func (s *Shard) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Version, error] {
-	return newScan(func(emit func(*Version) error) error {
+	return NewScan(func(emit func(*Version) error) error {
 		prefix, state := appendRowPrefix(nil, s.number, key), s.GetState()
 		return s.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
 			var image *Version
@@ -179,7 +179,7 @@ func (s *Shard) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Versi
 }
 
 func (s *Shard) scanVersions(ctx context.Context, start, end []byte, sequence uint64) iter.Seq2[*Version, error] {
-	return newScan(func(emit func(*Version) error) error {
+	return NewScan(func(emit func(*Version) error) error {
 		return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
 			version, err := c.readSnapshot(snapshots[0])
 			if version == nil || err != nil {
@@ -212,8 +212,8 @@ func (s *Shard) encodeNameBound(bound []byte) []byte {
 	return key
 }
 
-// newScan adapts a function that emits values to an iterator whose last pair carries any error.
-func newScan[T any](scan func(emit func(T) error) error) iter.Seq2[T, error] {
+// NewScan adapts a function that emits values to an iterator whose last pair carries any error.
+func NewScan[T any](scan func(emit func(T) error) error) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		err := scan(func(value T) error {
 			if !yield(value, nil) {

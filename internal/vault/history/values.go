@@ -56,7 +56,7 @@ func (s *Shard) LoadValues(ctx context.Context, versions []*Version) error {
 
 // ReadAllRows yields the rows of ScanAllRows with their values, in batches of about a megabyte.
 func (s *Shard) ReadAllRows(ctx context.Context, sequence uint64) iter.Seq2[[]*logentry.Row, error] {
-	return newScan(func(emit func([]*logentry.Row) error) error {
+	return NewScan(func(emit func([]*logentry.Row) error) error {
 		var versions []*Version
 		size := 0
 		emitBatch := func() error {
