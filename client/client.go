@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Client is a connection pool to the gateways of one cluster. It is safe for concurrent use, and a
@@ -40,6 +42,7 @@ type Client struct {
 
 	outstandingCheckCount atomic.Int64
 	retries               retryQueue
+	overloadRetries       *rate.Limiter
 }
 
 // New returns a client. It does not wait for the network: connections open on first use.
@@ -48,7 +51,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
-	c := &Client{options: options, startTime: time.Now()}
+	c := &Client{options: options, startTime: time.Now(), overloadRetries: rate.NewLimiter(overloadRetriesPerSecond, overloadRetriesPerSecond)}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.routing.Store(&routing{})
 	if err := c.setEndpoints(options.Endpoints); err != nil {

@@ -20,6 +20,10 @@ const (
 	// for at least minAvoidance, so that retesting a silent gateway takes a small share of the time.
 	failureAvoidance = 5
 	minAvoidance     = time.Second
+	// overloadRetriesPerSecond bounds what one client adds to an overload by retrying. A request whose turn
+	// is further away than maxOverloadWait fails instead.
+	overloadRetriesPerSecond = 200
+	maxOverloadWait          = time.Second
 )
 
 // attempt is one try of a request on one gateway. It implements grpc.ClientConnInterface.
@@ -77,12 +81,19 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		if now-startTime >= attemptTimeout {
 			attemptTimeout *= 2
 		}
-		if !sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
+		if latest.Reason == ReasonOverloaded && !c.waitForOverloadRetry(ctx) || !sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
 			return failure.withContextError(ctx)
 		}
 		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
 	return newClosedError()
+}
+
+// waitForOverloadRetry reports whether a request that was refused as overloaded may be sent again.
+func (c *Client) waitForOverloadRetry(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxOverloadWait)
+	defer cancel()
+	return c.overloadRetries.Wait(ctx) == nil
 }
 
 // runAttempt calls send. If mayAbandon is set, it cancels the call once the gateway is silent.

@@ -72,6 +72,8 @@ type Raft struct {
 	// RetainedLogSize is the newest log that is kept so that a restarted follower needs no snapshot.
 	RetainedLogSize ByteSize `toml:"retained_log_size"`
 	SegmentSize     ByteSize `toml:"segment_size"`
+	// SnapshotRate is the snapshot data that a store sends in a second, and separately receives.
+	SnapshotRate ByteSize `toml:"snapshot_rate"`
 }
 
 // Lease configures the leases that a store grants.
@@ -127,7 +129,7 @@ type Testing struct {
 func DefaultNode() Node {
 	return Node{
 		Roles: []string{RoleGateway, RoleStore},
-		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB},
+		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB, SnapshotRate: 64 * MiB},
 		Lease: Lease{Duration: Duration{750 * time.Millisecond}, Margin: Duration{250 * time.Millisecond}, MaxHolders: 16},
 		Store: Store{
 			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MinimumFreeSpace: GiB,
@@ -223,6 +225,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("raft.retained_log_size=%s, expected a positive size", n.Raft.RetainedLogSize)
 	case n.Raft.SegmentSize < 64*KiB || n.Raft.SegmentSize > GiB:
 		return fmt.Errorf("raft.segment_size=%s, expected 64KiB to 1GiB", n.Raft.SegmentSize)
+	case n.Raft.SnapshotRate < 64*KiB:
+		return fmt.Errorf("raft.snapshot_rate=%s, expected at least 64KiB", n.Raft.SnapshotRate)
 	case n.Lease.Margin.Duration <= clock.MaxSkew:
 		return fmt.Errorf("lease.margin=%s, expected more than the tolerated clock skew of %s", n.Lease.Margin, clock.MaxSkew)
 	case n.Lease.MaxHolders < 1:

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"context"
+	"runtime"
+
 	"golang.org/x/sync/semaphore"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/gateway/overload"
 )
 
 const (
@@ -14,31 +18,53 @@ const (
 	revocationBudgetBytes = 128 << 20
 	writeBudgetBytes      = 256 << 20
 	readBudgetBytes       = 256 << 20
+	// A request weighs one in the CPU limiter, and one more for each bytesPerWeight of its size.
+	bytesPerWeight = 64 << 10
 )
 
 // budget bounds the memory of the requests in progress.
 type budget struct {
 	name  string
 	bytes *semaphore.Weighted
+	// cpu is nil for revocations, which never wait.
+	cpu *overload.Limiter
 }
 
 type admission struct {
 	revocations, writes, reads budget
+	cpu                        *overload.Limiter
 }
 
 func newAdmission() admission {
+	cpu := overload.NewLimiter(runtime.GOMAXPROCS(0))
 	return admission{
-		revocations: budget{"revocations", semaphore.NewWeighted(revocationBudgetBytes)},
-		writes:      budget{"writes", semaphore.NewWeighted(writeBudgetBytes)},
-		reads:       budget{"reads", semaphore.NewWeighted(readBudgetBytes)},
+		revocations: budget{"revocations", semaphore.NewWeighted(revocationBudgetBytes), nil},
+		writes:      budget{"writes", semaphore.NewWeighted(writeBudgetBytes), cpu},
+		reads:       budget{"reads", semaphore.NewWeighted(readBudgetBytes), cpu},
+		cpu:         cpu,
 	}
 }
 
-// admit reserves size bytes until release is called, or refuses at once.
-func (b budget) admit(size int) (release func(), err error) {
-	weight := int64(size + requestOverhead)
-	if !b.bytes.TryAcquire(weight) {
-		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has too many %s in progress", b.name)
+// admit reserves size bytes and a share of the CPUs until release is called. It waits only for the CPUs.
+func (g *Gateway) admit(ctx context.Context, class budget, size int) (release func(), err error) {
+	byteCount, weight := int64(size+requestOverhead), 1+size/bytesPerWeight
+	if !class.bytes.TryAcquire(byteCount) {
+		return nil, g.refuseRequest(class, "the memory budget is used up")
 	}
-	return func() { b.bytes.Release(weight) }, nil
+	if class.cpu == nil {
+		return func() { class.bytes.Release(byteCount) }, nil
+	}
+	if err := class.cpu.Acquire(ctx, weight); err != nil {
+		class.bytes.Release(byteCount)
+		return nil, g.refuseRequest(class, err.Error())
+	}
+	return func() {
+		class.cpu.Release(weight)
+		class.bytes.Release(byteCount)
+	}, nil
+}
+
+func (g *Gateway) refuseRequest(class budget, cause string) error {
+	g.metrics.refusedRequests.WithLabelValues(class.name).Inc()
+	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has too many %s in progress: %s", class.name, cause)
 }

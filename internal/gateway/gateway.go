@@ -137,6 +137,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	sessionContext, cancelSessions := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelSessions()
 	var loaders, sessions sync.WaitGroup
+	loaders.Go(func() { g.admission.cpu.Run(ctx) })
 	for _, loaded := range shards {
 		loaders.Go(func() { g.keepLoaded(ctx, loaded) })
 	}

@@ -11,11 +11,12 @@ import (
 type resultCounts [tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE + 1]int
 
 type metrics struct {
-	checks        [len(resultCounts{})]prometheus.Counter
-	waitingChecks prometheus.Counter
-	operations    *prometheus.CounterVec
-	writeDuration prometheus.Histogram
-	snapshotLoads prometheus.Counter
+	checks          [len(resultCounts{})]prometheus.Counter
+	waitingChecks   prometheus.Counter
+	operations      *prometheus.CounterVec
+	writeDuration   prometheus.Histogram
+	snapshotLoads   prometheus.Counter
+	refusedRequests *prometheus.CounterVec
 }
 
 func newMetrics(gateway *Gateway) *metrics {
@@ -36,6 +37,8 @@ func newMetrics(gateway *Gateway) *metrics {
 		}
 		return 0
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("concurrency_limit", "Writes and reads that may run at once. It falls while the CPUs are saturated.")),
+		gateway.admission.cpu.GetLimit)
 
 	checks := factory.NewCounterVec(prometheus.CounterOpts(describe("checks_total", "Checks by result.")), []string{"result"})
 	created := &metrics{
@@ -47,6 +50,8 @@ func newMetrics(gateway *Gateway) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
 		}),
 		snapshotLoads: factory.NewCounter(prometheus.CounterOpts(describe("snapshot_loads_total", "Shard snapshots loaded into the index."))),
+		refusedRequests: factory.NewCounterVec(prometheus.CounterOpts(describe("refused_requests_total", "Requests refused as overloaded, by class.")),
+			[]string{"class"}),
 	}
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_VALID] = checks.WithLabelValues("valid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_INVALID] = checks.WithLabelValues("invalid")

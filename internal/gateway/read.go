@@ -97,7 +97,7 @@ func (g *Gateway) beginRead(ctx context.Context, size int) (principal *nodepb.Pr
 	if err := access.RequireAny(registry.PermissionRead); err != nil {
 		return nil, nil, err
 	}
-	release, err = g.admission.reads.admit(size)
+	release, err = g.admit(ctx, g.admission.reads, size)
 	return principal, release, err
 }
 

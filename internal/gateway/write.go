@@ -31,7 +31,7 @@ func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, reques
 	if err := registry.ValidateRequestID(requestID); err != nil {
 		return nil, err
 	}
-	release, err := g.admitWrite(principal, operations)
+	release, err := g.admitWrite(ctx, principal, operations)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, reques
 }
 
 // admitWrite refuses a caller that can write nothing before its request costs a log entry.
-func (g *Gateway) admitWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (release func(), err error) {
+func (g *Gateway) admitWrite(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) (release func(), err error) {
 	size, isRevocation := 0, true
 	for _, operation := range operations {
 		size += operation.SizeVT()
@@ -86,9 +86,9 @@ func (g *Gateway) admitWrite(principal *nodepb.Principal, operations []*tessalyv
 	access := registry.NewAccess(principal)
 	switch mayRevoke := access.AllowsAny(registry.PermissionRevoke); {
 	case isRevocation && mayRevoke:
-		return g.admission.revocations.admit(size)
+		return g.admit(ctx, g.admission.revocations, size)
 	case mayRevoke || access.AllowsAny(registry.PermissionWrite):
-		return g.admission.writes.admit(size)
+		return g.admit(ctx, g.admission.writes, size)
 	case isRevocation:
 		return nil, access.RequireAny(registry.PermissionRevoke)
 	default:

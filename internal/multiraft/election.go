@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -186,11 +187,17 @@ func (r *Replica) chooseSuccessor(health *storeHealth) uint64 {
 	if health.canLead && !r.configuration.hasQuorum(func(storeID uint64) bool { return findFollower(followers, storeID).Active }) {
 		return 0
 	}
-	var best FollowerStatus
-	for _, follower := range followers {
-		if r.canSucceed(follower) && (!health.canLead || r.host.isBetterLeader(follower.StoreID)) && follower.MatchIndex > best.MatchIndex {
-			best = follower
-		}
+	candidates := slices.DeleteFunc(followers, func(follower FollowerStatus) bool {
+		return !r.canSucceed(follower) || health.canLead && !r.host.isBetterLeader(follower.StoreID)
+	})
+	switch {
+	case len(candidates) == 0:
+		return 0
+	case r.host.isStalled(health):
+		// A follower that is behind may need entries from the stalled disk.
+		return slices.MaxFunc(candidates, func(a, b FollowerStatus) int { return cmp.Compare(a.MatchIndex, b.MatchIndex) }).StoreID
+	default:
+		// All groups of the store hand over in the same tick, and must not choose the same successor.
+		return candidates[r.host.handoverCount.Add(1)%uint64(len(candidates))].StoreID
 	}
-	return best.StoreID
 }

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/tessaly/registry/internal/nodepb"
@@ -63,6 +64,11 @@ type Host struct {
 	// The capacities of these channels bound the concurrent snapshot transfers.
 	outgoingSnapshots chan struct{}
 	incomingSnapshots chan struct{}
+	// The limiters count the bytes of those transfers.
+	outgoingSnapshotBytes *rate.Limiter
+	incomingSnapshotBytes *rate.Limiter
+	// handoverCount rotates the successors of this store's leaders.
+	handoverCount atomic.Uint64
 }
 
 // Open recovers the log and opens the state machine of each existing replica. No entry is applied and
@@ -82,6 +88,9 @@ func Open(options Options) (*Host, error) {
 		verifierSignal:    make(chan struct{}, 1),
 		outgoingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
+
+		outgoingSnapshotBytes: newSnapshotLimiter(options.SnapshotBytesPerSecond),
+		incomingSnapshotBytes: newSnapshotLimiter(options.SnapshotBytesPerSecond),
 	}
 	var err error
 	h.log, err = raftlog.Open(raftlog.Options{

@@ -67,6 +67,9 @@ type Options struct {
 	// RetainedLogBytes is the amount of newest log, over all groups, that is kept even if the state
 	// machines allow truncation, so that a restarted follower needs no snapshot.
 	RetainedLogBytes int64
+	// SnapshotBytesPerSecond bounds the snapshot data that the store sends, and separately what it
+	// receives, so that rebalancing leaves the links and disks to the writes. Zero is unlimited.
+	SnapshotBytesPerSecond int64
 	// SegmentSize is the size of one log file. The default is raftlog.DefaultSegmentSize.
 	SegmentSize int64
 	// FS holds Directory and RuntimeDirectory. The default is vfs.Default.

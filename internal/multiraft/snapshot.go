@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -15,6 +16,26 @@ import (
 
 // maxConcurrentSnapshots bounds the snapshots that a store sends, and separately those it receives.
 const maxConcurrentSnapshots = 2
+
+// snapshotBurstBytes may pass a snapshot limiter at once.
+const snapshotBurstBytes = 256 << 10
+
+func newSnapshotLimiter(bytesPerSecond int64) *rate.Limiter {
+	if bytesPerSecond == 0 {
+		return rate.NewLimiter(rate.Inf, snapshotBurstBytes)
+	}
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), snapshotBurstBytes)
+}
+
+// waitForBytes returns once limiter allows byteCount more bytes.
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
+	for ; byteCount > 0; byteCount -= snapshotBurstBytes {
+		if err := limiter.WaitN(ctx, min(byteCount, snapshotBurstBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // snapshotState tracks the snapshot that a follower receives.
 type snapshotState struct {
@@ -111,6 +132,9 @@ func (r *Replica) streamSnapshot(first *nodepb.RaftSnapshotChunk, source Snapsho
 		if len(chunk) > MaxProposalSize {
 			return fmt.Errorf("snapshot chunk size=%d, expected at most %d", len(chunk), MaxProposalSize)
 		}
+		if err := waitForBytes(ctx, r.host.outgoingSnapshotBytes, len(chunk)); err != nil {
+			return err
+		}
 		if !r.isLeading(first.Term) {
 			return ErrNotLeader
 		}
@@ -138,7 +162,7 @@ func (r *Replica) receiveSnapshot(first *nodepb.RaftSnapshotChunk, receive func(
 	if err != nil {
 		return err
 	}
-	if err := copyChunks(r.ctx, sink, receive); err != nil {
+	if err := copyChunks(r.ctx, sink, r.host.incomingSnapshotBytes, receive); err != nil {
 		sink.Abort()
 		return err
 	}
@@ -174,13 +198,16 @@ func (r *Replica) endReceiving() {
 
 // copyChunks receives on a second goroutine, because a replica that stops cannot interrupt receive.
 // That goroutine ends with the call at the latest.
-func copyChunks(ctx context.Context, sink SnapshotSink, receive func() (*nodepb.RaftSnapshotChunk, error)) error {
+func copyChunks(ctx context.Context, sink SnapshotSink, limiter *rate.Limiter, receive func() (*nodepb.RaftSnapshotChunk, error)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	chunks := make(chan []byte)
 	go func() {
 		for ctx.Err() == nil {
 			chunk, err := receive()
+			if err == nil {
+				err = waitForBytes(ctx, limiter, len(chunk.Data))
+			}
 			if err != nil {
 				cancel(err)
 				return

@@ -61,12 +61,20 @@ type HostStatus struct {
 	QueuedBytes int64
 	SyncLatency time.Duration
 	DiskStalled bool
+	// DiskSlow means that another voter has a much faster disk.
+	DiskSlow bool
 }
 
 // Status returns the state of the shared log.
 func (h *Host) Status() HostStatus {
 	health := h.health.Load()
-	return HostStatus{LogBytes: h.log.DiskBytes(), QueuedBytes: h.log.QueuedBytes(), SyncLatency: health.syncLatency, DiskStalled: h.isStalled(health)}
+	status := HostStatus{LogBytes: h.log.DiskBytes(), QueuedBytes: h.log.QueuedBytes(), SyncLatency: health.syncLatency, DiskStalled: h.isStalled(health)}
+	for _, r := range h.getReplicaMap() {
+		if view := r.view.Load(); view != nil && slices.ContainsFunc(view.voters, h.isBetterLeader) {
+			status.DiskSlow = true
+		}
+	}
+	return status
 }
 
 // Status returns the replica's current state.

@@ -69,6 +69,8 @@ func (n *node) buildStoreOptions() store.Options {
 			ElectionTimeout:  n.config.Raft.ElectionTimeout.Duration,
 			RetainedLogBytes: int64(n.config.Raft.RetainedLogSize),
 			SegmentSize:      int64(n.config.Raft.SegmentSize),
+
+			SnapshotBytesPerSecond: int64(n.config.Raft.SnapshotRate),
 		},
 		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration},
 		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},

@@ -10,8 +10,9 @@ import (
 	"github.com/tessaly/registry/internal/multiraft"
 )
 
-// recoveryDuration is how long a store must apply without lag before it accepts leaders again. It exceeds
-// the interval of an idle shard's entries, between which a delayed store looks current.
+// recoveryDuration is how long a store must apply without lag and sync without delay before it accepts
+// leaders again. It exceeds the interval of an idle shard's entries, between which a delayed store looks
+// current, and keeps leaders from returning to a disk that is slow only at times.
 const recoveryDuration = 5 * time.Second
 
 // transfer hands the leadership of a group to another store.
@@ -65,6 +66,9 @@ func canTakeOver(follower multiraft.FollowerStatus) bool {
 
 func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 	options := &m.options
+	if options.Host.Status().DiskSlow {
+		m.lagDetector.laggingUntil = options.Clock.Monotonic() + recoveryDuration
+	}
 	isLagging, isLeaderBlocked := m.lagDetector.observe(m.listReplicas(), options.DescribeShards(), options.Clock.Monotonic())
 	m.lagging.Store(isLagging)
 	if m.balancingSuspended.Load() {
