@@ -56,7 +56,6 @@ func (g *Gateway) loadSnapshot(ctx context.Context, target *shard, source *sessi
 		loaded.Free()
 		return err
 	}
-	loaded.FinishLoading()
 	g.options.Logger.Info("loaded validity snapshot", "shard", target.number, "store_id", source.storeID,
 		"sequence", sequence, "token_count", loaded.ComputeStatistics().TokenCount, "duration", time.Since(start))
 	g.metrics.snapshotLoads.Inc()

@@ -8,9 +8,9 @@ import (
 
 const (
 	// inlineNameSize makes an accountEntry 128 bytes long.
-	inlineNameSize  = 72
-	chunkLength     = 1024
-	minBucketLength = 1024
+	inlineNameSize     = 72
+	accountBlockLength = 1024
+	minBucketLength    = 1024
 	// nameOnlyUID marks the entry that keeps a name's revocations while it has no account or token.
 	nameOnlyUID = 0
 )
@@ -36,10 +36,14 @@ type accountEntry struct {
 	inlineName [inlineNameSize]byte
 }
 
+type accountBlock [accountBlockLength]accountEntry
+
+var accountBlocks blockPool[accountBlock]
+
 // accountTable is a chained hash table by name whose entries never move.
 type accountTable struct {
 	seed    maphash.Seed
-	chunks  [][]accountEntry
+	blocks  []*accountBlock
 	buckets []accountReference
 	// longNames holds the names that exceed inlineNameSize.
 	longNames     map[accountReference][]byte
@@ -51,7 +55,7 @@ type accountTable struct {
 func (t *accountTable) hashName(name []byte) uint64 { return maphash.Bytes(t.seed, name) }
 
 func (t *accountTable) getEntry(reference accountReference) *accountEntry {
-	return &t.chunks[reference/chunkLength][reference%chunkLength]
+	return &t.blocks[reference/accountBlockLength][reference%accountBlockLength]
 }
 
 func (t *accountTable) getName(reference accountReference) []byte {
@@ -118,17 +122,15 @@ func (t *accountTable) allocateEntry() accountReference {
 		return reference
 	}
 	t.lastReference++
-	if int(t.lastReference/chunkLength) == len(t.chunks) {
-		t.chunks = append(t.chunks, mapArray[accountEntry](chunkLength))
+	if int(t.lastReference/accountBlockLength) == len(t.blocks) {
+		t.blocks = append(t.blocks, accountBlocks.allocate())
 	}
 	return t.lastReference
 }
 
 // growBuckets doubles the bucket array. It reads the entries in memory order, not through their chains.
 func (t *accountTable) growBuckets() {
-	previous := t.buckets
-	t.buckets = mapArray[accountReference](max(2*len(previous), minBucketLength))
-	unmapArray(previous)
+	t.buckets = make([]accountReference, max(2*len(t.buckets), minBucketLength))
 	for reference := accountReference(1); reference <= t.lastReference; reference++ {
 		if entry := t.getEntry(reference); entry.nameLength > 0 {
 			t.link(reference, entry)
@@ -154,10 +156,7 @@ func (t *accountTable) removeIfUnused(reference accountReference) {
 }
 
 func (t *accountTable) computeSize() int {
-	size := sizeOf(t.buckets)
-	for _, chunk := range t.chunks {
-		size += sizeOf(chunk)
-	}
+	size := sizeOf(t.buckets) + sizeOfBlocks(t.blocks)
 	for _, name := range t.longNames {
 		size += cap(name)
 	}
@@ -165,9 +164,6 @@ func (t *accountTable) computeSize() int {
 }
 
 func (t *accountTable) free() {
-	unmapArray(t.buckets)
-	for _, chunk := range t.chunks {
-		unmapArray(chunk)
-	}
+	accountBlocks.release(t.blocks)
 	*t = accountTable{}
 }

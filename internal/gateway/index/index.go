@@ -36,14 +36,12 @@ type Index struct {
 	accountCount int
 }
 
-// New returns an empty index for one of shardCount shards. The caller applies a snapshot's rows, calls
-// FinishLoading, and finally calls Free.
+// New returns an empty index for one of shardCount shards. The caller must finally call Free.
 func New(shardCount uint32) *Index {
 	return &Index{
 		tokens: tokenTable{
-			seed:             maphash.MakeSeed(),
-			partitions:       make([]tokenPartition, max(totalPartitionCount/shardCount, 1)),
-			grownLoadPercent: loadingLoadPercent,
+			seed:       maphash.MakeSeed(),
+			partitions: make([]tokenPartition, max(totalPartitionCount/shardCount, 1)),
 		},
 		accounts:          accountTable{seed: maphash.MakeSeed(), longNames: make(map[accountReference][]byte)},
 		profiles:          newProfileTable(),
@@ -51,10 +49,7 @@ func New(shardCount uint32) *Index {
 	}
 }
 
-// FinishLoading returns the spare memory that made loading fast.
-func (x *Index) FinishLoading() { x.tokens.compact() }
-
-// Free returns the index's memory. The index must not be used afterwards.
+// Free makes the index's memory available to other indexes. The index must not be used afterwards.
 func (x *Index) Free() {
 	x.tokens.free()
 	x.accounts.free()

@@ -165,7 +165,6 @@ func TestMemoryPerTokenWhileGrowingAndShrinking(t *testing.T) {
 	index := New(256)
 	defer index.Free()
 	fillIndex(index, 0, 10*stepSize)
-	index.FinishLoading()
 	for count := 10 * stepSize; count < tokenCount; count += stepSize {
 		require.LessOrEqual(t, index.ComputeStatistics().Bytes, 64*count, "token_count=%d", count)
 		fillIndex(index, count, count+stepSize)
@@ -208,7 +207,6 @@ func BenchmarkLookup(b *testing.B) {
 	index := New(1)
 	defer index.Free()
 	fillIndex(index, 0, tokenCount)
-	index.FinishLoading()
 	var record Record
 	for b.Loop() {
 		id := buildID(rand.IntN(tokenCount))

@@ -2,30 +2,59 @@ package index
 
 import (
 	"fmt"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// mapArray returns a zeroed array outside the Go heap. T must contain no pointer. Inside the heap, the
-// garbage collector would let the process grow to twice the size of the index.
-func mapArray[T any](length int) []T {
-	size := length * int(unsafe.Sizeof(*new(T)))
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("map index memory: size=%d: %v", size, err))
-	}
-	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(memory))), length)
+// regionSize is how much address space a blockPool maps at a time. Only its used part is resident.
+const regionSize = 64 << 20
+
+// blockPool hands out zeroed blocks outside the Go heap, where the garbage collector would let the process
+// grow to twice the size of the index. Block must contain no pointer.
+//
+// All blocks have one size, so they can be reused without fragmentation and can lie on huge pages. A
+// look-up then rarely misses the TLB, and a resize makes no system call. Memory is never returned to the
+// operating system. The zero value is ready, and is safe for concurrent use.
+type blockPool[Block any] struct {
+	mutex  sync.Mutex
+	unused []Block
+	free   []*Block
 }
 
-// unmapArray frees an array from mapArray. An empty array is ignored.
-func unmapArray[T any](array []T) {
-	if len(array) == 0 {
-		return
+func (p *blockPool[Block]) allocate() *Block {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(p.free) - 1; last >= 0 {
+		block := p.free[last]
+		p.free = p.free[:last]
+		return block
 	}
-	if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(array))), sizeOf(array))); err != nil {
-		panic(fmt.Sprintf("unmap index memory: size=%d: %v", sizeOf(array), err))
+	if len(p.unused) == 0 {
+		region, err := unix.Mmap(-1, 0, regionSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		if err != nil {
+			panic(fmt.Sprintf("map index memory: size=%d: %v", regionSize, err))
+		}
+		adviseHugePages(region)
+		p.unused = unsafe.Slice((*Block)(unsafe.Pointer(unsafe.SliceData(region))), regionSize/unsafe.Sizeof(*new(Block)))
 	}
+	block := &p.unused[0]
+	p.unused = p.unused[1:]
+	return block
+}
+
+func (p *blockPool[Block]) release(blocks []*Block) {
+	for _, block := range blocks {
+		clear(unsafe.Slice(block, 1))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.free = append(p.free, blocks...)
 }
 
 func sizeOf[T any](array []T) int { return len(array) * int(unsafe.Sizeof(*new(T))) }
+
+func sizeOfBlocks[Block any](blocks []*Block) int {
+	return sizeOf(blocks) + len(blocks)*int(unsafe.Sizeof(*new(Block)))
+}

@@ -8,17 +8,13 @@ import (
 )
 
 const (
-	// A partition grows when its load would pass maxLoadPercent, to grownLoadPercent. The small step keeps
+	// A partition grows when its load would pass maxLoadPercent, to resizedLoadPercent. The small step keeps
 	// a token below 50 bytes at every size.
-	maxLoadPercent   = 86
-	grownLoadPercent = 74
-	// A snapshot is loaded with larger steps, which move each entry less often, and is then compacted.
-	loadingLoadPercent   = 43
-	compactedLoadPercent = 78
+	maxLoadPercent     = 86
+	resizedLoadPercent = 74
 	// A partition shrinks when its load falls below minLoadPercent.
 	minLoadPercent = 60
-	// minCapacity fills one 4 KiB page.
-	minCapacity = 113
+	blockLength    = 128
 
 	flagExists   = 1 << 15
 	flagRevoked  = 1 << 14
@@ -38,6 +34,11 @@ type tokenEntry struct {
 
 func (e *tokenEntry) isFree() bool { return e.flags&flagMask == 0 }
 
+// hasID rejects most other IDs by their last eight bytes, without a call.
+func (e *tokenEntry) hasID(id *token.ID) bool {
+	return [8]byte(e.id[token.IDSize-8:]) == [8]byte(id[token.IDSize-8:]) && e.id == *id
+}
+
 func (e *tokenEntry) createdSequence() uint64 {
 	return uint64(e.flags&^flagMask)<<32 | uint64(e.sequenceLow)
 }
@@ -54,13 +55,22 @@ func (e *tokenEntry) setCreatedSequence(sequence uint64) {
 type tokenTable struct {
 	seed       maphash.Seed
 	partitions []tokenPartition
-	// grownLoadPercent is the load of a partition after it has grown.
-	grownLoadPercent int
 }
 
+type tokenBlock [blockLength]tokenEntry
+
+var tokenBlocks blockPool[tokenBlock]
+
+// tokenPartition is one array of entries, stored in blocks.
 type tokenPartition struct {
-	entries []tokenEntry
-	count   int
+	blocks []*tokenBlock
+	count  int
+}
+
+func (p *tokenPartition) capacity() int { return len(p.blocks) * blockLength }
+
+func (p *tokenPartition) getEntry(index int) *tokenEntry {
+	return &p.blocks[uint(index)/blockLength][uint(index)%blockLength]
 }
 
 func (t *tokenTable) hashID(id token.ID) uint64 { return maphash.Comparable(t.seed, id) }
@@ -71,11 +81,11 @@ func (t *tokenTable) selectPartition(hash uint64) *tokenPartition {
 
 // computeHomeIndex is monotonic in the hash, so a resize reads and writes almost sequentially.
 func (p *tokenPartition) computeHomeIndex(hash uint64) int {
-	return int(hash >> 32 * uint64(len(p.entries)) >> 32)
+	return int(hash >> 32 * uint64(p.capacity()) >> 32)
 }
 
 func (p *tokenPartition) nextIndex(index int) int {
-	if index++; index < len(p.entries) {
+	if index++; index < p.capacity() {
 		return index
 	}
 	return 0
@@ -84,7 +94,7 @@ func (p *tokenPartition) nextIndex(index int) int {
 // probe returns the index of the entry for id, or of the free entry where it belongs.
 func (p *tokenPartition) probe(id *token.ID, hash uint64) int {
 	index := p.computeHomeIndex(hash)
-	for !p.entries[index].isFree() && p.entries[index].id != *id {
+	for entry := p.getEntry(index); !entry.isFree() && !entry.hasID(id); entry = p.getEntry(index) {
 		index = p.nextIndex(index)
 	}
 	return index
@@ -96,7 +106,7 @@ func (t *tokenTable) find(id *token.ID, hash uint64) *tokenEntry {
 	if partition.count == 0 {
 		return nil
 	}
-	if entry := &partition.entries[partition.probe(id, hash)]; !entry.isFree() {
+	if entry := partition.getEntry(partition.probe(id, hash)); !entry.isFree() {
 		return entry
 	}
 	return nil
@@ -107,10 +117,10 @@ func (t *tokenTable) find(id *token.ID, hash uint64) *tokenEntry {
 func (t *tokenTable) setFlag(id token.ID, flag uint16) (entry *tokenEntry, wasSet bool) {
 	hash := t.hashID(id)
 	partition := t.selectPartition(hash)
-	if (partition.count+1)*100 > len(partition.entries)*maxLoadPercent {
-		t.resize(partition, t.grownLoadPercent)
+	if (partition.count+1)*100 > partition.capacity()*maxLoadPercent {
+		t.resize(partition)
 	}
-	entry = &partition.entries[partition.probe(&id, hash)]
+	entry = partition.getEntry(partition.probe(&id, hash))
 	if entry.isFree() {
 		entry.id = id
 		partition.count++
@@ -135,57 +145,54 @@ func (t *tokenTable) clearFlag(id token.ID, flag uint16) (previous tokenEntry, w
 	}
 	partition := t.selectPartition(hash)
 	t.removeAt(partition, partition.probe(&id, hash))
-	if len(partition.entries) > minCapacity && partition.count*100 < len(partition.entries)*minLoadPercent {
-		t.resize(partition, grownLoadPercent)
+	if partition.count*100 < partition.capacity()*minLoadPercent && computeBlockCount(partition.count) < len(partition.blocks) {
+		t.resize(partition)
 	}
 	return previous, true
 }
 
 // removeAt frees an entry and moves later entries of its probe run back, so no tombstone is needed.
 func (t *tokenTable) removeAt(partition *tokenPartition, hole int) {
-	capacity := len(partition.entries)
-	for index := partition.nextIndex(hole); !partition.entries[index].isFree(); index = partition.nextIndex(index) {
-		home := partition.computeHomeIndex(t.hashID(partition.entries[index].id))
+	capacity := partition.capacity()
+	for index := partition.nextIndex(hole); !partition.getEntry(index).isFree(); index = partition.nextIndex(index) {
+		home := partition.computeHomeIndex(t.hashID(partition.getEntry(index).id))
 		if (index-home+capacity)%capacity >= (index-hole+capacity)%capacity {
-			partition.entries[hole], hole = partition.entries[index], index
+			*partition.getEntry(hole), hole = *partition.getEntry(index), index
 		}
 	}
-	partition.entries[hole] = tokenEntry{}
+	*partition.getEntry(hole) = tokenEntry{}
 	partition.count--
 }
 
-func (t *tokenTable) resize(partition *tokenPartition, loadPercent int) {
-	previous := partition.entries
-	partition.entries = mapArray[tokenEntry](max((partition.count+1)*100/loadPercent, minCapacity))
-	for index := range previous {
-		if entry := &previous[index]; !entry.isFree() {
-			partition.entries[partition.probe(&entry.id, t.hashID(entry.id))] = *entry
+func (t *tokenTable) resize(partition *tokenPartition) {
+	previous := partition.blocks
+	partition.blocks = make([]*tokenBlock, computeBlockCount(partition.count))
+	for index := range partition.blocks {
+		partition.blocks[index] = tokenBlocks.allocate()
+	}
+	for _, block := range previous {
+		for index := range block {
+			if entry := &block[index]; !entry.isFree() {
+				*partition.getEntry(partition.probe(&entry.id, t.hashID(entry.id))) = *entry
+			}
 		}
 	}
-	unmapArray(previous)
+	tokenBlocks.release(previous)
 }
 
-// compact ends the loading phase.
-func (t *tokenTable) compact() {
-	t.grownLoadPercent = grownLoadPercent
-	for index := range t.partitions {
-		if partition := &t.partitions[index]; len(partition.entries) > minCapacity {
-			t.resize(partition, compactedLoadPercent)
-		}
-	}
-}
+func computeBlockCount(entryCount int) int { return entryCount*100/resizedLoadPercent/blockLength + 1 }
 
 func (t *tokenTable) computeSize() int {
 	size := sizeOf(t.partitions)
 	for index := range t.partitions {
-		size += sizeOf(t.partitions[index].entries)
+		size += sizeOfBlocks(t.partitions[index].blocks)
 	}
 	return size
 }
 
 func (t *tokenTable) free() {
 	for index := range t.partitions {
-		unmapArray(t.partitions[index].entries)
+		tokenBlocks.release(t.partitions[index].blocks)
 	}
 	clear(t.partitions)
 }
