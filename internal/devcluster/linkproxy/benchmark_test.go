@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -29,74 +30,107 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// BenchmarkDelay measures the one-way latency of small messages over a link with a delay of 1 ms,
-// and the proxy's CPU use, while a second connection carries bulk data.
+// BenchmarkDelay measures the one-way latency of small messages between three nodes over 30
+// connections with a delay of 1 ms, and the proxy's CPU use. One more connection carries bulk data.
+// One iteration is a millisecond of traffic.
 func BenchmarkDelay(b *testing.B) {
-	for _, load := range []struct{ messagesPerSecond, megabytesPerSecond int }{{500, 0}, {20_000, 0}, {2_000, 200}, {2_000, 800}} {
+	for _, load := range []struct{ messagesPerSecond, megabytesPerSecond int }{{0, 0}, {600, 0}, {60_000, 0}, {6_000, 800}} {
 		b.Run(fmt.Sprintf("messages=%d/bulk_mb=%d", load.messagesPerSecond, load.megabytesPerSecond), func(b *testing.B) {
 			listener := listenLoopback(b)
-			process, address := startProxyProcess(b, listener.Addr().String())
+			process, addresses := startProxyProcess(b, listener.Addr().String())
 			ctx, cancel := context.WithCancel(b.Context())
-			var senders sync.WaitGroup
-			origin := time.Now()
+			var workers sync.WaitGroup
 			if load.megabytesPerSecond > 0 {
 				const messageBytes = 50_000
-				source, destination := dialAddress(b, address), acceptConnection(b, listener)
-				senders.Go(func() { sendPaced(ctx, source, origin, messageBytes, load.megabytesPerSecond*1e6/messageBytes) })
-				go func() {
-					_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{destination}, make([]byte, 1<<20))
-				}()
+				source, destination := dialAddress(b, addresses[0]), acceptConnection(b, listener)
+				workers.Go(func() { sendPaced(ctx, []net.Conn{source}, messageBytes, load.megabytesPerSecond*1e6/messageBytes) })
+				workers.Go(func() { receiveLatencies(destination, messageBytes) })
 			}
-			source, destination := dialAddress(b, address), acceptConnection(b, listener)
-			message := make([]byte, 64)
-			senders.Go(func() { sendPaced(ctx, source, origin, len(message), load.messagesPerSecond) })
-
-			var latencies []time.Duration
+			const connectionsPerRoute, messageBytes = 5, 64
+			latencies := make([][]time.Duration, len(addresses)*connectionsPerRoute)
+			for routeIndex, address := range addresses {
+				sources := make([]net.Conn, connectionsPerRoute)
+				for index := range sources {
+					sources[index] = dialAddress(b, address)
+					destination := acceptConnection(b, listener)
+					workers.Go(func() { latencies[routeIndex*connectionsPerRoute+index] = receiveLatencies(destination, messageBytes) })
+				}
+				if load.messagesPerSecond > 0 {
+					workers.Go(func() { sendPaced(ctx, sources, messageBytes, load.messagesPerSecond/len(addresses)) })
+				}
+			}
 			for b.Loop() {
-				_, err := io.ReadFull(destination, message)
-				require.NoError(b, err)
-				latencies = append(latencies, time.Since(origin)-time.Duration(binary.LittleEndian.Uint64(message)))
+				time.Sleep(time.Millisecond)
 			}
 			cancel()
-			senders.Wait()
 			require.NoError(b, process.Process.Kill())
 			require.Error(b, process.Wait())
+			workers.Wait()
 			cpuTime := process.ProcessState.UserTime() + process.ProcessState.SystemTime()
-			b.ReportMetric(cpuTime.Seconds()/time.Since(origin).Seconds(), "proxy-cores")
-			slices.Sort(latencies)
-			for unit, quantile := range map[string]float64{"p50-µs": 0.5, "p99-µs": 0.99, "p999-µs": 0.999} {
-				b.ReportMetric(float64(latencies[int(quantile*float64(len(latencies)))].Microseconds()), unit)
-			}
+			b.ReportMetric(cpuTime.Seconds()/b.Elapsed().Seconds(), "proxy-cores")
+			reportLatencies(b, slices.Concat(latencies...))
 		})
 	}
 }
 
-func startProxyProcess(b *testing.B, destinationAddress string) (process *exec.Cmd, address string) {
-	routes, err := json.Marshal([]Route{{Direction: forward, DestinationAddress: destinationAddress}})
+func reportLatencies(b *testing.B, latencies []time.Duration) {
+	b.ReportMetric(float64(len(latencies))/b.Elapsed().Seconds(), "messages/s")
+	if len(latencies) == 0 {
+		return
+	}
+	slices.Sort(latencies)
+	for unit, quantile := range map[string]float64{"min-µs": 0, "p50-µs": 0.5, "p90-µs": 0.9, "p99-µs": 0.99} {
+		b.ReportMetric(float64(latencies[int(quantile*float64(len(latencies)))].Microseconds()), unit)
+	}
+}
+
+// startProxyProcess returns the address of a route for each ordered pair of three nodes.
+func startProxyProcess(b *testing.B, destinationAddress string) (process *exec.Cmd, listenAddresses []string) {
+	var routes []Route
+	var settings []Setting
+	for _, direction := range []Direction{{"a", "b"}, {"a", "c"}, {"b", "a"}, {"b", "c"}, {"c", "a"}, {"c", "b"}} {
+		routes = append(routes, Route{direction, destinationAddress})
+		settings = append(settings, Setting{direction, Condition{Delay: time.Millisecond}})
+	}
+	input, err := json.Marshal(routes)
 	require.NoError(b, err)
 	process = exec.CommandContext(b.Context(), os.Args[0])
-	process.Env, process.Stdin = append(os.Environ(), serveVariable+"=1"), bytes.NewReader(routes)
+	process.Env, process.Stdin = append(os.Environ(), serveVariable+"=1"), bytes.NewReader(input)
 	output, err := process.StdoutPipe()
 	require.NoError(b, err)
 	require.NoError(b, process.Start())
 	var addresses Addresses
 	require.NoError(b, json.NewDecoder(output).Decode(&addresses))
-	require.NoError(b, SendSettings(addresses.ControlAddress, []Setting{{forward, Condition{Delay: time.Millisecond}}}))
-	return process, addresses.ListenAddresses[0]
+	require.NoError(b, SendSettings(addresses.ControlAddress, settings))
+	return process, addresses.ListenAddresses
 }
 
-// sendPaced writes messages at a fixed rate. Each starts with its send time relative to origin.
-func sendPaced(ctx context.Context, connection net.Conn, origin time.Time, messageBytes, messagesPerSecond int) {
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return
-	}
-	defer timer.close()
+// sendPaced writes messages at a fixed rate to each of connections in turn, until ctx is canceled or
+// a write fails. Each message starts with its send time.
+func sendPaced(ctx context.Context, connections []net.Conn, messageBytes, messagesPerSecond int) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	minimizeTimerSlack()
 	message := make([]byte, messageBytes)
-	for dueTime := time.Now(); ctx.Err() == nil && err == nil; dueTime = dueTime.Add(time.Second / time.Duration(messagesPerSecond)) {
-		if err = timer.sleepUntil(dueTime); err == nil {
-			binary.LittleEndian.PutUint64(message, uint64(time.Since(origin)))
-			_, err = connection.Write(message)
+	for index, startTime := 0, readClock(); ctx.Err() == nil; index++ {
+		dueTime := startTime + time.Duration(index)*time.Second/time.Duration(messagesPerSecond)
+		for readClock() < dueTime {
+			_ = waitForEvents(nil, dueTime) // An interrupted wait is repeated.
 		}
+		binary.LittleEndian.PutUint64(message, uint64(readClock()))
+		if _, err := connections[index%len(connections)].Write(message); err != nil {
+			return
+		}
+	}
+}
+
+// receiveLatencies returns the latency of each message of sendPaced, once connection has ended.
+func receiveLatencies(connection net.Conn, messageBytes int) (latencies []time.Duration) {
+	message := make([]byte, messageBytes)
+	for {
+		if _, err := io.ReadFull(connection, message); err != nil {
+			return latencies
+		}
+		latencies = append(latencies, readClock()-time.Duration(binary.LittleEndian.Uint64(message)))
 	}
 }

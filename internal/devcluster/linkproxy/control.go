@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 )
 
@@ -43,6 +44,8 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := json.NewDecoder(input).Decode(&routes); err != nil {
 		return fmt.Errorf("read routes: %w", err)
 	}
+	// While a processor is idle, the runtime lets an event loop keep its own during a wait.
+	runtime.GOMAXPROCS(maxLoopCount + 2)
 	proxy := New()
 	defer proxy.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

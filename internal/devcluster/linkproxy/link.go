@@ -1,9 +1,6 @@
 package linkproxy
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "sync/atomic"
 
 // link holds the condition of one direction, which all of its connections share.
 type link struct {
@@ -26,7 +23,7 @@ func (l *link) setCondition(condition Condition) {
 	close(l.current.Swap(&linkState{Condition: condition, replaced: make(chan struct{})}).replaced)
 }
 
-func (l *link) getDelay() time.Duration { return l.current.Load().Delay }
+func (l *link) getCondition() Condition { return l.current.Load().Condition }
 
 // waitUntilUnblocked returns true once the link forwards bytes, or false if canceled is closed first.
 func (l *link) waitUntilUnblocked(canceled <-chan struct{}) bool {

@@ -1,147 +1,119 @@
 package linkproxy
 
 import (
-	"log/slog"
-	"net"
-	"sync"
+	"errors"
+	"math"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
-	// blockBytes is the size of a receive buffer. Consecutive reads share one until it is full.
-	blockBytes = 128 << 10
+	// maxTransferBytes bounds one read or write, and so the time for which a bulk connection delays
+	// the other pipes of its event loop.
+	maxTransferBytes = 64 << 10
 	// maxQueuedBytes bounds one pipe's queue, as a TCP window does: at the limit the pipe stops
 	// reading, and the sender blocks.
 	maxQueuedBytes = 16 << 20
 	// maxQueuedChunks bounds the queue when reads are small.
 	maxQueuedChunks = 64 << 10
+
+	// noDeadline is the deadline of a pipe that waits only for descriptors or for a new condition.
+	noDeadline = time.Duration(math.MaxInt64)
 )
 
-type block [blockBytes]byte
+var clockOrigin = time.Now()
 
-var blockPool = sync.Pool{New: func() any { return new(block) }}
+// readClock returns the monotonic time in which due times and deadlines are expressed.
+func readClock() time.Duration { return time.Since(clockOrigin) }
 
-// chunk is the result of one read.
+// chunk describes the result of one read. A byteCount of zero is the end of the stream, which is
+// delayed and withheld like data.
 type chunk struct {
-	data    []byte
-	dueTime time.Time
-	// completedBlock is set on a block's last chunk, after which the block can be reused.
-	completedBlock *block
-	// isLast marks the end of the stream, which is delayed and withheld like data.
-	isLast bool
+	byteCount int
+	dueTime   time.Duration
 }
 
-// pipe forwards one direction of a connection. Reading and writing are separate goroutines, so that
-// a chunk's delay starts at its arrival however many chunks precede it.
+// pipe forwards one direction of a connection. One event loop owns it, and no method blocks.
 type pipe struct {
-	source, destination *net.TCPConn
+	// source and destination are non-blocking sockets, which stay open until onFinish is called.
+	source, destination int
 	link                *link
+	onFinish            func()
 
-	mutex       sync.Mutex
-	changed     sync.Cond
-	queue       []chunk
-	queuedBytes int
-	isStopped   bool
+	// bytes holds dueByteCount bytes whose delay has passed, followed by the bytes of chunks.
+	bytes        ring[byte]
+	dueByteCount int
+	chunks       ring[chunk]
+
+	isEndReceived, isEndDue bool
+	// isDestinationFull is set until the destination is reported writable.
+	isDestinationFull bool
 }
 
-func newPipe(source, destination *net.TCPConn, link *link) *pipe {
-	p := &pipe{source: source, destination: destination, link: link}
-	p.changed.L = &p.mutex
-	return p
+func (p *pipe) canReceive() bool {
+	return !p.isEndReceived && p.bytes.length < maxQueuedBytes && p.chunks.length < maxQueuedChunks
 }
 
-// run returns when the end of the stream was forwarded, the destination failed, or canceled is closed.
-func (p *pipe) run(canceled <-chan struct{}) {
-	go p.readChunks()
-	p.writeChunks(canceled)
-	_ = p.destination.CloseWrite()
-	p.mutex.Lock()
-	p.isStopped = true
-	p.mutex.Unlock()
-	p.changed.Broadcast()
-}
-
-func (p *pipe) readChunks() {
-	current, offset := blockPool.Get().(*block), 0
-	for {
-		count, err := p.source.Read(current[offset:])
-		next := chunk{data: current[offset : offset+count], dueTime: time.Now().Add(p.link.getDelay()), isLast: err != nil}
-		if offset += count; offset == blockBytes {
-			next.completedBlock = current
-			current, offset = blockPool.Get().(*block), 0
-		}
-		if !p.enqueueChunk(next) || next.isLast {
-			return
-		}
-	}
-}
-
-// enqueueChunk waits for queue capacity. It returns false if the writer has stopped.
-func (p *pipe) enqueueChunk(next chunk) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for !p.isStopped && (p.queuedBytes >= maxQueuedBytes || len(p.queue) >= maxQueuedChunks) {
-		p.changed.Wait()
-	}
-	p.queue = append(p.queue, next)
-	p.queuedBytes += len(next.data)
-	p.changed.Broadcast()
-	return !p.isStopped
-}
-
-func (p *pipe) writeChunks(canceled <-chan struct{}) {
-	timer, err := newPreciseTimer()
-	if err != nil {
-		slog.Error("closing connection", "error", err)
+// receiveChunk reads once from the source. A failed read ends the stream.
+func (p *pipe) receiveChunk(reader *socketReader) {
+	span := p.bytes.reserveFreeSpan()
+	byteCount, arrivalTime, err := reader.readSocket(p.source, span[:min(len(span), maxTransferBytes)])
+	if isTemporary(err) {
 		return
 	}
-	defer timer.close()
-	var chunks []chunk
-	var buffers net.Buffers
-	for {
-		if timer.sleepUntil(p.waitForDueTime()) != nil || !p.link.waitUntilUnblocked(canceled) {
-			return
-		}
-		chunks, buffers = p.dequeueDueChunks(chunks[:0]), buffers[:0]
-		for _, due := range chunks {
-			buffers = append(buffers, due.data)
-		}
-		unwritten := buffers // WriteTo consumes its receiver.
-		if _, err := unwritten.WriteTo(p.destination); err != nil {
-			return
-		}
-		for _, due := range chunks {
-			if due.isLast {
-				return
-			}
-			if due.completedBlock != nil {
-				blockPool.Put(due.completedBlock)
-			}
-		}
+	if err != nil || byteCount == 0 {
+		byteCount, arrivalTime, p.isEndReceived = 0, readClock(), true
 	}
+	p.bytes.commitElements(byteCount)
+	p.chunks.reserveFreeSpan()[0] = chunk{byteCount: byteCount, dueTime: arrivalTime + p.link.getCondition().Delay}
+	p.chunks.commitElements(1)
 }
 
-// waitForDueTime waits for a chunk and returns the due time of the oldest one.
-func (p *pipe) waitForDueTime() time.Time {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for len(p.queue) == 0 {
-		p.changed.Wait()
+// getDeadline returns the time from which sendDueBytes can make progress.
+func (p *pipe) getDeadline() time.Duration {
+	switch {
+	case p.isDestinationFull || p.link.getCondition().Blocked:
+		return noDeadline
+	case p.dueByteCount > 0:
+		return 0
+	case p.chunks.length > 0:
+		return p.chunks.getFilledSpan()[0].dueTime
 	}
-	return p.queue[0].dueTime
+	return noDeadline
 }
 
-// dequeueDueChunks moves the due prefix of the queue to chunks.
-func (p *pipe) dequeueDueChunks(chunks []chunk) []chunk {
-	now := time.Now()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for len(p.queue) > 0 && !p.queue[0].dueTime.After(now) {
-		chunks = append(chunks, p.queue[0])
-		p.queuedBytes -= len(p.queue[0].data)
-		p.queue[0] = chunk{}
-		p.queue = p.queue[1:]
+// sendDueBytes writes once to the destination. It requires getDeadline() <= now. The pipe is finished
+// when the end of the stream is next, or the destination has failed.
+func (p *pipe) sendDueBytes(now time.Duration) (isFinished bool) {
+	for p.chunks.length > 0 {
+		oldest := p.chunks.getFilledSpan()[0]
+		if oldest.dueTime > now {
+			break
+		}
+		p.dueByteCount += oldest.byteCount
+		p.isEndDue = oldest.byteCount == 0
+		p.chunks.discardElements(1)
 	}
-	p.changed.Broadcast()
-	return chunks
+	if p.dueByteCount > 0 {
+		span := p.bytes.getFilledSpan()
+		byteCount, err := unix.Write(p.destination, span[:min(len(span), p.dueByteCount, maxTransferBytes)])
+		if err != nil {
+			p.isDestinationFull = true
+			return !isTemporary(err)
+		}
+		p.bytes.discardElements(byteCount)
+		p.dueByteCount -= byteCount
+	}
+	return p.isEndDue && p.dueByteCount == 0
+}
+
+// finish half-closes the destination and releases the sockets.
+func (p *pipe) finish() {
+	_ = unix.Shutdown(p.destination, unix.SHUT_WR) // The destination may have failed.
+	p.onFinish()
+}
+
+func isTemporary(err error) bool {
+	return err != nil && (errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR))
 }

@@ -2,10 +2,12 @@ package linkproxy
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,4 +143,50 @@ func TestClosedDestinationEndsTheConnection(t *testing.T) {
 	require.NoError(t, source.SetReadDeadline(time.Now().Add(testTimeout)))
 	_, err := source.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
+}
+
+// Closely spaced messages share reads, and each read has one receive timestamp.
+func TestNoMessageOfAStreamArrivesEarly(t *testing.T) {
+	proxy, address, listener := startProxy(t)
+	source, destination := dialAddress(t, address), acceptConnection(t, listener)
+	const delay, messageBytes = 5 * time.Millisecond, 100
+	proxy.SetCondition(forward, Condition{Delay: delay})
+	go func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		sendPaced(ctx, []net.Conn{source}, messageBytes, 50_000)
+		_ = source.Close()
+	}()
+	latencies := receiveLatencies(destination, messageBytes)
+	require.NotEmpty(t, latencies)
+	require.GreaterOrEqual(t, slices.Min(latencies), delay)
+}
+
+func TestHalfClosedConnectionCarriesTheReply(t *testing.T) {
+	_, address, listener := startProxy(t)
+	source, destination := dialAddress(t, address), acceptConnection(t, listener)
+	sendText(t, source, "request")
+	require.NoError(t, source.(*net.TCPConn).CloseWrite())
+	requireText(t, destination, "request")
+	_, err := destination.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	sendText(t, destination, "reply")
+	requireText(t, source, "reply")
+}
+
+func TestFullDestinationDoesNotBlockOtherConnections(t *testing.T) {
+	_, address, listener := startProxy(t)
+	bulkSource, bulkDestination := dialAddress(t, address), acceptConnection(t, listener)
+	require.NoError(t, bulkSource.SetWriteDeadline(time.Now().Add(time.Second)))
+	sentCount, err := bulkSource.Write(make([]byte, 6*maxQueuedBytes))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	source, destination := dialAddress(t, address), acceptConnection(t, listener)
+	sendText(t, source, "request")
+	requireText(t, destination, "request")
+
+	require.NoError(t, bulkSource.Close())
+	receivedCount, err := io.Copy(io.Discard, bulkDestination)
+	require.NoError(t, err)
+	require.EqualValues(t, sentCount, receivedCount)
 }
