@@ -1,0 +1,11 @@
+package history
+
+import "fmt"
+
+// ValidateActivityPrefix rejects a name prefix by which the results of ScanActivity cannot be filtered exactly.
+func ValidateActivityPrefix(prefix string) error {
+	if truncateName(prefix) != prefix {
+		return fmt.Errorf("prefix=%q, expected at most %d name components, each followed by a slash, as in %q", prefix, activityPrefixDepth, "payments/prod/")
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+const (
+	// maxWindowBuckets bounds the buckets of one series, and maxTimelineBuckets those of all named principals.
+	maxWindowBuckets   = 3600
+	maxTimelineBuckets = 200_000
+	otherPrincipals    = "(others)"
+	maxTimelineSecond  = math.MaxInt64/int64(time.Second) - 1
+)
+
+type auditService struct {
+	vaultv1.UnimplementedAuditServiceServer
+	server *Server
+}
+
+func (a *auditService) GetTimeline(ctx context.Context, request *vaultv1.GetTimelineRequest) (*vaultv1.Timeline, error) {
+	if start, end := request.GetStartSecond(), request.GetEndSecond(); start < 0 || end < start || end > maxTimelineSecond {
+		return nil, status.Errorf(codes.InvalidArgument, "start_second=%d end_second=%d, expected 0 <= start_second <= end_second <= %d", start, end, maxTimelineSecond)
+	}
+	if err := history.ValidateActivityPrefix(request.GetPrefix()); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	total := newTimelineBuilder(request)
+	for _, result := range callCopy(ctx, a.server, func() (*vaultv1.Timeline, error) {
+		local := newTimelineBuilder(request)
+		for _, shard := range a.server.archive.ListShards() {
+			if err := local.addShard(ctx, shard); err != nil {
+				return nil, err
+			}
+		}
+		return local.build(), nil
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.Timeline, error) {
+		return vaultv1.NewAuditServiceClient(connection).GetTimeline(ctx, request)
+	}) {
+		if result.err != nil {
+			return nil, result.err
+		}
+		total.addTimeline(result.value)
+	}
+	return total.build(), nil
+}
+
+type seriesKey struct{ principal, operation string }
+
+// timelineBuilder sums operation counts over shards and nodes.
+type timelineBuilder struct {
+	request     *vaultv1.GetTimelineRequest
+	timeline    *vaultv1.Timeline
+	series      map[seriesKey]map[uint32]*vaultv1.TimelineBucket
+	bucketCount int
+}
+
+func newTimelineBuilder(request *vaultv1.GetTimelineRequest) *timelineBuilder {
+	return &timelineBuilder{
+		request:  request,
+		timeline: &vaultv1.Timeline{BucketSeconds: (request.GetEndSecond()-request.GetStartSecond())/maxWindowBuckets + 1},
+		series:   map[seriesKey]map[uint32]*vaultv1.TimelineBucket{},
+	}
+}
+
+func (b *timelineBuilder) addShard(ctx context.Context, shard *history.Shard) error {
+	start, end := b.request.GetStartSecond()*int64(time.Second), (b.request.GetEndSecond()+1)*int64(time.Second)-1
+	coverage := &vaultv1.Timeline{
+		ArchivedThrough: convertTime(shard.GetHead().GetCommitTime()),
+		HasGap: slices.ContainsFunc(shard.ListGaps(), func(gap history.Gap) bool {
+			return gap.After.GetCommitTime() < end && gap.Last.GetCommitTime() >= start
+		}),
+	}
+	if intervals := shard.ListIntervals(); len(intervals) > 0 {
+		coverage.HistoryStart = convertTime(intervals[0].FirstTime)
+	}
+	b.addTimeline(coverage)
+	for activity, err := range shard.ScanActivity(ctx, start, end) {
+		if err != nil {
+			return err
+		}
+		if strings.HasPrefix(activity.GetPrefix(), b.request.GetPrefix()) {
+			b.addBucket(seriesKey{activity.GetPrincipal(), formatOperation(activity.GetOperation())}, &vaultv1.TimelineBucket{
+				Index:          uint32((activity.GetFirstCommitTime() - start) / int64(time.Second) / b.timeline.GetBucketSeconds()),
+				OperationCount: activity.GetOperationCount(), FirstCommitTime: activity.GetFirstCommitTime(),
+			})
+		}
+	}
+	return nil
+}
+
+func (b *timelineBuilder) addTimeline(part *vaultv1.Timeline) {
+	b.timeline.HistoryStart = selectEarlier(b.timeline.GetHistoryStart(), part.GetHistoryStart())
+	b.timeline.ArchivedThrough = selectEarlier(b.timeline.GetArchivedThrough(), part.GetArchivedThrough())
+	b.timeline.HasGap = b.timeline.GetHasGap() || part.GetHasGap()
+	for _, series := range part.GetSeries() {
+		for _, bucket := range series.GetBuckets() {
+			b.addBucket(seriesKey{series.GetPrincipal(), series.GetOperation()}, bucket)
+		}
+	}
+}
+
+// addBucket takes ownership of added.
+func (b *timelineBuilder) addBucket(key seriesKey, added *vaultv1.TimelineBucket) {
+	if b.series[key][added.GetIndex()] == nil && b.bucketCount >= maxTimelineBuckets {
+		key.principal = otherPrincipals
+	}
+	if bucket := b.series[key][added.GetIndex()]; bucket != nil {
+		bucket.OperationCount += added.GetOperationCount()
+		bucket.FirstCommitTime = min(bucket.GetFirstCommitTime(), added.GetFirstCommitTime())
+		return
+	}
+	if b.series[key] == nil {
+		b.series[key] = map[uint32]*vaultv1.TimelineBucket{}
+	}
+	b.series[key][added.GetIndex()] = added
+	b.bucketCount++
+}
+
+func (b *timelineBuilder) build() *vaultv1.Timeline {
+	for _, key := range slices.SortedFunc(maps.Keys(b.series), func(left, right seriesKey) int {
+		return cmp.Or(cmp.Compare(left.principal, right.principal), cmp.Compare(left.operation, right.operation))
+	}) {
+		b.timeline.Series = append(b.timeline.Series, &vaultv1.TimelineSeries{
+			Principal: key.principal, Operation: key.operation,
+			Buckets: slices.SortedFunc(maps.Values(b.series[key]), func(left, right *vaultv1.TimelineBucket) int {
+				return cmp.Compare(left.GetIndex(), right.GetIndex())
+			}),
+		})
+	}
+	return b.timeline
+}
+
+// selectEarlier ignores a nil argument.
+func selectEarlier(left, right *timestamppb.Timestamp) *timestamppb.Timestamp {
+	if left == nil || right != nil && right.AsTime().Before(left.AsTime()) {
+		return right
+	}
+	return left
+}
+
+func formatOperation(operation logentry.OperationType) string {
+	if operation == logentry.OperationType_OPERATION_TYPE_UNSPECIFIED {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(operation.String(), "OPERATION_TYPE_"))
+}
