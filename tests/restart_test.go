@@ -160,6 +160,14 @@ func TestLostDiskDoesNotUndoARevocation(t *testing.T) {
 	for name, loseDisk := range map[string]func(*testCluster) error{
 		"old disk":   func(c *testCluster) error { return c.RestoreData("c1") },
 		"empty disk": func(c *testCluster) error { return c.WipeData("c1") },
+		"lost log": func(c *testCluster) error {
+			c.removeDataFiles("c1", "raft")
+			return nil
+		},
+		"lost log after a reboot": func(c *testCluster) error {
+			c.removeDataFiles("c1", "raft")
+			return c.ClearRuntimeDirectory("c1")
+		},
 		"old disk after a reboot": func(c *testCluster) error {
 			require.NoError(c.t, c.ClearRuntimeDirectory("c1"))
 			return c.RestoreData("c1")

@@ -79,7 +79,7 @@ func (f *nodeFlags) parseNode(specification string) (config.Node, error) {
 		return node, fmt.Errorf("host=%q, expected a DNS name or an IP address, without a port", host)
 	}
 	port, err := strconv.Atoi(cmp.Or(values["port"], strconv.Itoa(defaultPort)))
-	if err != nil || port < 1 || port+2 > math.MaxUint16 {
+	if err != nil || port < 1 || port > math.MaxUint16-2 {
 		return node, fmt.Errorf("port=%q, expected 1 to %d", values["port"], math.MaxUint16-2)
 	}
 	node.Name, node.Zone = values["name"], values["zone"]

@@ -136,11 +136,9 @@ func (g *Gateway) beginListing(query string, requestedPageSize int32, pageToken 
 	if pageToken == "" {
 		return begun, nil
 	}
-	decoded, err := base64.RawURLEncoding.DecodeString(pageToken)
-	if headerSize := len(begun.buildHeader("")); err == nil && len(decoded) > headerSize {
-		if begun.after = string(decoded[headerSize:]); bytes.HasPrefix(decoded, begun.buildHeader(begun.after)) {
-			return begun, nil
-		}
+	var isValid bool
+	if begun.after, isValid = begun.decodePageToken(pageToken); isValid {
+		return begun, nil
 	}
 	return listing{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
 		"page_token is damaged, or belongs to another query or cluster")
@@ -152,4 +150,14 @@ func (l listing) buildHeader(after string) []byte {
 
 func (l listing) encodePageToken(after string) string {
 	return base64.RawURLEncoding.EncodeToString(append(l.buildHeader(after), after...))
+}
+
+func (l listing) decodePageToken(pageToken string) (after string, isValid bool) {
+	decoded, err := base64.RawURLEncoding.DecodeString(pageToken)
+	headerSize := len(l.buildHeader(""))
+	if err != nil || len(decoded) <= headerSize {
+		return "", false
+	}
+	after = string(decoded[headerSize:])
+	return after, bytes.HasPrefix(decoded, l.buildHeader(after))
 }

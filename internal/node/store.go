@@ -79,6 +79,7 @@ func (n *node) buildStoreOptions() store.Options {
 		CacheBytes:         int64(n.config.Store.BlockCacheSize),
 		MemTableBytes:      int64(n.config.Store.MemtableSize),
 		FlushInterval:      n.config.Store.FlushInterval.Duration,
+		ReadMajorityTime:   n.monitor.ReadMajorityTime,
 		Clock:              n.clock,
 		Logger:             n.logger,
 		Metrics:            n.metrics,

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessaly/registry/internal/clock"
@@ -31,8 +32,9 @@ func (s *clockSample) observe(report *nodepb.ProbeResponse, sent, received time.
 	}
 }
 
-// updateMajorityOrigin requires m.mutex. When two clocks remain and disagree, neither is a majority, and
-// each node keeps its own so that the shards still have leaders.
+// updateMajorityOrigin requires m.mutex. When two clocks remain and disagree, the one that is nearer to
+// the earlier majority counts, which is the one that has not stepped. A node without an earlier majority
+// keeps its own, so that the shards still have leaders.
 func (m *Monitor) updateMajorityOrigin(now time.Duration) {
 	own := m.readOwnOrigin()
 	originsByZone := map[string][]int64{}
@@ -44,7 +46,7 @@ func (m *Monitor) updateMajorityOrigin(now time.Duration) {
 			originsByZone[sample.zone] = append(originsByZone[sample.zone], sample.origin)
 		}
 	}
-	m.majorityOrigin.Store(clock.SelectMajority(originsByZone, own))
+	m.majorityOrigin.Store(clock.SelectMajority(originsByZone, cmp.Or(m.majorityOrigin.Load(), own)))
 }
 
 // readOwnOrigin returns the wall time minus the monotonic time. It repeats a reading during which the
@@ -71,3 +73,13 @@ func (m *Monitor) ClockOffset() time.Duration {
 
 // IsClockSynchronized reports whether ClockOffset is within the tolerated skew.
 func (m *Monitor) IsClockSynchronized() bool { return m.ClockOffset().Abs() <= clock.MaxSkew }
+
+// ReadMajorityTime returns the wall time in Unix nanoseconds: this node's if it is within the tolerated skew,
+// and otherwise the majority's. It tests the reading that it returns, so no step can come between the two.
+func (m *Monitor) ReadMajorityTime() int64 {
+	wall, origin := m.options.Clock.UnixNano(), m.majorityOrigin.Load()
+	if majority := origin + int64(m.options.Clock.Monotonic()); origin != 0 && time.Duration(wall-majority).Abs() > clock.MaxSkew {
+		return majority
+	}
+	return wall
+}

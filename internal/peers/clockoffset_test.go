@@ -44,6 +44,7 @@ func TestClockOffset(t *testing.T) {
 
 			ownClock.SetOffset(test.own + 5*hour)
 			require.False(t, monitor.IsClockSynchronized(), "a step shows without a new probe")
+			require.InDelta(t, time.Now().Add(test.own-test.expected).UnixNano(), monitor.ReadMajorityTime(), float64(time.Minute))
 			monitor.updateMajorityOrigin(ownClock.Monotonic() + maxSampleAge + time.Second)
 			require.True(t, monitor.IsClockSynchronized(), "old samples have no vote")
 		})

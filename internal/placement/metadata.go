@@ -32,14 +32,14 @@ func OpenMetadataState(cache *topology.Cache, path string) (multiraft.StateMachi
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, nil
 	}
-	if err == nil {
-		err = state.opened.UnmarshalBinary(data)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("open metadata state %s: %w", path, err)
+		return nil, fmt.Errorf("open metadata state: %w", err)
+	}
+	if err := state.opened.UnmarshalBinary(data); err != nil {
+		return nil, fmt.Errorf("%w: metadata state %s: %w", multiraft.ErrCorrupt, path, err)
 	}
 	if cache.Get() == nil {
-		return nil, fmt.Errorf("open metadata state %s: applied_index=%d, but the topology file is missing", path, state.opened.Index)
+		return nil, fmt.Errorf("%w: metadata state %s has applied_index=%d, but the topology file is missing", multiraft.ErrCorrupt, path, state.opened.Index)
 	}
 	state.appliedIndex.Store(state.opened.Index)
 	return state, nil

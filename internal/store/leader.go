@@ -195,7 +195,7 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 	}
 	environment := registry.Environment{
 		Sequence:   proposal.position.GetSequence() + 1,
-		CommitTime: computeCommitTime(l.options.Clock.UnixNano(), proposal.position.GetCommitTime(), task.ObservedCommitTime),
+		CommitTime: computeCommitTime(l.options.ReadMajorityTime(), proposal.position.GetCommitTime(), task.ObservedCommitTime),
 		Random:     rand.Uint64,
 		Limits:     l.options.Limits,
 	}

@@ -58,6 +58,9 @@ type Options struct {
 	MemTableBytes int64
 	// FlushInterval bounds how much log a restart applies again, and how long truncation waits for a flush.
 	FlushInterval time.Duration
+	// ReadMajorityTime returns the time for commits and stale reads, in Unix nanoseconds. A commit time never
+	// goes back, so one reading of a clock that has stepped ahead would last. The default is Clock.UnixNano.
+	ReadMajorityTime func() int64
 	// FS holds DataDirectory. The default is vfs.Default.
 	FS      vfs.FS
 	Clock   *clock.Clock
@@ -82,6 +85,9 @@ func (o *Options) normalize() error {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	if o.IsShortOfSpace == nil {
 		o.IsShortOfSpace = func(uint32) bool { return false }
+	}
+	if o.ReadMajorityTime == nil {
+		o.ReadMajorityTime = o.Clock.UnixNano
 	}
 	if o.FS == nil {
 		o.FS = vfs.Default

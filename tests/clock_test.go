@@ -1,0 +1,86 @@
+package tests
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+)
+
+// clockStep exceeds every token's lifetime and the expiry watermark's lag.
+const clockStep = 365 * 24 * time.Hour
+
+// requireCurrentCommitTimes writes to every shard through the named gateway.
+func (c *testCluster) requireCurrentCommitTimes(gateway string) {
+	c.t.Helper()
+	registryClient := c.openGatewayClient(gateway)
+	for index, shards := 0, map[uint32]bool{}; len(shards) < c.Manifest().ShardCount; index++ {
+		name := fmt.Sprintf("clock/%d/%d", time.Now().UnixNano(), index)
+		result, err := registryClient.Write(c.ctx, client.CreateAccount{Name: name})
+		require.NoError(c.t, err)
+		require.WithinDuration(c.t, time.Now(), result.CommitTime, testTimeout, "shard=%d", c.GetShard(name))
+		shards[c.GetShard(name)] = true
+	}
+}
+
+func TestClockStepMovesNeitherCommitTimeNorExpiry(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct {
+		nodesPerZone    int
+		stepped, killed []string
+	}{
+		"one node":              {2, []string{"a1"}, nil},
+		"a zone":                {2, []string{"a1", "a2"}, nil},
+		"while another is down": {1, []string{"a1"}, []string{"c1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, devcluster.Options{NodesPerZone: scenario.nodesPerZone, ShardCount: 6})
+			c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+			expired := c.commitWrite(client.IssueToken{Account: ledgerAccount, TTL: 3 * time.Second})
+			valid := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+			load := c.startSteadyLoad()
+			steppedClient := c.openGatewayClient("a1")
+			c.waitUntil(func() error {
+				if c.checkUntilAnswered(steppedClient, expired.Token).Valid {
+					return fmt.Errorf("token_id=%s is valid, expected it to expire", expired.TokenID)
+				}
+				return nil
+			})
+			require.NoError(t, c.KillNodes(scenario.killed...))
+			for _, offset := range []time.Duration{clockStep, -clockStep} {
+				c.leadLoadedShards(load, "a1")
+				for _, name := range scenario.stepped {
+					require.NoError(t, c.SetClockOffset(c.ctx, name, offset))
+				}
+				c.waitForProblem("a1", "the wall clock differs")
+				require.InDelta(t, offset.Seconds(), c.readMetric("a1", "tessaly_clock_offset_seconds"), testTimeout.Seconds())
+				c.waitForNoLeaders(scenario.stepped...)
+				c.requireCurrentCommitTimes("a1")
+				require.True(t, c.checkUntilAnswered(steppedClient, valid.Token).Valid)
+				require.Equal(t, client.InvalidExpired, c.checkUntilAnswered(steppedClient, expired.Token).Reason)
+				for _, name := range scenario.stepped {
+					require.NoError(t, c.SetClockOffset(c.ctx, name, 0))
+				}
+			}
+			load.finish("a1")
+		})
+	}
+}
+
+// leadLoadedShards makes the named store lead each shard of the load of which it has a replica.
+func (c *testCluster) leadLoadedShards(load *steadyLoad, name string) {
+	status, err := c.GetNodeStatus(c.ctx, name)
+	require.NoError(c.t, err)
+	for _, replica := range status.GetStore().GetReplicas() {
+		for _, history := range load.histories {
+			if replica.GetGroup() == c.GetShard(history.account)+1 {
+				c.pinLeader(history.account, name)
+			}
+		}
+	}
+	load.waitForProgress()
+}
