@@ -56,6 +56,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.IntVar(&cluster.GatewaysPerZone, "gateways-per-zone", 0, "own cluster: gateway-only nodes, which then take all the traffic")
 	flags.DurationVar(&cluster.ZoneRTT, "zone-rtt", cluster.ZoneRTT, "own cluster: round trip between zones")
 	flags.IntVar(&options.CoresPerGateway, "gateway-cores", 0, "own cluster: confine each gateway to this many cores")
+	flags.BoolVar(&options.DisableCoreSets, "no-core-sets", false, "own cluster: let all processes share all cores")
 	flags.StringVar((*string)(&options.Fault), "fault", "", fmt.Sprintf("own cluster: inject one of %v", benchmark.Faults))
 	flags.DurationVar(&options.FaultOffset, "fault-at", options.FaultOffset, "offset of the fault in the measured period")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "length of isolate-vault; the measured period includes the catch-up")
@@ -63,6 +64,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU profiles of the servers and the generator to this `directory`")
 	s.output.registerFlags(command)
+	command.MarkFlagsMutuallyExclusive("gateway-cores", "no-core-sets")
 	for _, name := range []string{"accounts", "tokens", "seed", "preload-document-bytes"} {
 		command.MarkFlagsMutuallyExclusive("state-file", name)
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -58,6 +60,9 @@ func buildBenchFields(report *benchmark.Report) []field {
 	}
 	add("load", "%d accounts, %d tokens, %d s, protocol %s, %d connections, %s path",
 		report.AccountCount, report.TokenCount, report.DurationSeconds, report.Protocol, report.ConnectionCount, report.Path)
+	if len(report.CoreSets) > 0 {
+		add("cores", "%s", formatCoreSets(report.CoreSets))
+	}
 	if report.CheckCount > 0 {
 		add("checks", "%.0f/s, %.1f%% invalid, %.1f%% recently written", report.ChecksPerSecond, 100*report.InvalidFraction, 100*report.RecentFraction)
 		add("check latency", "%s, worst second's p99 %.2f ms", formatPercentiles(report.CheckP50, report.CheckP99, report.CheckP999), report.WorstSecondP99)
@@ -137,4 +142,12 @@ func formatPercentiles(p50, p99, p999 float64) string {
 
 func formatMemory(memory benchmark.MemoryFigures) string {
 	return fmt.Sprintf("index %.0f B per token, process %.0f B per token", memory.IndexBytesPerToken, memory.ResidentBytesPerToken)
+}
+
+func formatCoreSets(coreSets map[string]string) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(coreSets)) {
+		parts = append(parts, name+"="+coreSets[name])
+	}
+	return strings.Join(parts, " ")
 }

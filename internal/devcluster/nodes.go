@@ -37,7 +37,7 @@ func (c *Cluster) startNode(manifest *Manifest, node *Node) (err error) {
 		arguments = []string{"vault", "serve", "--config", vault.Directory(c.directory).NodeConfigFile(node.Name)}
 	}
 	command := exec.Command(manifest.Binary, arguments...)
-	command.Env = append(os.Environ(), manifest.Environment...)
+	command.Env = manifest.buildEnvironment(node)
 	node.Crashed = false
 	node.PID, err = c.startProcess(command, directory)
 	return err

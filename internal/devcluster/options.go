@@ -53,7 +53,8 @@ type Options struct {
 	ConfigOverrides map[string]any
 	// VaultConfigOverrides does the same for vault nodes.
 	VaultConfigOverrides map[string]any
-	// Environment lists NAME=VALUE pairs to add to each node's environment, such as GOMAXPROCS.
+	// Environment lists NAME=VALUE pairs to add to each node's environment, such as GOMAXPROCS,
+	// which defaults to the node's share of the cores.
 	Environment []string
 }
 

@@ -2,12 +2,9 @@
 
 package benchmark
 
-import (
-	"fmt"
+import "errors"
 
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-)
+// listAvailableCores returns no core, so no process is confined.
+func listAvailableCores() []int { return nil }
 
-func (t *Target) pinGateways([]*tessalyv1.Endpoint, int) (restore func() error, err error) {
-	return nil, fmt.Errorf("%w: gateway_cores requires Linux", ErrInvalidOptions)
-}
+func setProcessAffinity(int, []int) error { return errors.ErrUnsupported }

@@ -44,6 +44,9 @@ func (t *Target) measureColdStart(ctx context.Context, name string) (*ColdStartF
 	if err := t.cluster.StartNode(name); err != nil {
 		return nil, err
 	}
+	if err := t.confineNode(name); err != nil {
+		return nil, err
+	}
 	for {
 		status, statusErr := t.getNodeStatus(ctx, node)
 		if status.GetGateway().GetReady() {

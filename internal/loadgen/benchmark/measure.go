@@ -170,6 +170,7 @@ func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Resul
 			AccountCount:    dataset.AccountCount,
 			TokenCount:      dataset.TokenCount,
 			ConnectionCount: m.callers.ConnectionCount,
+			CoreSets:        m.target.coreSets.formatCoreSets(),
 			DocumentBytes:   options.Workload.DocumentBytes,
 			DurationSeconds: int((m.measured.end - m.measured.start) / time.Second),
 			WorkerIndexes:   []int{options.WorkerIndex},

@@ -79,6 +79,9 @@ type Options struct {
 	OpenVault func(profileFile string) (Vault, error)
 	// CoresPerGateway, unless zero, confines each gateway that receives traffic to its own cores.
 	CoresPerGateway int
+	// DisableCoreSets lets all processes of the local cluster share all cores. Otherwise, if CoresPerGateway
+	// is zero and the machine is large enough, each gets its own after the preload.
+	DisableCoreSets bool
 
 	Dataset DatasetOptions
 	// StateFile, unless empty, names a dataset that is already loaded, instead of Dataset.

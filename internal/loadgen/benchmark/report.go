@@ -48,6 +48,8 @@ type Settings struct {
 	DocumentBytes   int      `json:"document_bytes"`
 	DurationSeconds int      `json:"duration_seconds"`
 	WorkerIndexes   []int    `json:"worker_indexes"`
+	// CoreSets maps "generator", "proxy" and each node's name to its logical cores, such as "0-5".
+	CoreSets map[string]string `json:"core_sets,omitempty"`
 }
 
 // TrafficFigures describes the requests of a period. Rates count only requests that did not fail.

@@ -95,6 +95,7 @@ func openSelectedTarget(ctx context.Context, options *Options) (target *Target, 
 	}
 	clusterOptions := options.Cluster
 	clusterOptions.DisableLeases, clusterOptions.Progress = options.Callers.Path == PathBarrier, options.Progress
+	clusterOptions.Environment = options.buildNodeEnvironment()
 	cluster, err := devcluster.UpTemporary(ctx, clusterOptions)
 	if err != nil {
 		return nil, nil, fmt.Errorf("start local cluster: %w", err)
@@ -124,13 +125,11 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, callers.Close()) }()
-	if options.CoresPerGateway > 0 {
-		restoreAffinity, pinErr := target.pinGateways(callers.Gateways, options.CoresPerGateway)
-		if pinErr != nil {
-			return nil, pinErr
-		}
-		defer func() { err = errors.Join(err, restoreAffinity()) }()
+	restoreAffinity, err := target.confineProcesses(options, callers.Gateways)
+	if err != nil {
+		return nil, err
 	}
+	defer func() { err = errors.Join(err, restoreAffinity()) }()
 
 	m.callers = callers
 	if report, err = m.run(ctx, model); err != nil {

@@ -20,6 +20,8 @@ type Target struct {
 	profile client.Options
 	// cluster is nil unless the cluster is local and under the benchmark's control.
 	cluster *devcluster.Cluster
+	// coreSets is nil unless the processes of cluster are confined.
+	coreSets coreAssignment
 	// control has the profile's identity, and fails over between all gateways.
 	control   *client.Client
 	endpoints []*tessalyv1.Endpoint
