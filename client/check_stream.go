@@ -19,6 +19,11 @@ const (
 	maxBatchSize = 512
 	// maxFreeBatchCount bounds the batches that a stream keeps for reuse.
 	maxFreeBatchCount = 256
+	// batchSpacing is the shortest time between two batches while the first is unanswered. A message costs
+	// both sides as much CPU as about ten checks.
+	batchSpacing = 150 * time.Microsecond
+	// holdTimeout sends a held batch if neither a further check nor an answer does.
+	holdTimeout = time.Millisecond
 )
 
 // checkBatch holds the checks of one request message until each has been answered or moved.
@@ -29,14 +34,14 @@ type checkBatch struct {
 	remainingCount int
 }
 
-// checkStream sends checks to one gateway. Callers append to the open batch; the sender takes that
-// batch whenever it is free, so there is no batching delay and batches grow with the load. The gRPC
-// stream opens when there is a check to send, and again after it ends.
+// checkStream sends checks to one gateway. Callers append to the open batch. It is sent at once if the
+// previous batch has been answered, and otherwise batchSpacing after that one, so batches grow with the
+// load. The gRPC stream opens when there is a check to send, and again after it ends.
 type checkStream struct {
 	client     *Client
 	gateway    *gateway
 	connection *grpc.ClientConn
-	// sendSignal has a value whenever a batch has been created since the sender last looked.
+	// sendSignal has a value whenever a batch has become due since the sender last looked.
 	sendSignal chan struct{}
 	// lastError is the most recent failure, for the message of a check that times out.
 	lastError atomic.Pointer[Error]
@@ -51,16 +56,25 @@ type checkStream struct {
 	nextSendID      uint64
 	lastReceiveTime time.Duration
 	isClosed        bool
+	// Batches below dueEndID may be sent. The last of them became due at lastDueTime.
+	dueEndID         uint64
+	lastDueTime      time.Duration
+	isAwaitingAnswer bool
+	// holdTimer is left running when a held batch is sent, which is cheaper than moving it.
+	holdTimer          *time.Timer
+	isHoldTimerRunning bool
 }
 
 func newCheckStream(g *gateway, connection *grpc.ClientConn) *checkStream {
-	return &checkStream{
+	s := &checkStream{
 		client:     g.client,
 		gateway:    g,
 		connection: connection,
 		sendSignal: make(chan struct{}, 1),
 		batches:    make(map[uint64]*checkBatch),
 	}
+	s.holdTimer = time.AfterFunc(holdTimeout, s.endHold)
+	return s
 }
 
 // enqueue takes ownership of a check.
@@ -72,19 +86,37 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 		return
 	}
 	batch := s.openBatch
-	isNewBatch := batch == nil
-	if isNewBatch {
+	if batch == nil {
 		batch = s.createBatch(now)
 	}
 	batch.checks = append(batch.checks, *check)
 	batch.remainingCount++
-	if len(batch.checks) == maxBatchSize {
+	isFull := len(batch.checks) == maxBatchSize
+	if isFull {
 		s.closeOpenBatch()
 	}
+	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= batchSpacing {
+		s.markBatchesDue(now)
+	} else if batch.id >= s.dueEndID && !s.isHoldTimerRunning {
+		s.isHoldTimerRunning = true
+		s.holdTimer.Reset(holdTimeout)
+	}
 	s.mutex.Unlock()
-	if isNewBatch {
+}
+
+// markBatchesDue lets the sender take every batch that exists. It requires s.mutex.
+func (s *checkStream) markBatchesDue(now time.Duration) {
+	if s.dueEndID < s.nextBatchID {
+		s.dueEndID, s.lastDueTime, s.isAwaitingAnswer = s.nextBatchID, now, true
 		sendSignal(s.sendSignal)
 	}
+}
+
+func (s *checkStream) endHold() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isHoldTimerRunning = false
+	s.markBatchesDue(s.client.readElapsed())
 }
 
 func (s *checkStream) createBatch(now time.Duration) *checkBatch {
@@ -181,7 +213,7 @@ func (s *checkStream) serveStream(ctx context.Context) error {
 func (s *checkStream) takeBatch(request *tessalyv1.CheckStreamRequest) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.nextSendID < s.nextBatchID {
+	for s.nextSendID < s.dueEndID {
 		batch := s.batches[s.nextSendID]
 		s.nextSendID++
 		if batch == nil {
@@ -253,12 +285,16 @@ func (s *checkStream) takeAnsweredChecks(checkIDs []uint64, now time.Duration, c
 		batchID, index := checkID/maxBatchSize, int(checkID%maxBatchSize)
 		if batch == nil || batch.id != batchID {
 			batch = s.batches[batchID]
+			s.isAwaitingAnswer = s.isAwaitingAnswer && batchID+1 != s.dueEndID
 		}
 		if batch != nil && batchID < s.nextSendID && index < len(batch.checks) && batch.checks[index].handler != nil {
 			checks = append(checks, s.removeCheck(batch, index))
 		} else {
 			checks = append(checks, pendingCheck{})
 		}
+	}
+	if !s.isAwaitingAnswer {
+		s.markBatchesDue(now)
 	}
 	return checks
 }
