@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/client"
@@ -35,22 +36,27 @@ type step struct {
 	run   func(*scenario, context.Context) error
 }
 
+// CommandFunc runs a tessaly command line, without the program name, and returns its exit code.
+type CommandFunc func(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int
+
 // scenario is the state that the steps share.
 type scenario struct {
-	output io.Writer
-	report Report
+	output  io.Writer
+	command CommandFunc
+	report  Report
 
 	cluster *devcluster.Cluster
 	// gateways has one client for each gateway, by node name. None of them fails over.
 	gateways map[string]*client.Client
 	failover failoverState
+	recovery recoveryState
 }
 
 // Run executes all steps, describing each on output, and stops at the first failure. It always removes
 // the cluster, also when ctx is canceled.
-func Run(ctx context.Context, output io.Writer) (Report, error) {
-	s := &scenario{output: output, gateways: map[string]*client.Client{}}
-	steps := append([]step{{"Start a cluster in three zones", (*scenario).startCluster}}, failoverSteps...)
+func Run(ctx context.Context, output io.Writer, command CommandFunc) (Report, error) {
+	s := &scenario{output: output, command: command, gateways: map[string]*client.Client{}}
+	steps := slices.Concat([]step{{"Start a cluster in three zones", (*scenario).startCluster}}, failoverSteps, recoverySteps)
 	err := errors.Join(s.runSteps(ctx, steps), s.removeCluster())
 	s.report.Passed = err == nil
 	return s.report, err
@@ -108,6 +114,7 @@ func (s *scenario) startCluster(ctx context.Context) (err error) {
 }
 
 func (s *scenario) removeCluster() (err error) {
+	_, err = s.recovery.stopTraffic()
 	for _, gateway := range s.gateways {
 		err = errors.Join(err, gateway.Close())
 	}

@@ -3,9 +3,9 @@ package demo
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 )
 
@@ -18,8 +18,9 @@ const (
 	refusalTimeout = time.Second
 	pollInterval   = 20 * time.Millisecond
 
-	resultValid   = "valid"
-	resultRevoked = "revoked"
+	resultValid          = "valid"
+	resultRevoked        = "revoked"
+	resultAccountDeleted = "account deleted"
 )
 
 // failoverSteps show that a failover never brings back a revoked token.
@@ -55,18 +56,20 @@ func (s *scenario) verifyChecks(ctx context.Context, label, secret, expected str
 		if err != nil {
 			return fmt.Errorf("check the %s token: gateway=%s: %w", label, name, err)
 		}
-		actual := result.Reason.String()
-		if result.Valid {
-			actual = resultValid
-		} else if result.Reason == tessalyv1.InvalidReason_INVALID_REASON_REVOKED {
-			actual = resultRevoked
-		}
-		if actual != expected {
+		if actual := describeResult(result); actual != expected {
 			return fmt.Errorf("check the %s token: gateway=%s, result=%s, expected %s", label, name, actual, expected)
 		}
 	}
 	s.printObservation("%s token on %v: %s", label, gateways, expected)
 	return nil
+}
+
+// describeResult returns "valid", or the reason in lower-case words.
+func describeResult(result client.CheckResult) string {
+	if result.Valid {
+		return resultValid
+	}
+	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(result.Reason.String(), "INVALID_REASON_"), "_", " "))
 }
 
 func (s *scenario) issueTokens(ctx context.Context) (err error) {
