@@ -75,6 +75,7 @@ Exit codes:
 		newDevCommand(app),
 		newDemoCommand(app),
 		newBenchCommand(app),
+		newVerifyCommand(app),
 	)
 	prepareCommands(app, root)
 	return root

@@ -1,0 +1,100 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/tessaly/registry/internal/verify/history"
+	"github.com/tessaly/registry/internal/verify/model"
+)
+
+// version is an account's state from a commit time on.
+type version struct {
+	commitTime history.Time
+	state      model.State
+}
+
+// restoreReplay applies the operations of one account in a restored range. One client sends them, one at a
+// time, so their order is known.
+type restoreReplay struct {
+	state    model.State
+	versions []version
+	// fencedWrites are the committed writes since the latest job was opened, other than revocations.
+	fencedWrites []*history.Event
+	// job is the latest ApplyRestore, and stateBeforeJob the state at its start.
+	job            *history.Event
+	stateBeforeJob model.State
+}
+
+// checkRestoreResult requires that a restored account has its state at the target time, under all later
+// revocations and the writes that followed the fence.
+func checkRestoreResult(x *index, result *Result) {
+	for _, account := range x.partitions {
+		if len(account.restores) == 0 {
+			continue
+		}
+		var replay restoreReplay
+		var changes []*history.Event
+		for _, event := range sortByStart(account.writes, account.reads, account.restores) {
+			if event.Outcome == history.Unknown {
+				break // The recovery checker reports the operation that did not complete.
+			}
+			if event.Kind.IsRead() && replay.job != nil {
+				result.ObservationCount++
+			}
+			if !replay.step(event) {
+				format, args := "account=%s: the model does not allow the last outcome", []any{account.name}
+				if event.Kind.IsRead() {
+					format, args = "account=%s: expected %+v", append(args, replay.state.Predict(event.Kind, event.Request.TokenID))
+				}
+				result.addViolation(append(changes, event), format, args...)
+				break
+			}
+			if !event.Kind.IsRead() && event.Outcome == history.OK {
+				changes = append(changes, event)
+			}
+		}
+	}
+}
+
+// step applies one operation, and reports whether its response is allowed.
+func (r *restoreReplay) step(event *history.Event) (isAllowed bool) {
+	switch {
+	case event.Kind == history.OpenRestore:
+		r.fencedWrites = nil
+		return true
+	case event.Kind == history.ApplyRestore:
+		r.applyJob(event)
+		return true
+	case event.Kind == history.Check && r.job != nil && event.Start < r.job.End:
+		// While the job runs, a token has the validity of one of the two end states.
+		tokenID, isValid := event.Request.TokenID, event.Result.State == history.StateActive
+		return isValid == (r.stateBeforeJob.GetTokenState(tokenID) == history.StateActive) ||
+			isValid == (r.state.GetTokenState(tokenID) == history.StateActive)
+	}
+	next, isAllowed := r.state.Step(event)
+	if !isAllowed {
+		return false
+	}
+	if r.state = next; event.Outcome == history.OK && event.Kind.IsWrite() && !event.Kind.IsRevocation() {
+		r.versions = append(r.versions, version{event.Result.CommitTime, next})
+		r.fencedWrites = append(r.fencedWrites, event)
+	}
+	return true
+}
+
+func (r *restoreReplay) applyJob(job *history.Event) {
+	r.job, r.stateBeforeJob = job, r.state
+	var target model.State
+	if index := slices.IndexFunc(r.versions, func(candidate version) bool { return candidate.commitTime > job.Request.TargetTime }); index < 0 && len(r.versions) > 0 {
+		target = r.versions[len(r.versions)-1].state
+	} else if index > 0 {
+		target = r.versions[index-1].state
+	}
+	if len(r.fencedWrites) > 0 && !r.state.HasSameAccount(target) {
+		return // A conflict leaves the whole account as it is.
+	}
+	r.state = r.state.Restore(target)
+	for _, write := range r.fencedWrites {
+		r.state = r.state.Apply(&history.Event{Kind: write.Kind, Request: write.Request})
+	}
+}

@@ -1,0 +1,117 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessaly/registry/internal/verify/history"
+)
+
+// leaseBound is the documented default of lease.duration plus lease.margin.
+const leaseBound = time.Second
+
+// checkRevocation requires that no token is reported valid once a revocation of it was acknowledged, or was
+// revealed by an answer. It makes no exception for restores.
+func checkRevocation(x *index, result *Result) {
+	for _, account := range x.partitions {
+		revocations := findRevocations(account)
+		for _, read := range account.reads {
+			if revocation := revocations[read.Request.TokenID]; revocation != nil && revocation.End < read.Start {
+				result.expect(read.Result.State != history.StateActive, "a token was reported valid after its revocation", revocation, read)
+			}
+		}
+	}
+}
+
+// findRevocations returns, by token ID, the response that first proved the token revoked.
+func findRevocations(account *partition) map[string]*history.Event {
+	revocations := map[string]*history.Event{}
+	addRevocation := func(tokenID string, event *history.Event) {
+		if known := revocations[tokenID]; known == nil || event.End < known.End {
+			revocations[tokenID] = event
+		}
+	}
+	issues := findIssues(account)
+	for _, write := range account.writes {
+		switch {
+		case write.Outcome != history.OK:
+		case write.Kind == history.RevokeToken || write.Kind == history.RotateToken:
+			addRevocation(write.Request.TokenID, write)
+		case write.Kind.IsRevocation():
+			for tokenID, issue := range issues {
+				if issue.End < write.Start {
+					addRevocation(tokenID, write)
+				}
+			}
+		}
+	}
+	for _, read := range account.reads {
+		if read.Request.TokenID != "" && read.Result.State == history.StateRevoked {
+			addRevocation(read.Request.TokenID, read)
+		}
+	}
+	return revocations
+}
+
+// findIssues returns the acknowledged issues and rotations by the ID of the new token.
+func findIssues(account *partition) map[string]*history.Event {
+	issues := map[string]*history.Event{}
+	for _, write := range account.writes {
+		if write.Outcome == history.OK && write.Request.NewTokenID != "" {
+			issues[write.Request.NewTokenID] = write
+		}
+	}
+	return issues
+}
+
+// checkFalseInvalid requires that an issued token is valid until a request that could invalidate it is sent.
+func checkFalseInvalid(x *index, result *Result) {
+	for _, account := range x.partitions {
+		issues, changes := findIssues(account), slices.Concat(account.writes, account.restores)
+		for _, read := range account.reads {
+			issue := issues[read.Request.TokenID]
+			if read.Kind != history.Check || issue == nil || issue.End >= read.Start {
+				continue
+			}
+			if !slices.ContainsFunc(changes, func(change *history.Event) bool { return change.Start <= read.End && canInvalidate(change, issue) }) {
+				result.expect(read.Result.State == history.StateActive, "a token was reported invalid although nothing invalidated it", issue, read)
+			}
+		}
+	}
+}
+
+func canInvalidate(change, issue *history.Event) bool {
+	if change.Outcome == history.Rejected || getLatestEffect(change) < issue.Start {
+		return false
+	}
+	switch change.Kind {
+	case history.CreateAccount, history.IssueToken, history.UpdateToken:
+		return false
+	case history.UpdateAccount:
+		return change.Request.Disable
+	case history.RevokeToken, history.RotateToken, history.DeleteToken:
+		return change.Request.TokenID == issue.Request.NewTokenID
+	default:
+		return true
+	}
+}
+
+// checkMinorityRefusal requires that a gateway without a quorum decides no write and answers no check or
+// default read. A check with a send time may be answered until the gateway's lease has ended.
+func checkMinorityRefusal(x *index, result *Result) {
+	for _, fault := range x.byKind[history.InjectFault] {
+		first, _ := slices.BinarySearchFunc(x.Events, fault.Start, func(event *history.Event, start history.Time) int {
+			return int(event.Start - start)
+		})
+		for _, event := range x.Events[first:] {
+			if event.Start > fault.End {
+				break
+			}
+			needsQuorum := event.Kind.IsWrite() || event.Kind.IsRead() && !event.Request.AllowStale
+			canUseLease := event.Request.HasSendTime && event.Start <= fault.Start.Add(leaseBound)
+			if needsQuorum && !canUseLease && event.End < fault.End && slices.Contains(fault.Fault.Minority, event.Node) {
+				result.expect(!isDecided(event), "a gateway without a quorum answered", fault, event)
+			}
+		}
+	}
+}

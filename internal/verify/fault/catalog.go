@@ -1,0 +1,111 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// class limits how a fault is combined with others.
+type class int
+
+const (
+	// classTransient faults combine freely.
+	classTransient class = iota
+	// classStateful faults change a disk or the membership. An episode has at most one, and starts healthy.
+	classStateful
+	// classExclusive faults are whole scenarios, and are combined with nothing.
+	classExclusive
+)
+
+const (
+	fullDisk = "full-disk"
+	drain    = "drain"
+	// olderMajority needs a shard's three voters to be the cluster's only stores.
+	olderMajority = "older-majority"
+)
+
+type definition struct {
+	name  string
+	class class
+	// needsRunningNodes marks a fault that is set by a call to the node.
+	needsRunningNodes bool
+	// inject fills in its injection as it proceeds, so that a partial fault is removed too.
+	inject func(i *Injector, ctx context.Context, zone string, injected *injection) error
+}
+
+// getOrder puts the faults that need a running cluster before those that stop parts of it.
+func (d definition) getOrder() int {
+	switch {
+	case d.class != classTransient:
+		return 0
+	case d.needsRunningNodes:
+		return 1
+	default:
+		return 2
+	}
+}
+
+var definitions = []definition{
+	{name: "kill", inject: (*Injector).killNode},
+	{name: "kill-all", inject: (*Injector).killAllNodes},
+	{name: "restart", inject: (*Injector).stopNode},
+	{name: "pause", inject: (*Injector).pauseNode},
+	{name: "zone-loss", inject: (*Injector).killZone},
+	{name: "partition", inject: (*Injector).isolateZone},
+	{name: "one-way", inject: (*Injector).cutOneWay},
+	{name: "partial-partition", inject: (*Injector).cutZonePair},
+	{name: "delay", inject: (*Injector).delayZone},
+	{name: "vault-outage", inject: (*Injector).interruptVault},
+	{name: "clock", needsRunningNodes: true, inject: (*Injector).stepClock},
+	{name: "slow-disk", needsRunningNodes: true, inject: (*Injector).slowDisk},
+	{name: "reboot", class: classStateful, inject: (*Injector).rebootNodes},
+	{name: "empty-disk", class: classStateful, inject: (*Injector).eraseDisk},
+	{name: "older-disk", class: classStateful, inject: (*Injector).rollBackDisk},
+	{name: "vault-empty-disk", class: classStateful, inject: (*Injector).eraseVaultDisk},
+	{name: drain, class: classStateful, inject: (*Injector).drainStore},
+	{name: olderMajority, class: classExclusive, inject: (*Injector).rollBackMajority},
+	{name: fullDisk, class: classExclusive, inject: (*Injector).fillDisk},
+}
+
+func findDefinition(name string) definition {
+	return definitions[slices.IndexFunc(definitions, func(candidate definition) bool { return candidate.name == name })]
+}
+
+// ListNames returns the name of every fault.
+func ListNames() (names []string) {
+	for _, fault := range definitions {
+		names = append(names, fault.name)
+	}
+	return names
+}
+
+// ParseNames expands a list of faults for a cluster with nodesPerZone stores in each zone. "default" is every
+// fault that suits the cluster and needs no privilege, "all" adds full-disk, and "none" is no fault.
+func ParseNames(list []string, nodesPerZone int) (names []string, err error) {
+	unsuitable := drain
+	if nodesPerZone > 1 {
+		unsuitable = olderMajority
+	}
+	for _, name := range list {
+		switch {
+		case name == "none":
+		case name == "default" || name == "all":
+			names = append(names, slices.DeleteFunc(ListNames(), func(candidate string) bool {
+				return candidate == unsuitable || candidate == fullDisk && name == "default"
+			})...)
+		case name == unsuitable:
+			return nil, fmt.Errorf("fault=%s does not suit nodes_per_zone=%d: %s needs 1, and %s 2 or more", name, nodesPerZone, olderMajority, drain)
+		case slices.Contains(ListNames(), name):
+			names = append(names, name)
+		default:
+			return nil, fmt.Errorf("fault=%q, expected default, all, none or one of %s", name, strings.Join(ListNames(), ", "))
+		}
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); slices.Contains(names, fullDisk) {
+		err = probeMountPermission()
+	}
+	return names, err
+}

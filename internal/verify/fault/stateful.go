@@ -1,0 +1,108 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/verify/history"
+)
+
+// divergenceTime is how long a cluster takes writes that a saved disk lacks.
+const divergenceTime = 1500 * time.Millisecond
+
+// rebootNodes kills one store or all of them, and removes their proof that the disk is current.
+func (i *Injector) rebootNodes(_ context.Context, zone string, injected *injection) error {
+	names := []string{i.pickStore(zone, injected)}
+	if i.hasChance(40) {
+		names, injected.zones = i.listNodes(devcluster.RoleStore, ""), devcluster.Zones
+	}
+	injected.Target = strings.Join(names, ",")
+	err := i.killNodes(names...)
+	for _, name := range names {
+		err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name), i.Cluster.StartNode(name))
+	}
+	return err
+}
+
+// eraseDisk restarts a store with an empty disk. It joins as a new store, so every group changes its members.
+func (i *Injector) eraseDisk(_ context.Context, zone string, injected *injection) error {
+	name := i.pickStore(zone, injected)
+	return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.Cluster.StartNode(name))
+}
+
+// eraseVaultDisk restarts one copy with an empty disk. It must pull its history from the stores and other copies.
+func (i *Injector) eraseVaultDisk(_ context.Context, zone string, injected *injection) error {
+	name := i.listNodes(devcluster.RoleVault, zone)[0]
+	injected.Target, injected.ErasedCopy = name, zone
+	return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.Cluster.StartNode(name))
+}
+
+// saveDisk copies a store's disk, and waits until the store has rejoined.
+func (i *Injector) saveDisk(ctx context.Context, name string) error {
+	if err := errors.Join(i.killNodes(name), i.Cluster.SaveData(name), i.Cluster.StartNode(name)); err != nil {
+		return err
+	}
+	return i.awaitRecovery(ctx)
+}
+
+// startFromSavedDisk starts a stopped store on its saved disk, with or without a reboot.
+func (i *Injector) startFromSavedDisk(name string) error {
+	err := i.Cluster.RestoreData(name)
+	if i.hasChance(50) {
+		err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name))
+	}
+	return errors.Join(err, i.Cluster.StartNode(name))
+}
+
+// rollBackDisk restarts a store on an older copy of its disk.
+func (i *Injector) rollBackDisk(ctx context.Context, zone string, injected *injection) error {
+	name := i.pickStore(zone, injected)
+	if err := i.saveDisk(ctx, name); err != nil {
+		return err
+	}
+	sleep(ctx, divergenceTime)
+	return errors.Join(i.killNodes(name), i.startFromSavedDisk(name))
+}
+
+// rollBackMajority leaves a majority of stores that lacks acknowledged writes. Two stores commit while the third
+// is cut off. Then one of the two goes down, the other returns on an older disk, and the third rejoins.
+// The two running stores must refuse everything until the one that is down returns.
+func (i *Injector) rollBackMajority(ctx context.Context, zone string, injected *injection) error {
+	others := listOtherZones(zone)
+	older, down, isolated := i.pickStore(zone, injected), i.listNodes(devcluster.RoleStore, others[0])[0], i.listNodes(devcluster.RoleStore, others[1])[0]
+	injected.Target, injected.zones, injected.hold = older+" while "+down+" is down", devcluster.Zones, maximumHold
+	if err := i.saveDisk(ctx, older); err != nil {
+		return err
+	}
+	if err := i.Cluster.Isolate(isolated); err != nil {
+		return err
+	}
+	// The probe commits a write on every shard, so the isolated store is behind on all of them.
+	if i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.WaitUntilServing(ctx, []string{isolated}) }) != nil {
+		return errStalled
+	}
+	sleep(ctx, divergenceTime)
+	injected.Minority = []string{older, isolated}
+	return errors.Join(i.killNodes(older, down), i.startFromSavedDisk(older), i.Cluster.Heal())
+}
+
+// drainStore moves a store's replicas to the other stores of its zone, and back when the fault is removed.
+func (i *Injector) drainStore(ctx context.Context, zone string, injected *injection) error {
+	name := i.pickStore(zone, injected)
+	sendRequest := func(ctx context.Context, request *tessalyv1.DrainNodeRequest) error {
+		return pollUntilSuccess(ctx, func(ctx context.Context) error {
+			return i.callCluster(name, func(service tessalyv1.ClusterServiceClient) error {
+				_, err := service.DrainNode(ctx, request)
+				return err
+			})
+		})
+	}
+	injected.undo = func(ctx context.Context) error {
+		return sendRequest(ctx, &tessalyv1.DrainNodeRequest{Name: name, Cancel: true})
+	}
+	return sendRequest(ctx, &tessalyv1.DrainNodeRequest{Name: name})
+}

@@ -1,0 +1,125 @@
+// Package verify tests a cluster against the promises in docs/guarantees.md. It is a black-box test: it uses
+// only the public interfaces and the documentation, and none of the servers' code.
+//
+// Package workload records a history while package fault injects faults, and package checker judges the
+// history, with package model as the specification of an account.
+package verify
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/verify/fault"
+	"github.com/tessaly/registry/internal/verify/history"
+	"github.com/tessaly/registry/internal/verify/workload"
+)
+
+const (
+	// connectTimeout limits the wait for a cluster to serve before the load starts.
+	connectTimeout   = 30 * time.Second
+	recorderIDLength = 6
+)
+
+// Options configures Record.
+type Options struct {
+	Target   workload.Target
+	Duration time.Duration
+	Seed     uint64
+	// Prefix starts every account name, and must not have been used before. The default is random.
+	Prefix string
+	// Cluster, unless nil, is the local cluster behind Target. Faults names the faults to inject into it.
+	Cluster *devcluster.Cluster
+	Faults  []string
+	// Progress receives a line for each step and each fault.
+	Progress io.Writer
+}
+
+// Record runs the load for options.Duration, waits for recovery, reads everything back and returns the history.
+// An error means that the run could not be carried out; the history so far is then returned with it, if there is one.
+func Record(ctx context.Context, options Options) (recorded *history.History, err error) {
+	recorder, recorderID := history.NewRecorder(), strings.ToLower(rand.Text()[:recorderIDLength])
+	if options.Prefix == "" {
+		options.Prefix = "verify/" + recorderID + "/"
+	}
+	load, err := workload.New(workload.Options{Target: options.Target, Seed: options.Seed, Prefix: options.Prefix, RecorderID: recorderID}, recorder)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, load.Close()) }()
+	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := load.WaitUntilServing(connectCtx, nil); err != nil {
+		return nil, fmt.Errorf("the cluster does not serve: %w", err)
+	}
+	current := &run{Options: options, recorder: recorder, load: load, injector: fault.NewInjector(fault.Options{
+		Cluster: options.Cluster, Recorder: recorder, Seed: options.Seed, Names: options.Faults,
+		WaitUntilServing: load.WaitUntilServing, Progress: options.Progress,
+	})}
+	if err = current.sendLoad(ctx); err == nil {
+		err = current.finish(ctx)
+	}
+	return recorder.BuildHistory(history.Header{
+		Seed: options.Seed, Recorders: []string{recorderID}, Duration: options.Duration,
+		Gateways: workload.ListNames(options.Target.Gateways), VaultCopies: workload.ListNames(options.Target.VaultCopies),
+	}), err
+}
+
+type run struct {
+	Options
+	recorder *history.Recorder
+	load     *workload.Workload
+	injector *fault.Injector
+}
+
+// sendLoad returns when the faults have ended and the requests in progress are decided or have timed out.
+func (r *run) sendLoad(ctx context.Context) error {
+	fmt.Fprintf(r.Progress, "Recording for %s with seed %d under %s\n", r.Duration, r.Seed, r.Prefix)
+	loadCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		r.load.Run(loadCtx, stop)
+	}()
+	err := r.injector.Run(ctx, r.Duration)
+	if close(stop); err != nil {
+		cancel()
+	}
+	defer time.AfterFunc(fault.WaitTimeout, cancel).Stop()
+	<-stopped
+	return err
+}
+
+// finish records the final steps. Each needs the one before it, so they end at the first failure.
+func (r *run) finish(ctx context.Context) error {
+	fmt.Fprintln(r.Progress, "Waiting for recovery, and reading every record")
+	steps := []func(context.Context) error{
+		func(ctx context.Context) error { return r.load.WaitUntilServing(ctx, nil) },
+		r.load.ReadAllRecords, r.load.WaitUntilArchived, r.load.ProbeVaultAccess,
+		r.load.WaitUntilArchived, // Shows that the probes changed nothing.
+	}
+	if r.Cluster != nil {
+		// Verification reads all history, which takes too long on a cluster in production.
+		steps = append(steps, r.injector.WaitUntilHealthy, r.load.VerifyVault)
+	}
+	for _, step := range steps {
+		event := &history.Event{Kind: history.AwaitRecovery, Start: r.recorder.Now()}
+		// Reading every record takes time in proportion to the load.
+		stepCtx, cancel := context.WithTimeout(ctx, fault.WaitTimeout+r.Duration)
+		err := step(stepCtx)
+		cancel()
+		if r.recorder.AddResult(event, err); err != nil {
+			break
+		}
+	}
+	if r.Cluster != nil {
+		return errors.Join(ctx.Err(), r.injector.InspectNodes())
+	}
+	return ctx.Err()
+}
