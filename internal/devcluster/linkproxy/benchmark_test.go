@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // serveVariable makes the test binary a proxy process, so that its CPU time is measured alone.
@@ -34,7 +36,7 @@ func TestMain(m *testing.M) {
 // connections with a delay of 1 ms, and the proxy's CPU use. One more connection carries bulk data.
 // One iteration is a millisecond of traffic.
 func BenchmarkDelay(b *testing.B) {
-	for _, load := range []struct{ messagesPerSecond, megabytesPerSecond int }{{0, 0}, {600, 0}, {60_000, 0}, {6_000, 800}} {
+	for _, load := range []struct{ messagesPerSecond, megabytesPerSecond int }{{0, 0}, {600, 0}, {60_000, 0}, {6_000, 200}, {6_000, 800}} {
 		b.Run(fmt.Sprintf("messages=%d/bulk_mb=%d", load.messagesPerSecond, load.megabytesPerSecond), func(b *testing.B) {
 			listener := listenLoopback(b)
 			process, addresses := startProxyProcess(b, listener.Addr().String())
@@ -42,14 +44,14 @@ func BenchmarkDelay(b *testing.B) {
 			var workers sync.WaitGroup
 			if load.megabytesPerSecond > 0 {
 				const messageBytes = 50_000
-				source, destination := dialAddress(b, addresses[0]), acceptConnection(b, listener)
-				workers.Go(func() { sendPaced(ctx, []net.Conn{source}, messageBytes, load.megabytesPerSecond*1e6/messageBytes) })
+				source, destination := convertToBlocking(b, dialAddress(b, addresses[0])), convertToBlocking(b, acceptConnection(b, listener))
+				workers.Go(func() { sendPaced(ctx, []io.Writer{source}, messageBytes, load.megabytesPerSecond*1e6/messageBytes) })
 				workers.Go(func() { receiveLatencies(destination, messageBytes) })
 			}
 			const connectionsPerRoute, messageBytes = 5, 64
 			latencies := make([][]time.Duration, len(addresses)*connectionsPerRoute)
 			for routeIndex, address := range addresses {
-				sources := make([]net.Conn, connectionsPerRoute)
+				sources := make([]io.Writer, connectionsPerRoute)
 				for index := range sources {
 					sources[index] = dialAddress(b, address)
 					destination := acceptConnection(b, listener)
@@ -71,6 +73,17 @@ func BenchmarkDelay(b *testing.B) {
 			reportLatencies(b, slices.Concat(latencies...))
 		})
 	}
+}
+
+// convertToBlocking takes connection out of the Go poller. A goroutine that the poller wakes and that
+// then stays busy leaves the other connections unpolled for up to 10 ms.
+func convertToBlocking(b *testing.B, connection net.Conn) *os.File {
+	socket, err := duplicateDescriptor(connection.(*net.TCPConn))
+	require.NoError(b, err)
+	require.NoError(b, errors.Join(connection.Close(), unix.SetNonblock(socket, false)))
+	file := os.NewFile(uintptr(socket), "socket")
+	b.Cleanup(func() { _ = file.Close() })
+	return file
 }
 
 func reportLatencies(b *testing.B, latencies []time.Duration) {
@@ -107,7 +120,7 @@ func startProxyProcess(b *testing.B, destinationAddress string) (process *exec.C
 
 // sendPaced writes messages at a fixed rate to each of connections in turn, until ctx is canceled or
 // a write fails. Each message starts with its send time.
-func sendPaced(ctx context.Context, connections []net.Conn, messageBytes, messagesPerSecond int) {
+func sendPaced(ctx context.Context, connections []io.Writer, messageBytes, messagesPerSecond int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	minimizeTimerSlack()
@@ -125,7 +138,7 @@ func sendPaced(ctx context.Context, connections []net.Conn, messageBytes, messag
 }
 
 // receiveLatencies returns the latency of each message of sendPaced, once connection has ended.
-func receiveLatencies(connection net.Conn, messageBytes int) (latencies []time.Duration) {
+func receiveLatencies(connection io.Reader, messageBytes int) (latencies []time.Duration) {
 	message := make([]byte, messageBytes)
 	for {
 		if _, err := io.ReadFull(connection, message); err != nil {

@@ -12,9 +12,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// yieldInterval is less than the 10 ms after which the Go runtime preempts a goroutine. Preempting a
-// locked thread takes two thread wake-ups, and makes the runtime's monitor thread poll every 20 µs.
-const yieldInterval = 4 * time.Millisecond
+const (
+	// yieldInterval is less than the 10 ms after which the Go runtime preempts a goroutine. Preempting a
+	// locked thread takes two thread wake-ups, and makes the runtime's monitor thread poll every 20 µs.
+	yieldInterval = 4 * time.Millisecond
+	// wakeLatency is how long an idle virtual CPU takes to run a thread whose timeout has expired. A wait
+	// of at least minEarlyWakeWait ends this much early, and the loop polls for the remainder. A busy
+	// loop's waits are shorter, so it does not poll continuously.
+	wakeLatency      = 60 * time.Microsecond
+	minEarlyWakeWait = 5 * wakeLatency
+)
 
 // eventLoop runs pipes on one thread, outside the Go poller. A single system call waits for all their
 // sockets and for the earliest due time. See journal/link-proxy.md.
@@ -31,6 +38,8 @@ type eventLoop struct {
 	reader socketReader
 	// pollSet holds the source and the destination of each pipe, and then wakeReader.
 	pollSet []unix.PollFd
+	// earlyWakeDeadline is the latest deadline for which the loop chose to wake early.
+	earlyWakeDeadline time.Duration
 }
 
 func newEventLoop() (*eventLoop, error) {
@@ -94,8 +103,7 @@ func (l *eventLoop) run() {
 // processEvents waits once, and then lets each pipe read once and write once. All reads come first,
 // because a write takes several times as long and a late read postpones a due time.
 func (l *eventLoop) processEvents() (isRunning bool) {
-	deadline := l.buildPollSet()
-	if err := waitForEvents(l.pollSet, deadline); err != nil {
+	if err := waitForEvents(l.pollSet, l.chooseWakeTime(l.buildPollSet())); err != nil {
 		if !isTemporary(err) {
 			slog.Error("poll failed", "descriptor_count", len(l.pollSet), "error", err)
 			time.Sleep(retryInterval)
@@ -139,6 +147,16 @@ func (l *eventLoop) buildPollSet() (deadline time.Duration) {
 		deadline = min(deadline, current.getDeadline())
 	}
 	l.pollSet = append(l.pollSet, unix.PollFd{Fd: int32(l.wakeReader), Events: unix.POLLIN})
+	return deadline
+}
+
+func (l *eventLoop) chooseWakeTime(deadline time.Duration) time.Duration {
+	if deadline != noDeadline && deadline-readClock() >= minEarlyWakeWait {
+		l.earlyWakeDeadline = deadline
+	}
+	if deadline == l.earlyWakeDeadline {
+		return deadline - wakeLatency
+	}
 	return deadline
 }
 

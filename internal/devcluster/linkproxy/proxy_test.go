@@ -154,7 +154,7 @@ func TestNoMessageOfAStreamArrivesEarly(t *testing.T) {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
-		sendPaced(ctx, []net.Conn{source}, messageBytes, 50_000)
+		sendPaced(ctx, []io.Writer{source}, messageBytes, 50_000)
 		_ = source.Close()
 	}()
 	latencies := receiveLatencies(destination, messageBytes)
