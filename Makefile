@@ -2,6 +2,7 @@ GO ?= go
 LINT := $(GO) tool -modfile=tools/lint/go.mod golangci-lint
 BUF := $(GO) tool -modfile=tools/generate/go.mod buf
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
+RELEASE_DIRECTORY := dist
 
 .PHONY: build test test-race simulate integration lint generate verify release
 
@@ -29,21 +30,27 @@ lint:
 	$(GO) vet -tags integration ./...
 	$(LINT) run --allow-parallel-runners ./...
 
-# Regenerates the protobuf code.
+# Regenerates the protobuf code, the HTTP/JSON handlers and the OpenAPI file.
 generate:
 	$(BUF) generate
+	$(BUF) generate --template buf.gen.http.yaml
 
 # Fails if the lint rules are violated, or if go.mod or the generated code is out of date.
 verify: lint generate
 	$(BUF) lint
 	$(GO) mod tidy -diff
-	git diff --exit-code -- '*.pb.go'
+	git diff --exit-code -- '*.pb.go' '*.pb.gw.go' api/openapi.swagger.json
 
-# Writes one static binary per platform, and their checksums, to dist/.
+# Writes one archive per platform, with a static binary, docs/ and deploy/, and the archives' checksums.
 release:
-	rm -rf dist
-	for platform in $(RELEASE_PLATFORMS); do \
+	mkdir -p "$(RELEASE_DIRECTORY)"
+	rm -rf "$(RELEASE_DIRECTORY)"/tessaly-*
+	set -e; for platform in $(RELEASE_PLATFORMS); do \
+		name=tessaly-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
-			$(GO) build -trimpath -o dist/tessaly-$${platform%/*}-$${platform#*/} ./cmd/tessaly || exit 1; \
+			$(GO) build -trimpath -ldflags=-s -o "$(RELEASE_DIRECTORY)/$$name/tessaly" ./cmd/tessaly; \
+		cp -R $(wildcard README.md LICENSE) docs deploy api/openapi.swagger.json "$(RELEASE_DIRECTORY)/$$name"; \
+		tar -czf "$(RELEASE_DIRECTORY)/$$name.tar.gz" -C "$(RELEASE_DIRECTORY)" $$name; \
+		rm -r "$(RELEASE_DIRECTORY)/$$name"; \
 	done
-	cd dist && shasum -a 256 tessaly-* > SHA256SUMS
+	cd "$(RELEASE_DIRECTORY)" && shasum -a 256 tessaly-*.tar.gz > SHA256SUMS

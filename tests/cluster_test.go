@@ -37,6 +37,11 @@ type testCluster struct {
 // startCluster starts a cluster without a vault, and removes it when the test ends.
 func startCluster(t *testing.T, options devcluster.Options) *testCluster {
 	options.DisableVault = true
+	return startClusterWithVault(t, options)
+}
+
+// startClusterWithVault is startCluster with a vault, unless options disable it.
+func startClusterWithVault(t *testing.T, options devcluster.Options) *testCluster {
 	acquireClusterSlot(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)

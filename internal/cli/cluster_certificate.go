@@ -81,6 +81,9 @@ func runIssueCertificate(command *cobra.Command, app *application, directory pro
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	if request.Identity.Role == pki.RoleNode {
+		request.Hosts = provision.AddLoopbackHosts(request.Hosts)
+	}
 	pair, err := authority.Issue(request)
 	if err != nil {
 		return withExitCode(exitUsage, err)

@@ -121,7 +121,7 @@ type Placement struct {
 
 // Testing must stay empty in production.
 type Testing struct {
-	// FaultInjection serves TestingService to operators, and /debug/pprof/ to every HTTP caller.
+	// FaultInjection serves TestingService to operators, and /debug/ to every HTTP caller.
 	FaultInjection bool `toml:"fault_injection,omitempty"`
 }
 

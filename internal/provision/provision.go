@@ -181,9 +181,15 @@ func completeNodes(cluster Cluster, existing []config.Node) ([]config.Node, erro
 	return nodes, nil
 }
 
+// AddLoopbackHosts returns hosts with the names that every node's certificate has. Proxies that verify one
+// name for all gateways rely on "localhost".
+func AddLoopbackHosts(hosts []string) []string {
+	return append([]string{"localhost", "127.0.0.1"}, hosts...)
+}
+
 func writeNode(directory Directory, authority *pki.Authority, node *config.Node, extraHosts []string, vaultCA []byte) error {
 	advertised := node.AdvertisedAddresses()
-	hosts := append([]string{"localhost", "127.0.0.1"}, extraHosts...)
+	hosts := AddLoopbackHosts(extraHosts)
 	for _, address := range []string{advertised.NodeAddress, advertised.GRPCAddress, advertised.HTTPAddress} {
 		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)

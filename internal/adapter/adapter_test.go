@@ -1,0 +1,218 @@
+package adapter
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/token"
+)
+
+const reviewBody = `{"apiVersion": "authentication.k8s.io/v1beta1", "kind": "TokenReview", "spec": {"token": "secret", "audiences": ["api", "ledger"]}}`
+
+// mockGateway records the last check, and answers every call with its fields.
+type mockGateway struct {
+	tessalyv1.UnimplementedCheckServiceServer
+	tessalyv1.UnimplementedRegistryServiceServer
+	audiences []string
+	err       error
+
+	lastCheck   *tessalyv1.CheckRequest
+	lastContext context.Context
+}
+
+func (m *mockGateway) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
+	m.lastCheck, m.lastContext = request, ctx
+	return &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a/b", AccountUid: 255, Audiences: m.audiences}, m.err
+}
+
+func (m *mockGateway) RevokeToken(context.Context, *tessalyv1.RevokeTokenRequest) (*tessalyv1.WriteResult, error) {
+	return &tessalyv1.WriteResult{}, m.err
+}
+
+func (m *mockGateway) buildServices() *Services {
+	return &Services{
+		Cluster: tessalyv1.UnimplementedClusterServiceServer{}, Restore: tessalyv1.UnimplementedRestoreServiceServer{}, Check: m, Registry: m,
+		Authenticate: func(context.Context) (*nodepb.Principal, error) { return &nodepb.Principal{}, m.err },
+	}
+}
+
+// serve sends a form's content type, and headers, which alternates names and values.
+func (m *mockGateway) serve(t *testing.T, method, target string, body io.Reader, headers ...string) *httptest.ResponseRecorder {
+	handler, err := m.buildServices().RegisterHTTP(http.NewServeMux())
+	require.NoError(t, err)
+	request := httptest.NewRequest(method, "https://gateway"+target, body)
+	request.Header.Set("Content-Type", formContentType)
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Add(headers[index], headers[index+1])
+	}
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func TestSendTimeNeedsTheConfiguredURL(t *testing.T) {
+	for target, expected := range map[string]int64{
+		"/v1/auth?trust_send_time=true":           1_800_000_000_250_000_000,
+		"/oauth2/introspect?trust_send_time=true": 1_800_000_000_250_000_000,
+		"/v1/auth":                              0,
+		"/oauth2/introspect":                    0,
+		"/v1/auth?trust_send_time=false":        0,
+		"/v1/auth/?trust_send_time=true":        0,
+		"/v1/auth/../auth?trust_send_time=true": 0,
+	} {
+		gateway := &mockGateway{}
+		response := gateway.serve(t, http.MethodPost, target, strings.NewReader("token=secret"), sendTimeHeader, "1800000000.250")
+		require.Equal(t, http.StatusOK, response.Code, target)
+		require.Equal(t, expected, gateway.lastCheck.GetSendTimeUnixNanos(), target)
+	}
+	gateway := &mockGateway{}
+	gateway.serve(t, http.MethodGet, "/v1/auth?trust_send_time=true", nil, sendTimeHeader, "1", sendTimeHeader, "2")
+	require.Zero(t, gateway.lastCheck.GetSendTimeUnixNanos())
+}
+
+func TestParseUnixSeconds(t *testing.T) {
+	for text, expected := range map[string]int64{
+		"2": 2e9, "2.5": 2.5e9, "2.001": 2.001e9, "2.000000007": 2e9 + 7,
+		"": 0, "2.": 0, ".5": 0, "-2": 0, "2.-5": 0, "2e9": 0, "2.0000000001": 0, "1800000000000": 0,
+	} {
+		require.Equal(t, expected, parseUnixSeconds(text), "text=%q", text)
+	}
+}
+
+func TestSubrequestSeparatesTheCallerFromTheToken(t *testing.T) {
+	gateway := &mockGateway{}
+	response := gateway.serve(t, http.MethodGet, "/v1/auth", nil, "Authorization", "bearer secret")
+	require.Equal(t, "00000000000000ff", response.Header().Get("Tessaly-Account-Uid"))
+	require.Equal(t, "secret", gateway.lastCheck.GetToken())
+	require.Empty(t, metadata.ValueFromIncomingContext(gateway.lastContext, "authorization"))
+	// The gateway needs the address to discard send times from its own host.
+	remote, _ := peer.FromContext(gateway.lastContext)
+	require.Equal(t, "192.0.2.1:1234", remote.Addr.String())
+
+	for _, headers := range [][]string{nil, {"Authorization", "Basic secret"}, {"Authorization", "Bearer first", "Authorization", "Bearer second"}} {
+		gateway.serve(t, http.MethodGet, "/v1/auth", nil, headers...)
+		require.Empty(t, gateway.lastCheck.GetToken())
+	}
+}
+
+func TestErrorIsNeitherSuccessNorInvalid(t *testing.T) {
+	secret, _ := token.Generate(0, token.ExpiryAt(time.Now()))
+	for _, err := range []error{
+		errors.New("unclassified"), context.DeadlineExceeded,
+		apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "overloaded"),
+		apierror.New(tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED, "rate limit"),
+	} {
+		gateway := &mockGateway{err: err}
+		for _, target := range []string{"/v1/auth", "/oauth2/introspect", "/oauth2/revoke"} {
+			require.Equal(t, http.StatusServiceUnavailable, gateway.serve(t, http.MethodPost, target, strings.NewReader("token="+secret)).Code, "%s: %v", target, err)
+		}
+		require.GreaterOrEqual(t, gateway.serve(t, http.MethodPost, "/v1/tokenreview", strings.NewReader(reviewBody)).Code, http.StatusTooManyRequests)
+		response, err := envoyService{services: gateway.buildServices()}.Check(t.Context(), &authv3.CheckRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, codes.Unavailable, response.GetStatus().GetCode())
+	}
+}
+
+func TestEnvoyRequestEncodings(t *testing.T) {
+	gateway := &mockGateway{}
+	check := func(attributes *authv3.AttributeContext_Request) *tessalyv1.CheckRequest {
+		_, err := envoyService{services: gateway.buildServices()}.Check(t.Context(), &authv3.CheckRequest{Attributes: &authv3.AttributeContext{Request: attributes}})
+		require.NoError(t, err)
+		return gateway.lastCheck
+	}
+	checked := check(&authv3.AttributeContext_Request{Time: timestamppb.New(time.Unix(2, 7)), Http: &authv3.AttributeContext_HttpRequest{
+		HeaderMap: &corev3.HeaderMap{Headers: []*corev3.HeaderValue{{Key: "authorization", RawValue: []byte("Bearer secret")}}},
+	}})
+	require.Equal(t, "secret", checked.GetToken())
+	require.EqualValues(t, 2e9+7, checked.GetSendTimeUnixNanos())
+
+	checked = check(&authv3.AttributeContext_Request{Http: &authv3.AttributeContext_HttpRequest{Headers: map[string]string{"tessaly-send-time": "2"}}})
+	require.Zero(t, checked.GetSendTimeUnixNanos())
+}
+
+func TestTokenReviewAudiences(t *testing.T) {
+	const accepted = `"authenticated": true, "user": {"username": "tessaly:a/b", "uid": "00000000000000ff"}`
+	for audiences, expected := range map[string]string{
+		"": accepted, "ledger search": accepted + `, "audiences": ["ledger"]`, "search": `"authenticated": false`,
+	} {
+		response := (&mockGateway{audiences: strings.Fields(audiences)}).serve(t, http.MethodPost, "/v1/tokenreview", strings.NewReader(reviewBody))
+		require.JSONEq(t, `{"apiVersion": "authentication.k8s.io/v1beta1", "kind": "TokenReview", "status": {`+expected+`}}`, response.Body.String())
+	}
+}
+
+func TestBadRequestReachesNoService(t *testing.T) {
+	buildCheck := func(size int) string { return `{"token": "` + strings.Repeat("a", size) + `"}` }
+	for _, request := range []struct {
+		method, target, body string
+		expected             int
+	}{
+		{http.MethodPost, "/oauth2/introspect?token=secret", "", http.StatusBadRequest},
+		{http.MethodPost, "/oauth2/introspect", "token=a&token=b", http.StatusBadRequest},
+		{http.MethodPost, "/oauth2/introspect", "token=%", http.StatusBadRequest},
+		{http.MethodPost, "/oauth2/introspect", "token=" + strings.Repeat("a", maxSmallBodyBytes), http.StatusBadRequest},
+		{http.MethodGet, "/oauth2/introspect", "token=secret", http.StatusMethodNotAllowed},
+		{http.MethodPost, "/v1/tokenreview", `{"kind": "Pod"}`, http.StatusBadRequest},
+		{http.MethodPost, "/v1/tokenreview", reviewBody[1:], http.StatusBadRequest},
+		{http.MethodPost, "/v1/check", `{"tokem": "secret"}`, http.StatusBadRequest},
+		{http.MethodPost, "/v1/check", buildCheck(maxJSONBodyBytes), http.StatusBadRequest},
+		{http.MethodGet, "/v1/check", "", http.StatusMethodNotAllowed},
+		{http.MethodGet, "/v1/absent", "", http.StatusNotFound},
+	} {
+		// A body that is no strings.Reader has an unknown length.
+		for _, body := range []io.Reader{strings.NewReader(request.body), io.MultiReader(strings.NewReader(request.body))} {
+			gateway := &mockGateway{}
+			require.Equal(t, request.expected, gateway.serve(t, request.method, request.target, body).Code, "%s %.80s", request.target, request.body)
+			require.Nil(t, gateway.lastCheck)
+		}
+	}
+
+	gateway := &mockGateway{err: apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, "no credential")}
+	largeBody := strings.NewReader(buildCheck(maxSmallBodyBytes))
+	require.Equal(t, http.StatusUnauthorized, gateway.serve(t, http.MethodPost, "/v1/check", largeBody).Code)
+	require.EqualValues(t, largeBody.Size(), largeBody.Len(), "the body was read")
+	require.Equal(t, http.StatusForbidden, gateway.serve(t, http.MethodPost, "/v1/check", strings.NewReader("{}"), "Sec-Fetch-Site", "cross-site").Code)
+	require.Nil(t, gateway.lastCheck)
+}
+
+func TestEveryUnaryMethodHasARoute(t *testing.T) {
+	content, err := os.ReadFile("../../api/openapi.swagger.json")
+	require.NoError(t, err)
+	var document struct {
+		Paths map[string]map[string]struct{ OperationID string }
+	}
+	require.NoError(t, json.Unmarshal(content, &document))
+	var routed, expected []string
+	for _, operations := range document.Paths {
+		for _, operation := range operations {
+			routed = append(routed, "tessaly.v1."+operation.OperationID)
+		}
+	}
+	for _, service := range []grpc.ServiceDesc{
+		tessalyv1.CheckService_ServiceDesc, tessalyv1.RegistryService_ServiceDesc, tessalyv1.RestoreService_ServiceDesc, tessalyv1.ClusterService_ServiceDesc,
+	} {
+		for _, method := range service.Methods {
+			expected = append(expected, service.ServiceName+"_"+method.MethodName)
+		}
+	}
+	require.ElementsMatch(t, expected, routed)
+}

@@ -1,0 +1,115 @@
+//go:build integration
+
+package tests
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+)
+
+const kubernetesAudience = "https://kubernetes.default.svc"
+
+// listWebhookFlags returns the shipped flags, with the shipped kubeconfig pointed at a1.
+func (c *testCluster) listWebhookFlags() (flags []string) {
+	kubeconfig := writeFile(c.t, c.t.TempDir(), "webhook.kubeconfig", readDeployFile(c.t, "kubernetes/webhook.kubeconfig",
+		append(c.listCredentialReplacements(), "10.0.1.1:7401", c.getNode("a1").HTTPAddress)...))
+	var kubeadm struct {
+		APIServer struct {
+			ExtraArgs []struct{ Name, Value string } `yaml:"extraArgs"`
+		} `yaml:"apiServer"`
+	}
+	require.NoError(c.t, yaml.Unmarshal([]byte(readDeployFile(c.t, "kubernetes/kubeadm.yaml", "/etc/tessaly-proxy/webhook.kubeconfig", kubeconfig)), &kubeadm))
+	for _, argument := range kubeadm.APIServer.ExtraArgs {
+		flags = append(flags, "--"+argument.Name+"="+argument.Value)
+	}
+	return flags
+}
+
+// startAPIServer returns a user of a kube-apiserver. It borrows c1's certificate and key, for TLS and for
+// service accounts.
+func (c *testCluster) startAPIServer() protocolCaller {
+	etcdURL, peerURL, address := "http://"+findFreeAddress(c.t), "http://"+findFreeAddress(c.t), findFreeAddress(c.t)
+	c.startServer("etcd", "--data-dir", c.t.TempDir(), "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL,
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
+	host, port, err := net.SplitHostPort(address)
+	require.NoError(c.t, err)
+	keyPair := filepath.Join(filepath.Dir(c.getNode("c1").LogFile), "node")
+	c.startServer("kube-apiserver", append(c.listWebhookFlags(),
+		"--etcd-servers="+etcdURL, "--bind-address="+host, "--advertise-address="+host, "--secure-port="+port,
+		"--endpoint-reconciler-type=none", "--service-cluster-ip-range=192.0.2.0/24", "--authorization-mode=RBAC",
+		"--tls-cert-file="+keyPair+".crt", "--tls-private-key-file="+keyPair+".key", "--service-account-issuer="+kubernetesAudience,
+		"--service-account-key-file="+keyPair+".crt", "--service-account-signing-key-file="+keyPair+".key")...)
+
+	authority, err := os.ReadFile(c.Manifest().CAFile)
+	require.NoError(c.t, err)
+	roots := x509.NewCertPool()
+	require.True(c.t, roots.AppendCertsFromPEM(authority))
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+	return protocolCaller{c: c, baseURL: "https://" + address, httpClient: &http.Client{Transport: transport}}
+}
+
+func TestKubeAPIServer(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	user := c.startAPIServer()
+	// review asks who the token's holder is, as `kubectl auth whoami` does.
+	review := func(secret string) (httpResult, error) {
+		return user.trySend(http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews",
+			`{"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"}`, "Authorization", "Bearer "+secret, "Content-Type", "application/json")
+	}
+	waitForStatus := func(secret string, expected int) (result httpResult) {
+		c.waitUntil(func() (err error) {
+			if result, err = review(secret); err == nil && result.statusCode != expected {
+				return fmt.Errorf("status=%d, expected %d: %s", result.statusCode, expected, result.body)
+			}
+			return err
+		})
+		return result
+	}
+	requireRejected := func(secret string) {
+		result, err := review(secret)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusUnauthorized, result.statusCode, result.body)
+	}
+	issueToken := func(audiences ...string) client.WriteResult {
+		return c.commitWrite(client.IssueToken{Account: ledgerAccount, Audiences: audiences})
+	}
+
+	issued := c.createAccountWithToken(ledgerAccount, "system:masters")
+	var accepted struct {
+		Status struct {
+			UserInfo struct {
+				Username string
+				Groups   []string
+			}
+		}
+	}
+	require.NoError(t, json.Unmarshal([]byte(waitForStatus(issued.Token, http.StatusCreated).body), &accepted))
+	require.Equal(t, "tessaly:"+ledgerAccount, accepted.Status.UserInfo.Username)
+	require.Equal(t, []string{"tessaly:system:masters", "system:authenticated"}, accepted.Status.UserInfo.Groups)
+	waitForStatus(issueToken(kubernetesAudience).Token, http.StatusCreated)
+	requireRejected(issueToken("ledger").Token)
+
+	// kube-apiserver accepts a revoked token until its cache of 10 s ends.
+	c.commitWrite(client.RevokeToken{TokenID: issued.TokenID})
+	waitForStatus(issued.Token, http.StatusUnauthorized)
+
+	kept, revoked := issueToken(), issueToken()
+	c.isolateAfterRevoking(revoked)
+	// kube-apiserver repeats the refused review for 30 s.
+	requireRejected(revoked.Token)
+	require.NoError(t, c.Heal())
+	waitForStatus(kept.Token, http.StatusCreated)
+}
