@@ -28,9 +28,28 @@ Deleting the old replica is the dangerous step. "The leader says that this store
 a deposed leader can hold a configuration from before the store was added. The leader must also have applied at least
 the replica's whole log.
 
-Voters of a zone that stays down are not demoted. Demotion would let one of the two remaining machines reboot unaided,
-but makes the loss of either one permanent for the shard until the zone returns. For now the operator decides, with
-`cluster trust-disk`.
+Snapshots are paced by a token bucket at the sender and another at the receiver, 64 MiB/s each by default. One bucket
+is not enough: a new store receives from several leaders, and a draining one's peers send to several stores. The default
+is a third of a 200 MB/s link; it was not tuned.
+
+## No demotion while a zone is down
+
+With zone C down, a shard could demote C's voter to a learner, leaving voters {A, B}, and promote it on return. That
+configuration is allowed: one of two is no majority. Going further, to a second voter in A or B, is not. This was
+weighed on paper and not built.
+
+| Next event while C is down | Voters {A, B, C} | Voters {A, B} |
+|---|---|---|
+| A's process restarts | resumes from the high-water mark | the same |
+| A's machine reboots | waits for C, or for `cluster trust-disk` | resumes once B has replied |
+| A fails, then C returns | B and C elect a leader unaided | no quorum until A returns, although two of three zones are up |
+| A's disk is lost, then C returns | B and C replace A unaided | forced recovery, with every token blocked until an operator accepts it |
+
+Demotion improves the second row and worsens the last two. The wait in the second row is reported by name, and ends with
+one command that is safe whenever the operator knows that the disk was not restored. The last row cannot be repaired
+that cheaply, and the third breaks the rule that any two zones suffice, which operators rely on when an outage moves
+from one zone to the next. Demotion would also add two configuration changes per shard to every zone outage. So voters
+stay. The choice should be revisited if machines reboot unattended during long zone outages.
 
 ## Leaders
 
@@ -55,7 +74,7 @@ and 70 on 32 cores, so the latencies mean little. One run each.
 | A store rejoins with an empty disk, then a node is paused for 4 s, 20 s | 0 | 0 | 257 | 995 ms / timeout |
 
 The 257 writes ran into the 2 s timeout. Their number matches the paused gateway's share of two seconds of writes, and
-the client waits 2 s for a write's first attempt, but the cause was not confirmed.
+the client then waited 2 s for a write's first attempt. [fault-findings.md](fault-findings.md) has the fix.
 
 An idle node with 12 shards used 0.27 to 0.28 cores there. A profile showed mostly system calls and scheduling, with no
 single source.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -29,6 +30,8 @@ import (
 const (
 	// maxOpenViews bounds the concurrent reads, validity snapshots and images of a store.
 	maxOpenViews = 2048
+	// minStartBytes of free disk space keep Pebble from a failed write of its manifest, on which it panics.
+	minStartBytes = 16 << 20
 	// maintenanceInterval is the period of flush checks, truncation limits and bucket eviction.
 	maintenanceInterval = time.Second
 )
@@ -75,6 +78,11 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	if err := options.normalize(); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
+	}
+	// Unknown free space is no reason to refuse.
+	if usage, err := options.FS.GetDiskUsage(options.DataDirectory); err == nil && usage.AvailBytes < minStartBytes {
+		return nil, fmt.Errorf("open store: data_directory=%s has free_bytes=%d, expected at least %d: %w",
+			options.DataDirectory, usage.AvailBytes, minStartBytes, syscall.ENOSPC)
 	}
 	db, err := statedb.Open(statedb.Options{
 		Directory:     options.FS.PathJoin(options.DataDirectory, stateDirectoryName),

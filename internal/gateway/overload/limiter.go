@@ -18,13 +18,13 @@ const (
 	sampleInterval = 20 * time.Millisecond
 	// targetSchedulingDelay is the wait for a CPU above which the limit falls. The signal is not request
 	// latency, which also rises during an election, when refusing requests would not help.
-	targetSchedulingDelay = 5 * time.Millisecond
+	targetSchedulingDelay = 10 * time.Millisecond
 	// The limit falls by decreaseFactor in each sample, or further if the delay exceeds the sample interval.
 	decreaseFactor = 0.8
 	increaseFactor = 1.1
 	// The limit stays at or above minLimitPerCPU for each CPU, so that requests which wait for the network
 	// keep the CPUs busy even if the delay has another cause.
-	minLimitPerCPU = 16
+	minLimitPerCPU = 64
 	// The limit grows to at most headroomFactor times the running weight or the lowest limit, so that the
 	// start of an overload cannot fill the run queue before the next sample.
 	headroomFactor = 4
