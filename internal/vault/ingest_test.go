@@ -121,6 +121,34 @@ func TestGapStaysTemporaryWhileAnotherCopyMayHaveIt(t *testing.T) {
 	h.waitUntilArchived("a1")
 }
 
+func TestStoreThatHasTheEntriesOfAGapIsNotAllowedToTruncateThem(t *testing.T) {
+	h := newHarness(t, "a1")
+	h.write(10)
+	h.waitUntilArchived("a1")
+	h.stops["a1"]()
+	h.write(20)
+	h.cluster.TruncateStore("a", 0)
+	h.cluster.SetCut(func(store, _ string) bool { return store == "b" })
+	h.start("a1")
+	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 30, false})
+
+	// The full disk keeps the backfill from finishing before the acknowledgements are compared.
+	h.stops["a1"]()
+	h.configs["a1"].MinimumFreeSpace = 1 << 20 * config.TiB
+	h.cluster.SetCut(nil)
+	h.start("a1")
+	require.Eventually(t, func() bool {
+		return h.cluster.GetAcknowledged("a", "a", 0) == 30 && h.cluster.GetAcknowledged("b", "a", 1) == 30
+	}, waitTimeout, 10*time.Millisecond)
+	require.EqualValues(t, 10, h.cluster.GetAcknowledged("b", "a", 0))
+
+	h.stops["a1"]()
+	h.configs["a1"].MinimumFreeSpace = 0
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	require.Eventually(t, func() bool { return h.cluster.GetAcknowledged("b", "a", 0) == 30 }, waitTimeout, 10*time.Millisecond)
+}
+
 func TestGapShrinksToWhatNoCopyHas(t *testing.T) {
 	h := prepareHarness(t, testShardCount, "a1", "b1")
 	h.write(10)
@@ -157,7 +185,10 @@ func TestForkStopsIngestUntilAnOperatorOpensAnEpoch(t *testing.T) {
 	h.rewind(0, 5)
 	h.write(15)
 	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
+	h.stops["a1"]()
 	h.cluster.Truncate(0)
+	h.start("a1")
+	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
 	require.Never(t, func() bool {
 		status, err := h.getClient("a1").GetStatus(t.Context(), &vaultv1.GetStatusRequest{})
 		return err == nil && status.GetShards()[0].GetArchivedSequence() != 10
@@ -172,6 +203,32 @@ func TestForkStopsIngestUntilAnOperatorOpensAnEpoch(t *testing.T) {
 	status := h.waitUntilArchived("a1", boundary)
 	require.EqualValues(t, 2, status.GetShards()[0].GetEpoch())
 	require.Len(t, status.GetShards()[0].GetRestorableIntervals(), 2)
+	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) { assert.Empty(t, status.GetAlarms()) })
+}
+
+func TestForkInsideAGapRaisesAnAlarmUntilAnOperatorOpensAnEpoch(t *testing.T) {
+	h := newHarness(t, "a1")
+	h.write(10)
+	h.waitUntilArchived("a1")
+	h.stops["a1"]()
+	h.rewind(0, 5)
+	h.write(25)
+	h.cluster.TruncateStore("a", 0)
+	h.cluster.SetCut(func(store, _ string) bool { return store == "b" })
+	h.start("a1")
+	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 30, false})
+	h.cluster.SetCut(nil)
+	missing := gap{0, entriesMissing, 11, 30, true}
+	h.waitUntilArchived("a1", missing)
+	h.write(5)
+	require.NotEmpty(t, h.waitUntilArchived("a1", missing).GetAlarms())
+	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
+
+	h.cutFeed(cutEverything, "a1")
+	_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
+	require.NoError(t, err)
+	h.write(5)
+	h.cluster.SetCut(nil)
 	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) { assert.Empty(t, status.GetAlarms()) })
 }
 

@@ -71,7 +71,7 @@ func decodeChain(after *logentry.Position, encodedEntries [][]byte) (entries []*
 	for _, encoded := range encodedEntries {
 		entry, err := logentry.Decode(encoded)
 		if err != nil {
-			return entries, last, err
+			return entries, last, fmt.Errorf("%w: %w", ErrFork, err)
 		}
 		position, err := last.Advance(entry, encoded)
 		if err != nil {

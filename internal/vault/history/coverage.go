@@ -92,16 +92,16 @@ func findFirstImage(state *vaultpb.ShardState, extent *vaultpb.Extent) *vaultpb.
 	return nil
 }
 
-// findBase returns the sequence of the newest image from which entries lead to sequence.
-func findBase(state *vaultpb.ShardState, sequence uint64) (uint64, error) {
+// findBase returns the newest image from which entries lead to sequence.
+func findBase(state *vaultpb.ShardState, sequence uint64) (*vaultpb.Image, error) {
 	if extent := findExtent(state, sequence); extent != nil {
 		for _, image := range slices.Backward(state.GetImages()) {
 			if base := image.GetPosition().GetSequence(); base <= sequence && containsSequence(extent, base) {
-				return base, nil
+				return image, nil
 			}
 		}
 	}
-	return 0, fmt.Errorf("%w: sequence=%d", ErrNotCovered, sequence)
+	return nil, fmt.Errorf("%w: sequence=%d", ErrNotCovered, sequence)
 }
 
 func listIntervals(state *vaultpb.ShardState) []Interval {

@@ -25,7 +25,11 @@ const (
 var errStopped = errors.New("scan stopped")
 
 // snapshot selects one state: the versions in [base, sequence].
-type snapshot struct{ base, sequence uint64 }
+type snapshot struct {
+	base, sequence uint64
+	// imageID is the ID of the image at base.
+	imageID uint64
+}
 
 // cursor moves forward over rows, and within a row from the newest version to the oldest.
 type cursor struct {
@@ -55,10 +59,10 @@ func (s *Shard) scanRows(ctx context.Context, start, end []byte, sequences []uin
 	snapshots, floor := make([]snapshot, len(sequences)), getFloor(s.GetState()).GetSequence()
 	for index, sequence := range sequences {
 		base, err := findBase(before, sequence)
-		if err != nil || base < floor {
+		if err != nil || base.GetPosition().GetSequence() < floor {
 			return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
 		}
-		snapshots[index] = snapshot{base: base, sequence: sequence}
+		snapshots[index] = snapshot{base: base.GetPosition().GetSequence(), sequence: sequence, imageID: base.GetId()}
 	}
 	iterator.First()
 	for rowCount := 0; iterator.Valid(); rowCount++ {
@@ -119,10 +123,17 @@ func (c *cursor) advanceToSnapshot(at snapshot) bool {
 		if !inRow || current > stampImage(at.base) {
 			return false
 		}
-		if !current.isImage() || current.getSequence() == at.base {
+		if !current.isImage() || current.getSequence() == at.base && c.isFromImage(at.imageID) {
 			return true
 		}
 	}
+}
+
+// isFromImage tells the current version from one that an incomplete or discarded image left at the same sequence:
+// an image's ID is allocated before those of its segments. A malformed value passes, so that reading it fails.
+func (c *cursor) isFromImage(imageID uint64) bool {
+	value := c.iterator.Value()
+	return len(value) < locationSize || binary.BigEndian.Uint64(value) > imageID
 }
 
 // readSnapshot returns the row's value in the snapshot, or nil if the row is absent there.

@@ -69,7 +69,7 @@ func expireState(state *vaultpb.ShardState, floor *logentry.Position, firstManif
 }
 
 // extendLocks visits manifests from the oldest, until one's initial lock suffices. Those after it are newer, and
-// were locked for at least as long.
+// were locked for at least as long, unless a clock that has since been corrected dated it in the future.
 func (s *Shard) extendLocks(ctx context.Context) error {
 	state, last := s.getCommitted()
 	if s.options.Clock.Monotonic() < s.nextLockCheck && state.GetRetention() == s.lockedRetention {
@@ -80,7 +80,7 @@ func (s *Shard) extendLocks(ctx context.Context) error {
 		if err == nil {
 			now, _ := s.guard.Observe()
 			lockTime := retention.ComputeLockTime(time.Unix(0, manifest.GetCreateTime()), now, time.Duration(state.GetRetention()))
-			if lockTime.UnixNano() <= manifest.GetRetainUntil() {
+			if lockTime.UnixNano() <= manifest.GetRetainUntil() && manifest.GetCreateTime() <= now.UnixNano() {
 				break
 			}
 			err = s.visitObjects(manifest, func(object objectstore.Object) error { return s.options.Store.ExtendLock(ctx, object, lockTime) })

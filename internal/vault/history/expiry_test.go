@@ -185,3 +185,19 @@ func TestLegalHoldSuspendsExpiry(t *testing.T) {
 	f.runDays(1)
 	require.InDelta(t, 14.5, f.getOldestAge().Hours()/24, 0.6)
 }
+
+func TestManifestFromTheFutureDoesNotEndLockExtension(t *testing.T) {
+	f, store := newLockingFixture(t)
+	f.clock.Jump(365 * day)
+	f.write(3)
+	f.clock.Jump(-365 * day)
+	require.NoError(t, f.shard.ConfirmClock(t.Context()))
+	f.write(3)
+	for range 30 {
+		f.clock.Advance(day)
+		require.NoError(t, f.shard.EnforceRetention(t.Context()))
+	}
+	for name, lockTime := range store.locks {
+		require.True(t, lockTime.After(f.clock.Now()), "object=%s is needed, but its lock ended at %s", name, lockTime)
+	}
+}

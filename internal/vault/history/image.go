@@ -13,6 +13,10 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+// ErrRedundantImage reports an image from a store or another copy that the vault has no need for. No hash chain
+// covers the rows of an image, so one must never replace a state that the vault knows.
+var ErrRedundantImage = errors.New("the state is already known")
+
 // RowBatches is the content of an image. It is complete if it ends without an error.
 type RowBatches = iter.Seq2[[]*logentry.Row, error]
 
@@ -26,7 +30,7 @@ func (s *Shard) BuildImage(ctx context.Context) error {
 	return s.writeImage(ctx, &vaultpb.Image{Position: position}, s.ReadAllRows(ctx, position.GetSequence()), func(*vaultpb.ShardState) {})
 }
 
-// AddImage stores an image of a position that is archived or lies in a gap, unless it has one.
+// AddImage stores an image of a position that is archived or lies in a gap, and is not restorable.
 func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -36,17 +40,27 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 	if err := s.CheckPosition(ctx, position); err != nil && !isInGap {
 		return err
 	}
-	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(*vaultpb.ShardState) {})
+	if s.IsRestorable(position.GetSequence()) {
+		return fmt.Errorf("add image: sequence=%d: %w", position.GetSequence(), ErrRedundantImage)
+	}
+	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, dropRedundantImports)
 }
 
-// AddHeadImage stores a store's image. One beyond the head becomes the head and leaves a gap before it. With
-// a pending epoch it must be beyond the head, and it starts that epoch.
+// AddHeadImage stores a store's image. One beyond the head becomes the head and leaves a gap before it. Any
+// other is accepted only while the head is not restorable. With a pending epoch it must be beyond the head, and
+// it starts that epoch.
 func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
 	if err := s.Seal(ctx); err != nil {
 		return err
 	}
 	head, epoch := s.GetHead(), s.GetState().GetPendingEpoch()
-	if position.GetSequence() <= head.GetSequence() && epoch == nil {
+	switch isBeyondHead := position.GetSequence() > head.GetSequence(); {
+	case epoch != nil:
+	case s.GetState().GetHeadForked():
+		return s.CheckFork()
+	case !isBeyondHead && s.IsRestorable(head.GetSequence()):
+		return fmt.Errorf("add image: sequence=%d head=%d: %w", position.GetSequence(), head.GetSequence(), ErrRedundantImage)
+	case !isBeyondHead:
 		return s.AddImage(ctx, position, rows)
 	}
 	if position.GetSequence() <= head.GetSequence() || position.GetSequence() > maxSequence ||
@@ -56,7 +70,7 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 	}
 	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(state *vaultpb.ShardState) {
 		if epoch != nil {
-			state.PendingEpoch = nil
+			state.PendingEpoch, state.HeadForked, state.ForkedGapSequence = nil, false, 0
 			state.Epochs = append(state.Epochs, &vaultpb.Epoch{
 				Operator: epoch.GetOperator(), OpenTime: epoch.GetOpenTime(), Sequence: position.GetSequence(),
 			})
@@ -70,7 +84,7 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 // writeImage commits one manifest per segment, and a last one that declares the image complete.
 func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBatches, update func(*vaultpb.ShardState)) error {
 	position := image.GetPosition()
-	if base, err := findBase(s.GetState(), position.GetSequence()); err == nil && base == position.GetSequence() {
+	if base, err := findBase(s.GetState(), position.GetSequence()); err == nil && base.GetPosition().GetSequence() == position.GetSequence() {
 		return nil
 	}
 	image.Id = s.archive.allocateSegmentID()
@@ -104,12 +118,22 @@ func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBa
 	})
 }
 
-// dropRedundantImports removes each imported image that the entries now reach from an earlier image. Otherwise a
-// store could claim a truncation, send forged rows, and let the backfill hide that there ever was a gap.
+// dropRedundantImports removes each imported image that the entries now reach from an earlier image, and the later
+// images of its extent, which were built on it. Otherwise a store could claim a truncation, send forged rows, and let
+// the backfill hide that there ever was a gap.
 func dropRedundantImports(state *vaultpb.ShardState) {
-	state.Images = slices.DeleteFunc(slices.Clone(state.GetImages()), func(image *vaultpb.Image) bool {
-		return image.GetImported() && findFirstImage(state, findExtent(state, image.GetPosition().GetSequence())) != image
-	})
+	var kept []*vaultpb.Image
+	var extentAfterImport *vaultpb.Extent
+	for _, image := range state.GetImages() {
+		extent := findExtent(state, image.GetPosition().GetSequence())
+		if image.GetImported() && findFirstImage(state, extent) != image {
+			extentAfterImport = extent
+		}
+		if extent != extentAfterImport {
+			kept = append(kept, image)
+		}
+	}
+	state.Images = kept
 }
 
 type imageWriter struct {

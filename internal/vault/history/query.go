@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 // NameRange selects the account names in [Start, End). An empty End is unbounded.
@@ -155,7 +156,7 @@ func (s *Shard) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Versi
 				version, err := c.readVersion()
 				if c.step(); err != nil {
 					return err
-				} else if findExtent(state, current.getSequence()) == nil {
+				} else if findExtent(state, current.getSequence()) == nil || version.FromImage && !isInListedImage(state, version) {
 					continue
 				}
 				if image != nil && (version.Deleted || image.GetDigest() != version.GetDigest()) {
@@ -176,6 +177,12 @@ func (s *Shard) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Versi
 			return emit(image)
 		})
 	})
+}
+
+// isInListedImage is false for a version that an incomplete or discarded image left in the index.
+func isInListedImage(state *vaultpb.ShardState, version *Version) bool {
+	base, err := findBase(state, version.Sequence)
+	return err == nil && base.GetPosition().GetSequence() == version.Sequence && version.document.segmentID > base.GetId()
 }
 
 func (s *Shard) scanVersions(ctx context.Context, start, end []byte, sequence uint64) iter.Seq2[*Version, error] {

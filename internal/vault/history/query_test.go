@@ -224,7 +224,7 @@ func TestAppendKeepsOnlyTheValidPrefix(t *testing.T) {
 	entries := f.generate(6)
 	require.ErrorIs(t, f.shard.Append(t.Context(), slices.Concat(entries[:3], entries[4:])), history.ErrFork)
 	require.ErrorIs(t, f.shard.Append(t.Context(), entries[2:]), history.ErrFork)
-	require.Error(t, f.shard.Append(t.Context(), [][]byte{{0xff}}))
+	require.ErrorIs(t, f.shard.Append(t.Context(), [][]byte{{0xff}}), history.ErrFork)
 	require.Equal(t, uint64(3), f.shard.GetHead().GetSequence())
 	require.NoError(t, f.shard.Append(t.Context(), entries[3:]))
 	f.requireState(6)
@@ -246,19 +246,6 @@ func TestBackfillRejectsAnotherHistory(t *testing.T) {
 
 	f.backfill(f.shard.ListGaps()[0])
 	f.requireState(9)
-}
-
-func TestBackfillSupersedesAForgedImage(t *testing.T) {
-	f := newFixture(t, 1)
-	f.write(20)
-	f.generate(20)
-	forged := []*logentry.Row{{Key: logentry.NameKey(logentry.KindAccount, "forged"), Value: []byte("x")}}
-	require.NoError(t, f.shard.AddHeadImage(t.Context(), f.log.GetHead(), yieldOnce(forged)))
-	f.write(5)
-	f.backfill(f.shard.ListGaps()[0])
-	f.requireState(40)
-	f.requireState(45)
-	f.requireIntact()
 }
 
 func TestDisagreeingCommitTimesAreFlagged(t *testing.T) {

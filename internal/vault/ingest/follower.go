@@ -26,9 +26,6 @@ var errNoReplica = errors.New("no reachable store has a replica")
 type follower struct {
 	options *Options
 	shard   *history.Shard
-	// isForked is set from a store's contradiction of the chain until the head advances. It keeps the stores'
-	// later truncation from turning the fork into an ordinary gap.
-	isForked atomic.Bool
 	// needsImage is set when damage has left the head without a base, and no other copy can supply one.
 	needsImage atomic.Bool
 	// nextPermanentRetry belongs to the repair task.
@@ -50,7 +47,7 @@ func (f *follower) run(ctx context.Context) {
 		if err == nil {
 			err = f.advanceHead(ctx)
 		}
-		if ctx.Err() == nil && (!f.isForked.Load() || errors.Is(err, history.ErrFork) || f.shard.GetState().GetPendingEpoch() != nil) {
+		if ctx.Err() == nil {
 			f.setProblem(TaskFollow, err)
 		}
 	}
@@ -72,7 +69,9 @@ func (f *follower) advanceHead(ctx context.Context) error {
 		before := f.shard.GetHead().GetSequence()
 		err := f.followSource(ctx, source)
 		if errors.Is(err, history.ErrFork) && !source.isPeer {
-			f.isForked.Store(true)
+			if err := f.shard.SetHeadForked(ctx, true); err != nil {
+				return err
+			}
 			firstErr = fmt.Errorf("source=%s: %w", source.name, err)
 		}
 		if !isSourceFailure(err) {
@@ -85,7 +84,7 @@ func (f *follower) advanceHead(ctx context.Context) error {
 			firstErr, isTruncated = cmp.Or(firstErr, fmt.Errorf("source=%s: %w", source.name, err)), isTruncated || isOutOfRange(err)
 		}
 	}
-	if isTruncated && !f.isForked.Load() {
+	if isTruncated && !f.shard.GetState().GetHeadForked() {
 		return f.takeStoreImage(ctx)
 	}
 	return cmp.Or(firstErr, errNoReplica)
@@ -98,6 +97,10 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 		if err == nil && len(entries) > 0 {
 			if err = f.shard.Append(ctx, entries); err == nil {
 				f.recordAdvance(source.name)
+			}
+			// Another copy's entries say nothing about the history that the stores have.
+			if err == nil && !source.isPeer {
+				err = f.shard.SetHeadForked(ctx, false)
 			}
 		}
 		if err == nil {
@@ -171,7 +174,6 @@ func (f *follower) takeStoreImage(ctx context.Context) error {
 }
 
 func (f *follower) recordAdvance(source string) {
-	f.isForked.Store(false)
 	f.setProblem(TaskFollow, nil)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -200,6 +202,9 @@ func (f *follower) getStatus() ShardStatus {
 		if err := f.problems[task]; err != nil {
 			status.Problems = append(status.Problems, Problem{Task: task, Err: err})
 		}
+	}
+	if err := f.shard.CheckFork(); err != nil && !errors.Is(f.problems[TaskFollow], history.ErrFork) {
+		status.Problems = append(status.Problems, Problem{Task: TaskFollow, Err: err})
 	}
 	return status
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -128,20 +129,38 @@ func (g *Ingester) IsInitialized() bool {
 	return g.initialized
 }
 
-// pollStores acknowledges only heads, which the archive publishes after their fsync.
 func (g *Ingester) pollStores(ctx context.Context) error {
-	archived := map[uint32]uint64{}
-	for _, f := range g.listFollowers() {
-		// A sequence of another history would let the stores truncate entries that no copy has.
-		if !f.isForked.Load() && f.shard.GetState().GetPendingEpoch() == nil {
-			archived[f.shard.GetNumber()] = f.shard.GetHead().GetSequence()
-		}
-	}
-	shardCount, err := g.options.Stores.poll(ctx, archived)
+	shardCount, err := g.options.Stores.poll(ctx, g.computeAcknowledgements)
 	if err != nil {
 		return err
 	}
 	return g.options.Archive.Initialize(ctx, g.options.Stores.credentials.Identity().ClusterID, shardCount)
+}
+
+// computeAcknowledgements returns, by shard, the sequence through which the described store may truncate its log.
+// That is the head, which the archive publishes after its fsync, unless the store may have entries of a gap that
+// can still be filled.
+func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedResponse) map[uint32]uint64 {
+	firstSequences := map[uint32]uint64{}
+	for _, replica := range description.GetReplicas() {
+		firstSequences[replica.GetShard()] = replica.GetFirstSequence()
+	}
+	archived := map[uint32]uint64{}
+	for _, shard := range g.options.Archive.ListShards() {
+		// A sequence of another history would let the stores truncate entries that no copy has.
+		if state := shard.GetState(); state.GetHeadForked() || state.GetPendingEpoch() != nil {
+			continue
+		}
+		// The head is read before the gaps, so none below it is missed.
+		sequence := shard.GetHead().GetSequence()
+		for _, gap := range shard.ListGaps() {
+			if !gap.Permanent && firstSequences[shard.GetNumber()] <= gap.Last.GetSequence() {
+				sequence = min(sequence, gap.After.GetSequence())
+			}
+		}
+		archived[shard.GetNumber()] = sequence
+	}
+	return archived
 }
 
 func (g *Ingester) listFollowers() []*follower {

@@ -60,6 +60,11 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 			f.options.Logger.Info("backfilled entries", "shard", f.shard.GetNumber(), "first_sequence", after+1, "source", source.name)
 			return true, nil
 		}
+		if errors.Is(err, history.ErrFork) && !source.isPeer {
+			if err := f.shard.MarkGapForked(ctx, gap); err != nil {
+				return false, err
+			}
+		}
 		allLack = allLack && (isOutOfRange(err) || errors.Is(err, history.ErrFork))
 	}
 	changed, peersLack, err := f.pullPeerImage(ctx, after+1, gap.Last.GetSequence()-1)

@@ -42,7 +42,7 @@ func isOutOfRange(err error) bool { return status.Code(err) == codes.OutOfRange 
 // isSourceFailure distinguishes a failure that another source may not have from one of this node.
 func isSourceFailure(err error) bool {
 	_, isStatus := status.FromError(err)
-	return isStatus || errors.Is(err, history.ErrFork)
+	return isStatus || errors.Is(err, history.ErrFork) || errors.Is(err, history.ErrRedundantImage)
 }
 
 // receiveMessages yields a stream's messages until it ends. It fails if one takes longer than timeout.

@@ -101,16 +101,19 @@ func (s *Stores) listStores() []*Store {
 	return slices.Collect(maps.Values(s.stores))
 }
 
-// poll sends the archived sequences to every store, and replaces all descriptions at once so that they are
+// acknowledgementFunc returns the sequences, by shard, to acknowledge to the described store.
+type acknowledgementFunc func(*nodepb.DescribeFeedResponse) map[uint32]uint64
+
+// poll sends every store its acknowledgements, and replaces all descriptions at once so that they are
 // comparable. It returns the cluster's shard count, or why no store reported one.
-func (s *Stores) poll(ctx context.Context, archived map[uint32]uint64) (shardCount uint32, err error) {
+func (s *Stores) poll(ctx context.Context, computeAcknowledgements acknowledgementFunc) (shardCount uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	stores := s.listStores()
 	descriptions, errs := make([]*nodepb.DescribeFeedResponse, len(stores)), make([]error, len(stores))
 	var calls sync.WaitGroup
 	for index, store := range stores {
-		calls.Go(func() { descriptions[index], errs[index] = s.pollStore(ctx, store, archived) })
+		calls.Go(func() { descriptions[index], errs[index] = s.pollStore(ctx, store, computeAcknowledgements) })
 	}
 	calls.Wait()
 
@@ -138,7 +141,7 @@ func (s *Stores) poll(ctx context.Context, archived map[uint32]uint64) (shardCou
 	return shardCount, nil
 }
 
-func (s *Stores) pollStore(ctx context.Context, store *Store, archived map[uint32]uint64) (*nodepb.DescribeFeedResponse, error) {
+func (s *Stores) pollStore(ctx context.Context, store *Store, computeAcknowledgements acknowledgementFunc) (*nodepb.DescribeFeedResponse, error) {
 	description, err := store.feed.DescribeFeed(ctx, &nodepb.DescribeFeedRequest{})
 	if err != nil {
 		return nil, fmt.Errorf("store=%s: %w", store.Name, err)
@@ -146,7 +149,7 @@ func (s *Stores) pollStore(ctx context.Context, store *Store, archived map[uint3
 	if expected := s.credentials.Identity().ClusterID; description.GetClusterId() != expected {
 		return nil, fmt.Errorf("store=%s has cluster_id=%q, expected %q", store.Name, description.GetClusterId(), expected)
 	}
-	if len(archived) > 0 {
+	if archived := computeAcknowledgements(description); len(archived) > 0 {
 		// Acknowledgements are cumulative, so the next poll repeats a failed one.
 		_, _ = store.feed.AcknowledgeArchive(ctx, &nodepb.AcknowledgeArchiveRequest{Sequences: archived})
 	}

@@ -378,10 +378,14 @@ type ShardState struct {
 	// The epochs after the first.
 	Epochs []*Epoch `protobuf:"bytes,12,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// An epoch that an operator has opened and whose first image has not arrived.
-	PendingEpoch  *Epoch           `protobuf:"bytes,13,opt,name=pending_epoch,json=pendingEpoch,proto3" json:"pending_epoch,omitempty"`
-	Flags         *CommitTimeFlags `protobuf:"bytes,14,opt,name=flags,proto3" json:"flags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingEpoch *Epoch           `protobuf:"bytes,13,opt,name=pending_epoch,json=pendingEpoch,proto3" json:"pending_epoch,omitempty"`
+	Flags        *CommitTimeFlags `protobuf:"bytes,14,opt,name=flags,proto3" json:"flags,omitempty"`
+	// Set from a store's contradiction of the head until a store extends it or an epoch starts.
+	HeadForked bool `protobuf:"varint,15,opt,name=head_forked,json=headForked,proto3" json:"head_forked,omitempty"`
+	// The first sequence of a gap whose entries, as a store has them, do not connect its two ends. Zero if none.
+	ForkedGapSequence uint64 `protobuf:"varint,16,opt,name=forked_gap_sequence,json=forkedGapSequence,proto3" json:"forked_gap_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -510,6 +514,20 @@ func (x *ShardState) GetFlags() *CommitTimeFlags {
 		return x.Flags
 	}
 	return nil
+}
+
+func (x *ShardState) GetHeadForked() bool {
+	if x != nil {
+		return x.HeadForked
+	}
+	return false
+}
+
+func (x *ShardState) GetForkedGapSequence() uint64 {
+	if x != nil {
+		return x.ForkedGapSequence
+	}
+	return 0
 }
 
 // Extent says that the vault has every entry in (after, last]. An image alone forms an empty extent.
@@ -915,7 +933,7 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x05 \x01(\rR\tendOffset\x121\n" +
 	"\x04last\x18\x06 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x19\n" +
-	"\bimage_id\x18\a \x01(\x06R\aimageId\"\xd9\x05\n" +
+	"\bimage_id\x18\a \x01(\x06R\aimageId\"\xaa\x06\n" +
 	"\n" +
 	"ShardState\x12\x1d\n" +
 	"\n" +
@@ -936,7 +954,10 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x11clock_unconfirmed\x18\v \x01(\bR\x10clockUnconfirmed\x128\n" +
 	"\x06epochs\x18\f \x03(\v2 .tessaly.vault.internal.v1.EpochR\x06epochs\x12E\n" +
 	"\rpending_epoch\x18\r \x01(\v2 .tessaly.vault.internal.v1.EpochR\fpendingEpoch\x12@\n" +
-	"\x05flags\x18\x0e \x01(\v2*.tessaly.vault.internal.v1.CommitTimeFlagsR\x05flags\"p\n" +
+	"\x05flags\x18\x0e \x01(\v2*.tessaly.vault.internal.v1.CommitTimeFlagsR\x05flags\x12\x1f\n" +
+	"\vhead_forked\x18\x0f \x01(\bR\n" +
+	"headForked\x12.\n" +
+	"\x13forked_gap_sequence\x18\x10 \x01(\x04R\x11forkedGapSequence\"p\n" +
 	"\x06Extent\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\xb4\x01\n" +

@@ -32,11 +32,17 @@ type Cluster struct {
 	// Addresses maps store names to node addresses.
 	Addresses map[string]string
 
-	mutex          sync.Mutex
-	logs           []*historytest.Log
-	firstSequences []uint64
-	isCut          func(store, copyName string) bool
-	acknowledged   map[acknowledgement]uint64
+	mutex sync.Mutex
+	logs  []*historytest.Log
+	// truncated holds the last sequence that each replica has discarded.
+	truncated    map[replica]uint64
+	isCut        func(store, copyName string) bool
+	acknowledged map[acknowledgement]uint64
+}
+
+type replica struct {
+	store string
+	shard uint32
 }
 
 type acknowledgement struct {
@@ -46,9 +52,9 @@ type acknowledgement struct {
 
 // NewCluster returns a cluster of empty shards without stores.
 func NewCluster(shardCount uint32) *Cluster {
-	cluster := &Cluster{Addresses: map[string]string{}, acknowledged: map[acknowledgement]uint64{}}
+	cluster := &Cluster{Addresses: map[string]string{}, truncated: map[replica]uint64{}, acknowledged: map[acknowledgement]uint64{}}
 	for shard := range shardCount {
-		cluster.logs, cluster.firstSequences = append(cluster.logs, historytest.NewLog(shard)), append(cluster.firstSequences, 1)
+		cluster.logs = append(cluster.logs, historytest.NewLog(shard))
 	}
 	return cluster
 }
@@ -76,7 +82,14 @@ func (c *Cluster) UseLog(shard uint32, use func(*historytest.Log)) {
 
 // Truncate makes every store discard the entries that a shard has so far.
 func (c *Cluster) Truncate(shard uint32) {
-	c.UseLog(shard, func(log *historytest.Log) { c.firstSequences[shard] = log.GetHead().GetSequence() + 1 })
+	for name := range c.Addresses {
+		c.TruncateStore(name, shard)
+	}
+}
+
+// TruncateStore is Truncate for one store.
+func (c *Cluster) TruncateStore(name string, shard uint32) {
+	c.UseLog(shard, func(log *historytest.Log) { c.truncated[replica{name, shard}] = log.GetHead().GetSequence() })
 }
 
 // SetCut makes a store fail the calls of a vault copy while isCut says so. Nil heals.
@@ -110,6 +123,11 @@ func (s *store) serve(ctx context.Context, handle func(copyName string) error) e
 	return handle(caller.Copy)
 }
 
+// getFirstSequence requires the cluster's mutex.
+func (s *store) getFirstSequence(shard uint32) uint64 {
+	return s.cluster.truncated[replica{s.credentials.Identity().Name, shard}] + 1
+}
+
 func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest) (*nodepb.DescribeFeedResponse, error) {
 	response := &nodepb.DescribeFeedResponse{ClusterId: historytest.ClusterID, ShardCount: uint32(len(s.cluster.logs))}
 	return response, s.serve(ctx, func(string) error {
@@ -117,7 +135,7 @@ func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest)
 			response.Stores = append(response.Stores, &nodepb.FeedStore{Name: name, Zone: name, NodeAddress: address})
 		}
 		for shard, log := range s.cluster.logs {
-			response.Replicas = append(response.Replicas, &nodepb.FeedReplica{Shard: uint32(shard), FirstSequence: s.cluster.firstSequences[shard], Applied: log.GetHead()})
+			response.Replicas = append(response.Replicas, &nodepb.FeedReplica{Shard: uint32(shard), FirstSequence: s.getFirstSequence(uint32(shard)), Applied: log.GetHead()})
 		}
 		return nil
 	})
@@ -127,7 +145,7 @@ func (s *store) PullEntries(request *nodepb.PullEntriesRequest, stream grpc.Serv
 	for next := request.GetFirstSequence(); ; {
 		var entries [][]byte
 		err := s.serve(stream.Context(), func(string) error {
-			if next < s.cluster.firstSequences[request.GetShard()] {
+			if next < s.getFirstSequence(request.GetShard()) {
 				return status.Errorf(codes.OutOfRange, "sequence=%d is truncated", next)
 			}
 			entries = s.cluster.logs[request.GetShard()].Entries

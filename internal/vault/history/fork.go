@@ -1,0 +1,51 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// SetHeadForked signs whether the stores contradict the head. While they do, AddHeadImage needs a pending epoch:
+// otherwise their next truncation would admit the other history as an ordinary gap.
+func (s *Shard) SetHeadForked(ctx context.Context, isForked bool) error {
+	if s.GetState().GetHeadForked() == isForked {
+		return nil
+	}
+	s.logger.Warn("fork state changed", "head_forked", isForked, "head", s.GetHead().GetSequence())
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.HeadForked = isForked
+		return nil
+	})
+}
+
+// MarkGapForked signs that a store's entries do not connect the ends of gap, so the history after it may not
+// descend from the history before it. The mark lasts until the gap is filled or expires, or an epoch starts.
+func (s *Shard) MarkGapForked(ctx context.Context, gap Gap) error {
+	if hasForkedGap(s.GetState()) {
+		return nil
+	}
+	s.logger.Error("a store contradicts a gap", "first_sequence", gap.After.GetSequence()+1, "last_sequence", gap.Last.GetSequence())
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.ForkedGapSequence = gap.After.GetSequence() + 1
+		return nil
+	})
+}
+
+// CheckFork returns ErrFork while the state has a mark of SetHeadForked or MarkGapForked.
+func (s *Shard) CheckFork() error {
+	switch state := s.GetState(); {
+	case state.GetHeadForked():
+		return fmt.Errorf("%w: a store contradicts the entries through sequence=%d", ErrFork, getHead(state).GetSequence())
+	case hasForkedGap(state):
+		return fmt.Errorf("%w: a store's entries do not connect the ends of the gap at first_sequence=%d", ErrFork, state.GetForkedGapSequence())
+	default:
+		return nil
+	}
+}
+
+func hasForkedGap(state *vaultpb.ShardState) bool {
+	return slices.ContainsFunc(listGaps(state), func(gap Gap) bool { return gap.After.GetSequence()+1 == state.GetForkedGapSequence() })
+}

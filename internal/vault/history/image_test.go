@@ -1,0 +1,77 @@
+package history_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
+)
+
+// forgedRows is a state that no generated entry leads to.
+var forgedRows = []*logentry.Row{{Key: logentry.NameKey(logentry.KindAccount, "forged"), Value: []byte("x")}}
+
+func TestImportCannotReplaceAKnownState(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(20)
+	for _, position := range []*logentry.Position{f.log.Positions[10], f.log.GetHead()} {
+		storeErr := f.shard.AddHeadImage(t.Context(), position, yieldOnce(forgedRows))
+		peerErr := f.shard.AddImage(t.Context(), position, yieldOnce(forgedRows))
+		f.requireState(position.GetSequence())
+		require.Error(t, storeErr)
+		require.Error(t, peerErr)
+	}
+}
+
+func TestBackfillSupersedesAForgedImageAndTheImagesBuiltOnIt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(20)
+	f.generate(20)
+	require.NoError(t, f.shard.AddHeadImage(t.Context(), f.log.GetHead(), yieldOnce(forgedRows)))
+	f.write(5)
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	f.backfill(f.shard.ListGaps()[0])
+	f.requireState(40)
+	f.requireState(45)
+
+	// The index still has the rows of the discarded image of this sequence.
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	f.requireState(45)
+	f.requireIntact()
+}
+
+func TestRowsOfAnIncompleteImageAreNeverRead(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(20)
+	entries := f.generate(20)
+	require.Error(t, f.shard.AddHeadImage(t.Context(), f.log.GetHead(), func(yield func([]*logentry.Row, error) bool) {
+		_ = yield(forgedRows, nil) && yield(nil, errors.New("the stream failed"))
+	}))
+	require.NoError(t, f.shard.Append(t.Context(), entries))
+	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	f.requireState(40)
+	require.Empty(t, collect(t, f.shard.ScanKeyHistory(t.Context(), forgedRows[0].GetKey())))
+}
+
+// A rebuilt cluster would ignore its prefix revocations if an image lacked KindPrefixLengths.
+func TestImagesKeepEveryRowThatDecidesValidity(t *testing.T) {
+	f := newFixture(t, 1)
+	entry := new(logentry.Entry)
+	for _, kind := range []logentry.Kind{
+		logentry.KindWatermark, logentry.KindPrefixRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation,
+		logentry.KindTokenRevocation, logentry.KindTokenMarker, logentry.KindDeletedAccount, logentry.KindPrefixLengths,
+	} {
+		entry.Mutations = append(entry.Mutations, &logentry.Mutation{Key: logentry.SingletonKey(kind), Value: []byte("row")})
+	}
+	f.log.Add(entry)
+	f.skip(1)
+	f.write(1)
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	f.reopen("/data")
+	f.requireState(2)
+	f.requireState(3)
+	require.Contains(t, historytest.ReadState(t, f.shard, 3), string(logentry.SingletonKey(logentry.KindPrefixLengths)))
+}
