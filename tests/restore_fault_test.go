@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"crypto/rand"
 	"fmt"
 	"testing"
 	"time"
@@ -94,18 +93,18 @@ func TestRestoreAcrossGapKeepsRevocationInIt(t *testing.T) {
 }
 
 // truncateLogs writes to a cluster of one shard until every store has discarded the entries so far.
-func (c *restoreCluster) truncateLogs() {
+func (c *restoreCluster) truncateLogs() { c.truncateLogsOf(c.listGateways()...) }
+
+func (c *restoreCluster) truncateLogsOf(stores ...string) {
 	const account = "filler"
 	c.commitWrite(client.CreateAccount{Name: account})
 	var lastIndex uint64
-	for _, name := range c.listGateways() {
+	for _, name := range stores {
 		lastIndex = max(lastIndex, c.getReplica(name, account).GetCommitIndex())
 	}
-	for _, name := range c.listGateways() {
+	for _, name := range stores {
 		c.waitUntil(func() error {
-			document := make([]byte, 200<<10)
-			_, _ = rand.Read(document)
-			c.commitWrite(client.UpdateAccount{Name: account, Document: &document})
+			c.commitWrite(client.UpdateAccount{Name: account, Document: new(generateDocument(200 << 10))})
 			if first := c.getReplica(name, account).GetFirstIndex(); first <= lastIndex {
 				return fmt.Errorf("store=%s: first_index=%d, expected more than %d", name, first, lastIndex)
 			}

@@ -1,0 +1,195 @@
+package tests
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/vault"
+)
+
+// segmentDamages lists the ways to damage a segment file.
+var segmentDamages = []func(t *testing.T, path string){changeByte, removeSegment, truncateTail}
+
+func changeByte(t *testing.T, path string) {
+	replaceContent(t, path, func(content []byte) []byte {
+		content[len(content)/2] ^= 1
+		return content
+	})
+}
+
+func removeSegment(t *testing.T, path string) { require.NoError(t, os.Remove(path)) }
+
+func truncateTail(t *testing.T, path string) {
+	replaceContent(t, path, func(content []byte) []byte { return content[:len(content)-1] })
+}
+
+// replaceContent removes the file first, because the vault makes its objects read-only.
+func replaceContent(t *testing.T, path string, change func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.WriteFile(path, change(content), 0o400))
+}
+
+// sealedPeriod is a range of sequences that every copy holds in segments of their own.
+type sealedPeriod struct {
+	firstSequence, lastSequence uint64
+	// document is the version that the period's write gave versionedAccount.
+	document string
+	write    client.WriteResult
+	// segmentPaths is keyed by vault node.
+	segmentPaths map[string][]string
+}
+
+// prepareSealedPeriods starts a cluster of one shard, and returns with the vault stopped. Each period with an odd
+// index is meant for one of segmentDamages, and the last one is the tail of the history. No store has the first
+// entry of any period.
+func prepareSealedPeriods(t *testing.T) (*restoreCluster, []sealedPeriod) {
+	c := startRestoreCluster(t, devcluster.Options{ShardCount: 1, ConfigOverrides: buildShortLogOverrides()})
+	c.commitWrite(client.CreateAccount{Name: versionedAccount})
+	periods := make([]sealedPeriod, 2*len(segmentDamages))
+	var lastSequence uint64
+	var knownPaths []string
+	for index := range periods {
+		period := &periods[index]
+		c.startVaultNodes(c.listVaultNodes()...)
+		period.document = fmt.Sprint("period ", index)
+		period.write = c.writeVersion(period.document)
+		if index == len(periods)-1 {
+			c.truncateLogs()
+		}
+		c.waitForCompleteHistory(period.write.CommitTime)
+		period.firstSequence, period.lastSequence = lastSequence+1, c.stopVaultAtOneSequence()
+		lastSequence, period.segmentPaths = period.lastSequence, map[string][]string{}
+		for _, node := range c.ListNodes(devcluster.RoleVault) {
+			paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "objects", "shard-0000", "segments", "*", "*"))
+			require.NoError(t, err)
+			period.segmentPaths[node.Name] = slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(knownPaths, path) })
+			require.NotEmpty(t, period.segmentPaths[node.Name])
+			knownPaths = append(knownPaths, period.segmentPaths[node.Name]...)
+		}
+	}
+	return c, periods
+}
+
+// stopVaultAtOneSequence cuts the vault off until its copies have the same last entry, and stops it, which seals
+// the open segments. It returns that entry's sequence.
+func (c *restoreCluster) stopVaultAtOneSequence() (sequence uint64) {
+	require.NoError(c.t, c.Isolate("vault"))
+	c.waitUntil(func() error {
+		require.NoError(c.t, c.StopNodes(c.listVaultNodes()...))
+		var heads []uint64
+		for _, name := range c.listVaultNodes() {
+			heads = append(heads, c.verifyOffline(exitSuccess, name).Heads[0].Sequence)
+		}
+		if sequence = slices.Max(heads); sequence == slices.Min(heads) {
+			return nil
+		}
+		c.startVaultNodes(c.listVaultNodes()...)
+		c.waitForCopies(func(status copyReport) error {
+			return checkCount("archived_sequence", int(min(status.Shards[0].ArchivedSequence, sequence)), int(sequence))
+		})
+		return fmt.Errorf("heads=%v, expected equal ones", heads)
+	})
+	require.NoError(c.t, c.Heal())
+	return sequence
+}
+
+func (c *restoreCluster) verifyOffline(expectedExitCode int, name string) copyReport {
+	c.t.Helper()
+	return c.runVaultCommand(expectedExitCode, "verify", "--offline", "--config", vault.Directory(c.Directory()).NodeConfigFile(name))[0]
+}
+
+// damageCopy applies each of segmentDamages to its period, and requires that exactly the damaged segments are
+// detected, offline and by the node. It leaves the node running.
+func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) {
+	var expectedNames []string
+	for index, damage := range segmentDamages {
+		for _, path := range periods[2*index+1].segmentPaths[name] {
+			damage(c.t, path)
+			expectedNames = append(expectedNames, path[strings.Index(path, "shard-0000"):])
+		}
+	}
+	requireDamage := func(expectedNames []string, report copyReport) {
+		var actualNames []string
+		for _, damage := range report.Damage {
+			actualNames = append(actualNames, damage.Object)
+		}
+		require.ElementsMatch(c.t, expectedNames, actualNames, "node=%s", name)
+	}
+	requireDamage(expectedNames, c.verifyOffline(exitFailure, name))
+	c.startVaultNodes(name)
+	// A node reads its newest segment when it starts, and a verification lists only damage that is not yet recorded.
+	log, err := os.ReadFile(c.getNode(name).LogFile)
+	require.NoError(c.t, err)
+	newest := len(expectedNames) - 1
+	require.Contains(c.t, string(log), `msg="damaged object" shard=0 object=`+expectedNames[newest])
+	requireDamage(expectedNames[:newest], c.runVaultCommand(exitFailure, "verify", "--copy", c.getNode(name).Zone)[0])
+}
+
+func TestDamageOfOneCopyIsRepairedFromTheOthers(t *testing.T) {
+	c, periods := prepareSealedPeriods(t)
+	c.damageCopy("vault-a", periods)
+	c.startVaultNodes("vault-b", "vault-c")
+	c.waitForCompleteHistory(c.writeVersion("latest").CommitTime)
+	c.runVaultCommand(exitSuccess, "verify")
+
+	require.NoError(t, c.KillNodes("vault-b", "vault-c"))
+	for index := range segmentDamages {
+		period := periods[2*index+1]
+		c.requireRestoredVersion(period.write.CommitTime, period.document)
+	}
+}
+
+func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
+	c, periods := prepareSealedPeriods(t)
+	// Each node records all of its damage alone. Otherwise another copy's index could supply the end of a period, and
+	// the correct gap would depend on timing.
+	require.NoError(t, c.Isolate("vault"))
+	for _, name := range c.listVaultNodes() {
+		c.damageCopy(name, periods)
+		require.NoError(t, c.StopNodes(name))
+	}
+	require.NoError(t, c.Heal())
+	c.startVaultNodes(c.listVaultNodes()...)
+	tail := periods[len(periods)-1]
+	var expectedRanges [][2]uint64
+	for index := range segmentDamages {
+		expectedRanges = append(expectedRanges, [2]uint64{periods[2*index+1].firstSequence, periods[2*index+1].lastSequence})
+	}
+	c.waitForCopies(func(status copyReport) error {
+		var actualRanges [][2]uint64
+		for _, gap := range status.Gaps {
+			if !gap.Permanent {
+				return fmt.Errorf("gap=%+v, expected only permanent ones", gap)
+			} else if gap.Reason == "entries_missing" && (gap.FirstSequence <= tail.firstSequence || gap.LastSequence > tail.lastSequence) {
+				actualRanges = append(actualRanges, [2]uint64{gap.FirstSequence, gap.LastSequence})
+			}
+		}
+		// If the tail has several segments, the newest is a gap of its own, which the stores may be able to fill.
+		if last := len(actualRanges) - 1; last >= 0 && len(tail.segmentPaths["vault-"+strings.TrimPrefix(status.Copy, "zone-")]) > 1 && actualRanges[last][1] >= tail.write.Revision {
+			actualRanges[last][1] = max(actualRanges[last][1], tail.lastSequence)
+		}
+		if !slices.Equal(actualRanges, expectedRanges) {
+			return fmt.Errorf("missing sequences=%v, expected %v", actualRanges, expectedRanges)
+		}
+		// The entries after a gap apply to no known state, until the copy has taken an image from a store.
+		return checkCount("restorable_interval_count", len(status.RestorableIntervals), 2)
+	})
+
+	for index := range segmentDamages {
+		c.requireRefusedTime(formatTime(periods[2*index+1].write.CommitTime))
+	}
+	latest := c.writeVersion("latest")
+	c.waitForArchive(latest.CommitTime)
+	c.requireRestoredVersion(periods[0].write.CommitTime, periods[0].document)
+	c.requireRestoredVersion(latest.CommitTime, "latest")
+}
