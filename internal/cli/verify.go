@@ -77,6 +77,7 @@ Faults: ` + strings.Join(fault.ListNames(), ", ") + `.
 	flags.Uint64Var(&settings.options.Seed, "seed", 0, "selects the faults and each client's requests (default random)")
 	flags.StringSliceVar(&settings.faults, "faults", []string{"default"}, "comma-separated `list` of faults, or default, all or none")
 	flags.IntVar(&settings.nodesPerZone, "nodes-per-zone", 1, "stores in each zone of the local cluster")
+	flags.DurationVar(&settings.options.WaitTimeout, "recovery-timeout", verify.DefaultWaitTimeout, "limit of each wait for the cluster to serve or recover")
 	flags.StringVar(&settings.historyPath, "history", "", "save the history in this `file`")
 	flags.StringVar(&settings.options.Prefix, "prefix", "", "an unused `prefix` for all accounts; recorders that share it race on them")
 	flags.BoolVar(&settings.isRecordOnly, "record-only", false, "save the history without checking it, for 'verify history'")
@@ -94,6 +95,8 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 	switch {
 	case s.options.Duration <= 0 || s.options.Duration > maxVerifyDuration:
 		return newUsageError("--duration=%s, expected more than 0 and at most %s", s.options.Duration, maxVerifyDuration)
+	case s.options.WaitTimeout <= 0:
+		return newUsageError("--recovery-timeout=%s, expected a positive duration", s.options.WaitTimeout)
 	case s.nodesPerZone < 1:
 		return newUsageError("--nodes-per-zone=%d, expected 1 or more", s.nodesPerZone)
 	case s.options.Prefix != "" && !strings.HasSuffix(s.options.Prefix, "/"):

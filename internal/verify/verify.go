@@ -6,6 +6,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,6 +22,8 @@ import (
 )
 
 const (
+	// DefaultWaitTimeout tells a stall from a busy machine. It is not a promise about speed.
+	DefaultWaitTimeout = 2 * time.Minute
 	// connectTimeout limits the wait for a cluster to serve before the load starts.
 	connectTimeout   = 30 * time.Second
 	recorderIDLength = 6
@@ -36,6 +39,8 @@ type Options struct {
 	// Cluster, unless nil, is the local cluster behind Target. Faults names the faults to inject into it.
 	Cluster *devcluster.Cluster
 	Faults  []string
+	// WaitTimeout limits each wait for availability or recovery. Zero selects DefaultWaitTimeout.
+	WaitTimeout time.Duration
 	// Progress receives a line for each step and each fault.
 	Progress io.Writer
 }
@@ -44,9 +49,8 @@ type Options struct {
 // An error means that the run could not be carried out; the history so far is then returned with it, if there is one.
 func Record(ctx context.Context, options Options) (recorded *history.History, err error) {
 	recorder, recorderID := history.NewRecorder(), strings.ToLower(rand.Text()[:recorderIDLength])
-	if options.Prefix == "" {
-		options.Prefix = "verify/" + recorderID + "/"
-	}
+	options.Prefix = cmp.Or(options.Prefix, "verify/"+recorderID+"/")
+	options.WaitTimeout = cmp.Or(options.WaitTimeout, DefaultWaitTimeout)
 	load, err := workload.New(workload.Options{Target: options.Target, Seed: options.Seed, Prefix: options.Prefix, RecorderID: recorderID}, recorder)
 	if err != nil {
 		return nil, err
@@ -59,7 +63,7 @@ func Record(ctx context.Context, options Options) (recorded *history.History, er
 	}
 	current := &run{Options: options, recorder: recorder, load: load, injector: fault.NewInjector(fault.Options{
 		Cluster: options.Cluster, Recorder: recorder, Seed: options.Seed, Names: options.Faults,
-		WaitUntilServing: load.WaitUntilServing, Progress: options.Progress,
+		WaitUntilServing: load.WaitUntilServing, WaitTimeout: options.WaitTimeout, Progress: options.Progress,
 	})}
 	if err = current.sendLoad(ctx); err == nil {
 		err = current.finish(ctx)
@@ -91,7 +95,7 @@ func (r *run) sendLoad(ctx context.Context) error {
 	if close(stop); err != nil {
 		cancel()
 	}
-	defer time.AfterFunc(fault.WaitTimeout, cancel).Stop()
+	defer time.AfterFunc(r.WaitTimeout, cancel).Stop()
 	<-stopped
 	return err
 }
@@ -111,7 +115,7 @@ func (r *run) finish(ctx context.Context) error {
 	for _, step := range steps {
 		event := &history.Event{Kind: history.AwaitRecovery, Start: r.recorder.Now()}
 		// Reading every record takes time in proportion to the load.
-		stepCtx, cancel := context.WithTimeout(ctx, fault.WaitTimeout+r.Duration)
+		stepCtx, cancel := context.WithTimeout(ctx, r.WaitTimeout+r.Duration)
 		err := step(stepCtx)
 		cancel()
 		if r.recorder.AddResult(event, err); err != nil {

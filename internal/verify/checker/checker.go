@@ -17,6 +17,7 @@ const (
 	Linearizability   = "linearizability"
 	Revocation        = "revocation"
 	FalseInvalid      = "false_invalid"
+	Expiry            = "expiry"
 	Idempotence       = "idempotence"
 	Staleness         = "staleness"
 	MinorityRefusal   = "minority_refusal"
@@ -77,6 +78,7 @@ func CheckHistory(recorded *history.History) []Result {
 		{Linearizability, checkLinearizability},
 		{Revocation, checkRevocation},
 		{FalseInvalid, checkFalseInvalid},
+		{Expiry, checkExpiry},
 		{Idempotence, checkIdempotence},
 		{Staleness, checkStaleness},
 		{MinorityRefusal, checkMinorityRefusal},

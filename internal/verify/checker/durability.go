@@ -20,20 +20,24 @@ func checkDurability(x *index, result *Result) {
 	}
 }
 
-// checkStaleness is checkDurability for reads with allow_stale. The bound assumes synchronized clocks, so
-// it is extended by the size of a clock step until commit times have passed the step.
+// checkStaleness is checkDurability for reads with allow_stale. The bound assumes synchronized clocks.
 func checkStaleness(x *index, result *Result) {
 	for _, account := range x.partitions {
 		for _, read := range account.staleReads {
-			bound := staleReadBound
-			for _, fault := range x.byKind[history.InjectFault] {
-				if step := fault.Fault.ClockOffset.Abs(); fault.Start <= read.End && read.Start <= fault.End.Add(step+staleReadBound) {
-					bound += step
-				}
-			}
-			checkRecordRead(account, read, read.Start.Add(-bound), result)
+			checkRecordRead(account, read, read.Start.Add(-staleReadBound-x.sumClockSteps(read)), result)
 		}
 	}
+}
+
+// sumClockSteps returns how far injected steps may have moved a clock during an event. A step counts until
+// commit times, which never go back, have passed it.
+func (x *index) sumClockSteps(event *history.Event) (sum time.Duration) {
+	for _, fault := range x.byKind[history.InjectFault] {
+		if step := fault.Fault.ClockOffset.Abs(); fault.Start <= event.End && event.Start <= fault.End.Add(step+staleReadBound) {
+			sum += step
+		}
+	}
+	return sum
 }
 
 // checkRecordRead requires that read returns a version that could be current at some time after notBefore.

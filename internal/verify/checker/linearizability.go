@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/internal/verify/history"
-	"github.com/tessaly/registry/internal/verify/model"
 )
 
 const (
@@ -22,17 +21,8 @@ const (
 	maxExcerptWrites = 12
 )
 
-var accountModel = porcupine.Model{
-	Init: func() any { return model.State{} },
-	Step: func(state, input, _ any) (bool, any) {
-		next, isAllowed := state.(model.State).Step(input.(*history.Event))
-		return isAllowed, next
-	},
-	Equal: func(a, b any) bool { return a.(model.State).Equal(b.(model.State)) },
-}
-
 // checkLinearizability searches, for each account, for an order of its operations that the model allows and
-// that respects real time. A restore is not atomic, so checkRestoreResult covers the accounts that had one.
+// that respects real time and commit times. A restore is not atomic, so checkRestoreResult covers the accounts that had one.
 func checkLinearizability(x *index, result *Result) {
 	verdicts := make([]porcupine.CheckResult, len(x.partitions))
 	var searches errgroup.Group
@@ -60,14 +50,6 @@ func checkLinearizability(x *index, result *Result) {
 		default:
 		}
 	}
-}
-
-func searchOrder(writes, reads []*history.Event, timeout time.Duration) porcupine.CheckResult {
-	operations := make([]porcupine.Operation, 0, len(writes)+len(reads))
-	for _, event := range slices.Concat(writes, reads) {
-		operations = append(operations, porcupine.Operation{Input: event, Call: int64(event.Start), Return: int64(getLatestEffect(event))})
-	}
-	return porcupine.CheckOperationsTimeout(accountModel, operations, timeout)
 }
 
 // reduceExcerpt returns the reads that the contradiction needs, and the latest writes before it.

@@ -1,7 +1,7 @@
 package checker
 
 import (
-	"slices"
+	"encoding/json"
 
 	"github.com/tessaly/registry/internal/verify/history"
 	"github.com/tessaly/registry/internal/verify/model"
@@ -42,11 +42,11 @@ func checkRestoreResult(x *index, result *Result) {
 				result.ObservationCount++
 			}
 			if !replay.step(event) {
-				format, args := "account=%s: the model does not allow the last outcome", []any{account.name}
+				expected := []byte("the opposite outcome")
 				if event.Kind.IsRead() {
-					format, args = "account=%s: expected %+v", append(args, replay.state.Predict(event.Kind, event.Request.TokenID))
+					expected, _ = json.Marshal(replay.state.Predict(event.Kind, event.Request.TokenID)) // No field can fail to encode.
 				}
-				result.addViolation(append(changes, event), format, args...)
+				result.addViolation(append(changes, event), "account=%s: expected %s for the last operation", account.name, expected)
 				break
 			}
 			if !event.Kind.IsRead() && event.Outcome == history.OK {
@@ -85,10 +85,11 @@ func (r *restoreReplay) step(event *history.Event) (isAllowed bool) {
 func (r *restoreReplay) applyJob(job *history.Event) {
 	r.job, r.stateBeforeJob = job, r.state
 	var target model.State
-	if index := slices.IndexFunc(r.versions, func(candidate version) bool { return candidate.commitTime > job.Request.TargetTime }); index < 0 && len(r.versions) > 0 {
-		target = r.versions[len(r.versions)-1].state
-	} else if index > 0 {
-		target = r.versions[index-1].state
+	for _, candidate := range r.versions {
+		if candidate.commitTime > job.Request.TargetTime {
+			break
+		}
+		target = candidate.state
 	}
 	if len(r.fencedWrites) > 0 && !r.state.HasSameAccount(target) {
 		return // A conflict leaves the whole account as it is.

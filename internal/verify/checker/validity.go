@@ -7,8 +7,12 @@ import (
 	"github.com/tessaly/registry/internal/verify/history"
 )
 
-// leaseBound is the documented default of lease.duration plus lease.margin.
-const leaseBound = time.Second
+const (
+	// leaseBound is the documented default of lease.duration plus lease.margin.
+	leaseBound = time.Second
+	// clockSkewBound is the documented limit on the difference between two machines' clocks.
+	clockSkewBound = 100 * time.Millisecond
+)
 
 // checkRevocation requires that no token is reported valid once a revocation of it was acknowledged, or was
 // revealed by an answer. It makes no exception for restores.
@@ -93,6 +97,18 @@ func canInvalidate(change, issue *history.Event) bool {
 		return change.Request.TokenID == issue.Request.NewTokenID
 	default:
 		return true
+	}
+}
+
+// checkExpiry requires that a token is valid before its expiry and expired after it, within the clocks' error.
+func checkExpiry(x *index, result *Result) {
+	for _, check := range x.selectEvents(history.CheckExpiry, history.OK) {
+		switch tolerance := clockSkewBound + x.sumClockSteps(check); {
+		case check.End.Add(tolerance) < check.Request.ExpireTime:
+			result.expect(check.Result.State == history.StateActive, "a token was reported invalid before its expiry", check)
+		case check.Start.Add(-tolerance) > check.Request.ExpireTime:
+			result.expect(check.Result.State == history.StateExpired, "a token was not reported expired after its expiry", check)
+		}
 	}
 }
 

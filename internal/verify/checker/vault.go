@@ -20,9 +20,7 @@ func checkVaultCompleteness(x *index, result *Result) {
 	}
 	var writes []*history.Event
 	for _, account := range x.partitions {
-		committed := filterEvents(account.writes, func(write *history.Event) bool {
-			return write.Outcome == history.OK && write.Kind != history.RevokePrefix // Its commit time is not of one shard.
-		})
+		committed := filterEvents(account.writes, hasCommitTime)
 		checkCommitOrder(committed, result)
 		writes = append(writes, committed...)
 	}

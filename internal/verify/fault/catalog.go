@@ -21,7 +21,9 @@ const (
 
 const (
 	fullDisk = "full-disk"
-	drain    = "drain"
+	// drain and rejoin need a second store in the zone.
+	drain  = "drain"
+	rejoin = "rejoin"
 	// olderMajority needs a shard's three voters to be the cluster's only stores.
 	olderMajority = "older-majority"
 )
@@ -65,6 +67,7 @@ var definitions = []definition{
 	{name: "older-disk", class: classStateful, inject: (*Injector).rollBackDisk},
 	{name: "vault-empty-disk", class: classStateful, inject: (*Injector).eraseVaultDisk},
 	{name: drain, class: classStateful, inject: (*Injector).drainStore},
+	{name: rejoin, class: classStateful, inject: (*Injector).removeNode},
 	{name: olderMajority, class: classExclusive, inject: (*Injector).rollBackMajority},
 	{name: fullDisk, class: classExclusive, inject: (*Injector).fillDisk},
 }
@@ -84,19 +87,19 @@ func ListNames() (names []string) {
 // ParseNames expands a list of faults for a cluster with nodesPerZone stores in each zone. "default" is every
 // fault that suits the cluster and needs no privilege, "all" adds full-disk, and "none" is no fault.
 func ParseNames(list []string, nodesPerZone int) (names []string, err error) {
-	unsuitable := drain
+	unsuitable := []string{drain, rejoin}
 	if nodesPerZone > 1 {
-		unsuitable = olderMajority
+		unsuitable = []string{olderMajority}
 	}
 	for _, name := range list {
 		switch {
 		case name == "none":
 		case name == "default" || name == "all":
 			names = append(names, slices.DeleteFunc(ListNames(), func(candidate string) bool {
-				return candidate == unsuitable || candidate == fullDisk && name == "default"
+				return slices.Contains(unsuitable, candidate) || candidate == fullDisk && name == "default"
 			})...)
-		case name == unsuitable:
-			return nil, fmt.Errorf("fault=%s does not suit nodes_per_zone=%d: %s needs 1, and %s 2 or more", name, nodesPerZone, olderMajority, drain)
+		case slices.Contains(unsuitable, name):
+			return nil, fmt.Errorf("fault=%s does not suit nodes_per_zone=%d: %s needs 1, and %s and %s need more", name, nodesPerZone, olderMajority, drain, rejoin)
 		case slices.Contains(ListNames(), name):
 			names = append(names, name)
 		default:

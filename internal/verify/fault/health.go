@@ -25,9 +25,9 @@ const (
 // logMarkers are texts that no node's log may contain.
 var logMarkers = []string{"WARNING: DATA RACE", "panic: ", "fatal error: ", "tsr_"}
 
-// pollUntilSuccess repeats attempt until it succeeds, ctx ends or WaitTimeout has passed, and returns its last error.
+// pollUntilSuccess repeats attempt until it succeeds, ctx ends or controlTimeout has passed, and returns its last error.
 func pollUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
-	for deadline := time.Now().Add(WaitTimeout); ; sleep(ctx, pollInterval) {
+	for deadline := time.Now().Add(controlTimeout); ; sleep(ctx, pollInterval) {
 		// The attempt outlives ctx, so that the last error describes the cluster and not the deadline.
 		attemptCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		err := attempt(attemptCtx)

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// WaitTimeout limits each wait for availability or recovery. It tells a stall from a busy machine.
-	WaitTimeout = 2 * time.Minute
+	// controlTimeout limits the retries of a call that injects or removes a fault.
+	controlTimeout = 2 * time.Minute
 
 	minimumHold = 200 * time.Millisecond
 	maximumHold = 4 * time.Second
@@ -39,6 +39,8 @@ type Options struct {
 	Seed     uint64
 	// Names selects the faults; see ParseNames.
 	Names []string
+	// WaitTimeout limits each wait for availability or recovery.
+	WaitTimeout time.Duration
 	// WaitUntilServing returns once every gateway but the excluded ones commits writes and answers checks.
 	WaitUntilServing func(ctx context.Context, excluded []string) error
 	Progress         io.Writer
@@ -191,9 +193,7 @@ func (i *Injector) removeFaults(ctx context.Context, injections []*injection) (e
 	}
 	for _, injected := range slices.Backward(injections) {
 		if injected.undo != nil {
-			undoCtx, cancel := context.WithTimeout(ctx, WaitTimeout)
-			err = errors.Join(err, injected.undo(undoCtx))
-			cancel()
+			err = errors.Join(err, injected.undo(ctx))
 		}
 	}
 	return err
@@ -213,7 +213,7 @@ func (i *Injector) awaitRecovery(ctx context.Context) error {
 }
 
 func (i *Injector) recordWait(ctx context.Context, kind history.Kind, wait func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, WaitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, i.WaitTimeout)
 	defer cancel()
 	event := &history.Event{Kind: kind, Start: i.Recorder.Now()}
 	err := wait(ctx)

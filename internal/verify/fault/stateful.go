@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/verify/history"
@@ -93,16 +95,37 @@ func (i *Injector) rollBackMajority(ctx context.Context, zone string, injected *
 // drainStore moves a store's replicas to the other stores of its zone, and back when the fault is removed.
 func (i *Injector) drainStore(ctx context.Context, zone string, injected *injection) error {
 	name := i.pickStore(zone, injected)
-	sendRequest := func(ctx context.Context, request *tessalyv1.DrainNodeRequest) error {
-		return pollUntilSuccess(ctx, func(ctx context.Context) error {
-			return i.callCluster(name, func(service tessalyv1.ClusterServiceClient) error {
-				_, err := service.DrainNode(ctx, request)
-				return err
-			})
-		})
-	}
 	injected.undo = func(ctx context.Context) error {
-		return sendRequest(ctx, &tessalyv1.DrainNodeRequest{Name: name, Cancel: true})
+		return changeMembership(ctx, i, name, clusterService.DrainNode, &tessalyv1.DrainNodeRequest{Name: name, Cancel: true})
 	}
-	return sendRequest(ctx, &tessalyv1.DrainNodeRequest{Name: name})
+	return changeMembership(ctx, i, name, clusterService.DrainNode, &tessalyv1.DrainNodeRequest{Name: name})
+}
+
+// removeNode drains and removes a node, which keeps running and being asked. When the fault is removed, the node
+// restarts with an empty disk and is added again.
+func (i *Injector) removeNode(ctx context.Context, zone string, injected *injection) error {
+	name, member := i.pickStore(zone, injected), i.listNodes(devcluster.RoleStore, listOtherZones(zone)[0])[0]
+	injected.undo = func(ctx context.Context) error {
+		return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.Cluster.StartNode(name),
+			changeMembership(ctx, i, member, clusterService.AddNode, &tessalyv1.AddNodeRequest{Name: name}))
+	}
+	if err := changeMembership(ctx, i, member, clusterService.DrainNode, &tessalyv1.DrainNodeRequest{Name: name}); err != nil {
+		return err
+	}
+	return changeMembership(ctx, i, member, clusterService.RemoveNode, &tessalyv1.RemoveNodeRequest{Name: name})
+}
+
+type clusterService = tessalyv1.ClusterServiceClient
+
+// changeMembership repeats a call to one node until it succeeds.
+func changeMembership[Request any](
+	ctx context.Context, i *Injector, name string,
+	method func(clusterService, context.Context, Request, ...grpc.CallOption) (*tessalyv1.ChangeMembershipResponse, error), request Request,
+) error {
+	return pollUntilSuccess(ctx, func(ctx context.Context) error {
+		return i.callCluster(name, func(service clusterService) error {
+			_, err := method(service, ctx, request)
+			return err
+		})
+	})
 }

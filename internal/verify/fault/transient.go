@@ -145,7 +145,9 @@ func (i *Injector) stepClock(ctx context.Context, zone string, injected *injecti
 	if i.hasChance(50) {
 		names = i.listNodes(devcluster.RoleStore, zone)
 	}
-	injected.ClockOffset = pick(i, clockSteps) * pick(i, []time.Duration{1, -1})
+	if injected.ClockOffset = pick(i, clockSteps); i.hasChance(50) {
+		injected.ClockOffset = -injected.ClockOffset
+	}
 	injected.Target = fmt.Sprint(strings.Join(names, ","), " by ", injected.ClockOffset)
 	return i.applySetting(ctx, names, i.Cluster.SetClockOffset, injected.ClockOffset, injected)
 }

@@ -34,8 +34,10 @@ const (
 	ListTokens Kind = "list_tokens"
 )
 
-// Restores, calls to the vault, and observations of the harness.
+// Expiry, restores, calls to the vault, and observations of the harness.
 const (
+	// CheckExpiry is a check of a token that is issued, is never changed, and expires at ExpireTime.
+	CheckExpiry Kind = "check_expiry"
 	// OpenRestore spans all attempts to open the job for Prefix and TargetTime.
 	OpenRestore Kind = "open_restore"
 	// ApplyRestore spans from the job's first approval to the status that reports it finished.
@@ -100,6 +102,7 @@ const (
 	StateAbsent         State = "absent"
 	StateDisabled       State = "disabled"
 	StateRevoked        State = "revoked"
+	StateExpired        State = "expired"
 	StateAccountDeleted State = "account_deleted"
 )
 
@@ -150,6 +153,7 @@ type Request struct {
 	HasSendTime      bool   `json:"has_send_time,omitzero"`
 	AllowStale       bool   `json:"allow_stale,omitzero"`
 	TargetTime       Time   `json:"target_time,omitzero"`
+	ExpireTime       Time   `json:"expire_time,omitzero"`
 	RangeEnd         string `json:"range_end,omitzero"`
 }
 

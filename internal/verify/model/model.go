@@ -4,6 +4,7 @@ package model
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -42,6 +43,17 @@ type State struct {
 func (s State) Equal(other State) bool {
 	return s.account == other.account && s.creationCount == other.creationCount && s.revokedThrough == other.revokedThrough &&
 		s.highestRevision == other.highestRevision && slices.Equal(s.tokens, other.tokens)
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// Hash returns the same value for equal states, within one process.
+func (s State) Hash() uint64 {
+	sum := maphash.Comparable(hashSeed, s.account)
+	for _, element := range s.tokens {
+		sum += maphash.Comparable(hashSeed, element)
+	}
+	return sum
 }
 
 // Step returns the state after an operation, and whether the operation's response is allowed in s.

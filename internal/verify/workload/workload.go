@@ -24,7 +24,7 @@ const (
 	longTimeout  = 2500 * time.Millisecond
 	// retryInterval is the mean pause between attempts.
 	retryInterval = 50 * time.Millisecond
-	// tokenLifetime exceeds every run plus every clock step, so no token expires.
+	// tokenLifetime exceeds every run plus every clock step, so only the tokens of watchExpiry expire.
 	tokenLifetime = 48 * time.Hour
 
 	readersPerGateway = 6
@@ -111,6 +111,7 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 		}
 		repeat(home, sentinelInterval, (*worker).advanceSentinels)
 	}
+	repeat(w.gateways[0], retryInterval, (*worker).watchExpiry)
 	for _, observed := range w.copies {
 		repeat(nil, statusInterval, func(sender *worker, ctx context.Context) { sender.observeCopy(ctx, observed) })
 	}
