@@ -1,0 +1,89 @@
+package tests
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/verify"
+	"github.com/tessaly/registry/internal/verify/checker"
+)
+
+func requireExercised(t *testing.T, report *verify.Report, names ...string) {
+	for _, result := range report.Checkers {
+		for _, name := range names {
+			require.False(t, result.Name == name && result.ObservationCount == 0, "checker=%s observed nothing", name)
+		}
+	}
+}
+
+// TestSeededFaults is the short fault suite. A slow machine fits fewer episodes into each run. Never change a
+// seed or a duration to make it pass.
+func TestSeededFaults(t *testing.T) {
+	t.Parallel()
+	for name, arguments := range map[string]string{
+		"processes":      "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
+		"network":        "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
+		"disks":          "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
+		"older majority": "--seed 4 --duration 3s --faults older-majority",
+		"membership":     "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			acquireClusterSlot(t)
+			var report verify.Report
+			commandRunner{t: t, ctx: t.Context()}.decodeJSON(&report, exitSuccess, append([]string{"verify"}, strings.Fields(arguments)...)...)
+			require.True(t, report.Passed)
+			require.NotEmpty(t, report.FaultCounts)
+			requireExercised(t, &report, checker.Durability, checker.Linearizability, checker.Revocation, checker.FalseInvalid,
+				checker.VaultCompleteness, checker.VaultImmutability, checker.RestoreResult, checker.Recovery)
+		})
+	}
+}
+
+func TestVerifyMergesHistoriesOfAnExistingCluster(t *testing.T) {
+	cluster, runner := startVerifiedCluster(t), commandRunner{t: t, ctx: t.Context()}
+	paths := []string{filepath.Join(t.TempDir(), "first.jsonl"), filepath.Join(t.TempDir(), "second.jsonl")}
+	outputs, errs := make([][]byte, len(paths)), make([]error, len(paths))
+	var recorders sync.WaitGroup
+	for index, path := range paths {
+		command := runner.buildCommand("verify", "--config", cluster.ClientConfigFile(), "--vault-config", cluster.VaultClientConfigFile(),
+			"--duration", "4s", "--prefix", "verify/shared/", "--record-only", "--history", path)
+		recorders.Go(func() { outputs[index], errs[index] = command.CombinedOutput() })
+	}
+	recorders.Wait()
+	for index, path := range paths {
+		require.NoError(t, errs[index], "%s", outputs[index])
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.False(t, strings.Contains(string(content), "tsr_"), "the history contains a token")
+	}
+	var report verify.Report
+	runner.decodeJSON(&report, exitSuccess, "verify", "history", paths[0], paths[1], "--clock-error", "1ms")
+	requireExercised(t, &report, checker.Linearizability, checker.Revocation, checker.RestoreResult)
+
+	// One history alone has reads of the other recorder's writes, which nothing explains.
+	runner.decodeJSON(&report, exitFailure, "verify", "history", paths[0])
+	require.Contains(t, report.ListFailedCheckers(), checker.Linearizability)
+}
+
+func TestVerifyRejectsBadArguments(t *testing.T) {
+	runner := commandRunner{t: t, ctx: t.Context()}
+	otherVersion := writeTemporaryFile(t, `{"version": 2}`)
+	for arguments, expected := range map[string]string{
+		"--faults kil":                      `fault="kil"`,
+		"--faults drain":                    "nodes_per_zone=1",
+		"--duration 0s":                     "--duration=0s",
+		"--record-only":                     "requires --history",
+		"--prefix verify":                   "trailing slash",
+		"--config absent.toml --faults all": "faults come from outside",
+		"history a.jsonl b.jsonl":           "--clock-error",
+		"history " + otherVersion:           "version=2, expected 1",
+	} {
+		_, stderr := runner.runText(exitUsage, append([]string{"verify"}, strings.Fields(arguments)...)...)
+		require.Contains(t, stderr, expected)
+	}
+}
