@@ -56,13 +56,36 @@ func parseBearerToken(authorization string) (string, bool) {
 	return credential, strings.EqualFold(scheme, "Bearer") && credential != ""
 }
 
-// Authenticate returns the principal of a gRPC call on the public listener.
+// Authenticate returns the principal of a gRPC call on the public listener, if it has any permission.
 func (g *Gateway) Authenticate(ctx context.Context) (*nodepb.Principal, error) {
 	identified, err := g.identifyGRPCCaller(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return identified.authenticate(ctx, 0)
+	principal, err := identified.authenticate(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	if !principal.GetOperator() && !registry.HasReservedScope(principal.GetScopes()) {
+		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+			"principal=%q has no reserved scope, such as %s", principal.GetName(), registry.PermissionCheck)
+	}
+	return principal, nil
+}
+
+// RecognizeAdminToken reports whether the index holds the call's token as a valid admin token. It needs no
+// proof of freshness, so the result may be stale and must grant no access.
+func (g *Gateway) RecognizeAdminToken(ctx context.Context) bool {
+	identified, err := g.identifyGRPCCaller(ctx)
+	if err != nil {
+		return false
+	}
+	attempt := new(check)
+	attempt.begin(g, nil, 0)
+	if !attempt.tryNow(identified.adminToken, new(tessalyv1.CheckResponse)) {
+		attempt.shard.readUnproven(attempt)
+	}
+	return registry.HasReservedScope(attempt.response.GetScopes())
 }
 
 // filterSendTime discards a send time from the gateway's own host, whose clock stops with the gateway's.

@@ -19,6 +19,8 @@ const (
 	// maxWaitingChecks bounds the checks of one stream whose results are not yet sent. Beyond it the
 	// gateway stops reading the stream.
 	maxWaitingChecks = 4 * maxCheckBatchSize
+	// maxResponseBytes ends a stream's message, well below the 4 MiB that gRPC clients accept by default.
+	maxResponseBytes = 1 << 20
 )
 
 type checkService struct {
@@ -188,5 +190,23 @@ func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
 	if s.isClosed {
 		return errStopping
 	}
-	return s.stream.Send(message)
+	checkIDs, results := message.GetCheckIds(), message.GetResults()
+	for count := countFittingResults(results); count < len(results); count = countFittingResults(results) {
+		if err := s.stream.Send(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs[:count], Results: results[:count]}); err != nil {
+			return err
+		}
+		checkIDs, results = checkIDs[count:], results[count:]
+	}
+	return s.stream.Send(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs, Results: results})
+}
+
+// countFittingResults returns how many results the next message holds, which is at least one.
+func countFittingResults(results []*tessalyv1.CheckResponse) int {
+	byteCount := 0
+	for index, result := range results {
+		if byteCount += result.SizeVT(); byteCount >= maxResponseBytes {
+			return index + 1
+		}
+	}
+	return len(results)
 }

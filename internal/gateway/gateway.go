@@ -106,7 +106,7 @@ func New(options Options) (*Gateway, error) {
 }
 
 // RegisterServices registers the check, registry and restore services, health and reflection.
-func (g *Gateway) RegisterServices(server *grpc.Server) {
+func (g *Gateway) RegisterServices(server reflection.GRPCServer) {
 	tessalyv1.RegisterCheckServiceServer(server, checkService{gateway: g})
 	tessalyv1.RegisterRegistryServiceServer(server, registryService{gateway: g})
 	tessalyv1.RegisterRestoreServiceServer(server, restoreService{gateway: g})

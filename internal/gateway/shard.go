@@ -215,6 +215,15 @@ func (s *shard) tryLease(now freshness.Instant, sendTime int64, query freshness.
 	return s.holder != nil && s.holder.TryLease(now, sendTime, query)
 }
 
+// readUnproven reads the query from the index, if one is loaded, however stale that is.
+func (s *shard) readUnproven(query freshness.Query) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.index != nil {
+		query.Read()
+	}
+}
+
 // submit is freshness.Holder.Submit under the shard's lock.
 func (s *shard) submit(now freshness.Instant, sendTime int64, query freshness.Query) {
 	s.mutex.Lock()

@@ -32,14 +32,24 @@ func (n *node) authorizeOperator(ctx context.Context) (pki.Identity, error) {
 	return identity, nil
 }
 
-func (s *clusterService) ListEndpoints(ctx context.Context, _ *tessalyv1.ListEndpointsRequest) (*tessalyv1.ListEndpointsResponse, error) {
-	var err error
-	if s.node.gateway != nil {
-		_, err = s.node.gateway.Authenticate(ctx)
+// recognizeCaller is transport.Guard.RecognizeCaller.
+func (n *node) recognizeCaller(ctx context.Context) bool {
+	_, err := n.credentials.IdentifyCaller(ctx)
+	return err == nil || n.gateway != nil && n.gateway.RecognizeAdminToken(ctx)
+}
+
+// authenticateCaller accepts any principal with a permission or, without a gateway, only an operator.
+func (n *node) authenticateCaller(ctx context.Context) (err error) {
+	if n.gateway != nil {
+		_, err = n.gateway.Authenticate(ctx)
 	} else {
-		_, err = s.node.authorizeOperator(ctx)
+		_, err = n.authorizeOperator(ctx)
 	}
-	if err != nil {
+	return err
+}
+
+func (s *clusterService) ListEndpoints(ctx context.Context, _ *tessalyv1.ListEndpointsRequest) (*tessalyv1.ListEndpointsResponse, error) {
+	if err := s.node.authenticateCaller(ctx); err != nil {
 		return nil, err
 	}
 	current := s.node.topology.Get()

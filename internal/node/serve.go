@@ -138,7 +138,7 @@ func (n *node) newNodeServer() *grpc.Server {
 }
 
 func (n *node) newPublicServer() *grpc.Server {
-	server := transport.NewPublicServer(n.credentials)
+	server := transport.Guard{Server: transport.NewPublicServer(n.credentials), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller}
 	tessalyv1.RegisterClusterServiceServer(server, &clusterService{node: n})
 	if n.gateway != nil {
 		n.gateway.RegisterServices(server)
@@ -148,5 +148,5 @@ func (n *node) newPublicServer() *grpc.Server {
 		n.logger.Warn("testing.fault_injection is on; do not use this configuration in production")
 		nodepb.RegisterTestingServiceServer(server, &testingService{node: n})
 	}
-	return server
+	return server.Server
 }

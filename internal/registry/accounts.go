@@ -99,7 +99,7 @@ func (e *evaluator) updateAccount(request *tessalyv1.UpdateAccountRequest) (effe
 // checkEnable lets only an operator enable an admin account, because that grants its reserved scopes
 // again. It rejects a revoked account, which no write can make usable.
 func (e *evaluator) checkEnable(name string, row *logentry.AccountRow) error {
-	if row.GetDisabled() && hasReservedScope(row.GetScopes()) {
+	if row.GetDisabled() && HasReservedScope(row.GetScopes()) {
 		if err := e.access.RequireOperator("enable an account that has a reserved scope"); err != nil {
 			return err
 		}

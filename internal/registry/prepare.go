@@ -147,7 +147,7 @@ func prepareIssueToken(request *tessalyv1.IssueTokenRequest, now time.Time) (Pre
 	if err != nil {
 		return Prepared{}, err
 	}
-	if rate := request.GetRevocationsPerMinute(); rate != 0 && !hasReservedScope(request.GetScopes()) {
+	if rate := request.GetRevocationsPerMinute(); rate != 0 && !HasReservedScope(request.GetScopes()) {
 		return Prepared{}, newArgumentError("revocations_per_minute=%d is set, but the token names no reserved scope", rate)
 	}
 	return prepareNewToken(prepared.Slot, "token_id", &request.TokenId, &request.Ttl, now)
@@ -191,4 +191,5 @@ func prepareNewToken(slot token.Slot, idField string, idText *string, ttl **dura
 	return Prepared{Slot: slot, Secret: secret, TokenID: *idText}, nil
 }
 
-func hasReservedScope(scopes []string) bool { return slices.ContainsFunc(scopes, IsReservedScope) }
+// HasReservedScope reports whether any of the scopes grants access to the registry itself.
+func HasReservedScope(scopes []string) bool { return slices.ContainsFunc(scopes, IsReservedScope) }

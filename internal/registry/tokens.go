@@ -31,7 +31,7 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 		return effect{}, err
 	}
 	row := &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences()}
-	if hasReservedScope(row.GetScopes()) {
+	if HasReservedScope(row.GetScopes()) {
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
 	}
 	e.createToken(&tokenRecord{id: id, account: name, uid: account.row.GetUid(), row: row}, request.GetDocument())
@@ -42,7 +42,7 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 func (e *evaluator) checkIssuable(name string, account *cachedAccount, tokenScopes []string) error {
 	// The token's scopes count too. Otherwise a caller could remove the account's reserved scope, rotate
 	// an admin token, and hold the new secret when an operator or a restore grants the scope again.
-	if hasReservedScope(account.row.GetScopes()) || hasReservedScope(tokenScopes) {
+	if HasReservedScope(account.row.GetScopes()) || HasReservedScope(tokenScopes) {
 		if err := e.access.RequireOperator("issue a token that names a reserved scope, or on an account that has one"); err != nil {
 			return err
 		}

@@ -24,6 +24,8 @@ const (
 	MaxMessageSize = 32 << 20
 	// MaxPublicStreams bounds the concurrent calls on one connection to the public listener.
 	MaxPublicStreams = 4096
+	// maxPublicHeaderBytes bounds the metadata of a call, which is decompressed before any authentication.
+	maxPublicHeaderBytes = 64 << 10
 
 	// Static windows turn off gRPC's bandwidth estimation, which sends a ping for most messages.
 	nodeStreamWindow   = 4 << 20
@@ -75,6 +77,7 @@ func NewPublicServer(credentials *pki.Credentials, options ...grpc.ServerOption)
 	return grpc.NewServer(slices.Concat(newServerOptions(publicStreamWindow, publicBufferSize), []grpc.ServerOption{
 		grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())),
 		grpc.MaxConcurrentStreams(MaxPublicStreams),
+		grpc.MaxHeaderListSize(maxPublicHeaderBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),
 	}, options)...)
 }

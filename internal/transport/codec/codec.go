@@ -68,12 +68,20 @@ func marshalVT(message vtMessage) (mem.BufferSlice, error) {
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	buffer := data.MaterializeToBuffer(pool)
 	defer buffer.Free()
+	if limited, isLimited := value.(*Limited); isLimited {
+		limited.Err = limited.decode(buffer.ReadOnlyData())
+		return nil
+	}
+	return decodeMessage(buffer.ReadOnlyData(), value)
+}
+
+func decodeMessage(data []byte, value any) error {
 	switch message := value.(type) {
 	case vtMessage:
 		message.Reset()
-		return message.UnmarshalVT(buffer.ReadOnlyData())
+		return message.UnmarshalVT(data)
 	case proto.Message:
-		return proto.Unmarshal(buffer.ReadOnlyData(), message)
+		return proto.Unmarshal(data, message)
 	default:
 		return fmt.Errorf("unmarshal: type=%T, expected a protobuf message", value)
 	}

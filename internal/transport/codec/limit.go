@@ -1,0 +1,71 @@
+package codec
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// maxDecodingOverheadBytes bounds the memory of a Limited message beyond its encoded size. The largest
+	// valid batch needs about 28 MB.
+	maxDecodingOverheadBytes = 32 << 20
+	// The approximate memory of a decoded nested message, and of a string or byte slice, without contents.
+	messageOverheadBytes = 256
+	stringOverheadBytes  = 24
+	// minFieldBytes is the encoded size of an empty nested message.
+	minFieldBytes = 2
+)
+
+// Limited is a target of Codec.Unmarshal for untrusted input, where two bytes can decode to a large struct.
+// A refusal is stored in Err, because gRPC would report a codec's error as INTERNAL.
+type Limited struct {
+	Message proto.Message
+	Err     error
+}
+
+func (l *Limited) decode(data []byte) error {
+	if len(data)/minFieldBytes*messageOverheadBytes > maxDecodingOverheadBytes {
+		if err := checkOverhead(l.Message.ProtoReflect().Descriptor(), data); err != nil {
+			return err
+		}
+	}
+	return decodeMessage(data, l.Message)
+}
+
+// checkOverhead fails if data is malformed or would exceed maxDecodingOverheadBytes. It decodes nothing.
+func checkOverhead(root protoreflect.MessageDescriptor, data []byte) error {
+	type remainder struct {
+		descriptor protoreflect.MessageDescriptor
+		data       []byte
+	}
+	overheadBytes := 0
+	for stack := []remainder{{root, data}}; len(stack) > 0; {
+		top := &stack[len(stack)-1]
+		if len(top.data) == 0 {
+			stack = stack[:len(stack)-1]
+			continue
+		}
+		number, wireType, size := protowire.ConsumeField(top.data)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		field, encoded := top.descriptor.Fields().ByNumber(number), top.data[:size]
+		top.data = top.data[size:]
+		switch {
+		case field == nil || wireType != protowire.BytesType:
+		case field.Message() == nil:
+			overheadBytes += stringOverheadBytes
+		default:
+			_, _, tagSize := protowire.ConsumeTag(encoded)
+			nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
+			overheadBytes, stack = overheadBytes+messageOverheadBytes, append(stack, remainder{field.Message(), nested})
+		}
+		if overheadBytes > maxDecodingOverheadBytes {
+			return fmt.Errorf("%s has too many fields: they need more than %d bytes of memory", root.Name(), maxDecodingOverheadBytes)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package tests
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+func (c *testCluster) dialWithoutCertificate(gateway string) *grpc.ClientConn {
+	trusted, err := pki.Load(pki.Files{LiveCAFile: c.Manifest().CAFile})
+	require.NoError(c.t, err)
+	connection, err := grpc.NewClient("passthrough:///"+c.getNode(gateway).GRPCAddress,
+		grpc.WithTransportCredentials(credentials.NewTLS(trusted.ClientConfig(pki.RoleNode, ""))))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func TestPublicListenerBoundsItsInput(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	ordinary := c.createAccountWithToken(ledgerAccount, "ledger:read")
+	anonymous := c.dialWithoutCertificate("a1")
+	ordinaryContext := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+ordinary.Token)
+
+	// callWithoutMessage returns the status of a call whose request never arrives.
+	callWithoutMessage := func(t *testing.T, ctx context.Context, method string) codes.Code {
+		ctx, cancel := context.WithTimeout(ctx, 10*refusalTimeout)
+		defer cancel()
+		stream, err := anonymous.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, method)
+		require.NoError(t, err)
+		err = stream.RecvMsg(new(healthpb.HealthCheckResponse))
+		require.NoError(t, ctx.Err(), "method=%s is still waiting for its request", method)
+		return status.Code(err)
+	}
+
+	t.Run("a caller is authenticated before its request is read", func(t *testing.T) {
+		for _, method := range []string{tessalyv1.RegistryService_BatchWrite_FullMethodName, tessalyv1.CheckService_CheckStream_FullMethodName} {
+			require.Equal(t, codes.Unauthenticated, callWithoutMessage(t, c.ctx, method))
+			require.Equal(t, codes.PermissionDenied, callWithoutMessage(t, ordinaryContext, method))
+		}
+	})
+	t.Run("an anonymous health check must send its request promptly", func(t *testing.T) {
+		_, err := healthpb.NewHealthClient(anonymous).Check(c.ctx, new(healthpb.HealthCheckRequest))
+		require.NoError(t, err)
+		require.Equal(t, codes.DeadlineExceeded, callWithoutMessage(t, c.ctx, healthpb.Health_Check_FullMethodName))
+		require.Equal(t, codes.DeadlineExceeded, callWithoutMessage(t, c.ctx, healthpb.Health_Watch_FullMethodName))
+	})
+	t.Run("a token without a reserved scope learns no endpoint", func(t *testing.T) {
+		_, err := tessalyv1.NewClusterServiceClient(anonymous).ListEndpoints(ordinaryContext, new(tessalyv1.ListEndpointsRequest))
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+	})
+	t.Run("large metadata is refused", func(t *testing.T) {
+		ctx := metadata.AppendToOutgoingContext(c.ctx, "padding", strings.Repeat("x", 1<<20))
+		_, err := healthpb.NewHealthClient(anonymous).Check(ctx, new(healthpb.HealthCheckRequest))
+		require.Error(t, err)
+	})
+	t.Run("a request with too many fields is not decoded", func(t *testing.T) {
+		request := &tessalyv1.BatchWriteRequest{Operations: slices.Repeat([]*tessalyv1.Operation{{}}, 1<<20)}
+		_, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).BatchWrite(c.ctx, request)
+		require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err))
+		require.ErrorContains(t, err, "too many fields")
+	})
+}
+
+// A gRPC client with default settings accepts messages of up to 4 MiB.
+func TestCheckStreamDividesLargeResponses(t *testing.T) {
+	const checkCount = 4096
+	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
+		scopes := make([]string, registry.MaxScopeCount)
+		for index := range scopes {
+			scopes[index] = fmt.Sprintf("%0*d", registry.MaxScopeLength, index)
+		}
+		issued := c.createAccountWithToken(ledgerAccount, scopes...)
+		stream, err := tessalyv1.NewCheckServiceClient(c.dialGateway("a1")).CheckStream(c.ctx, grpc.MaxCallRecvMsgSize(4<<20))
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&tessalyv1.CheckStreamRequest{
+			Tokens: slices.Repeat([]string{issued.Token}, checkCount), SendTimeUnixNanos: time.Now().UnixNano(),
+		}))
+		for answered := map[uint64]bool{}; len(answered) < checkCount; {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			require.Len(t, response.GetResults(), len(response.GetCheckIds()))
+			for index, checkID := range response.GetCheckIds() {
+				require.False(t, answered[checkID], "check_id=%d has two results", checkID)
+				require.NotEqual(t, tessalyv1.CheckResult_CHECK_RESULT_INVALID, response.GetResults()[index].GetResult())
+				answered[checkID] = true
+			}
+		}
+	})
+}
