@@ -21,6 +21,7 @@ const (
 	StateRevoked        = tessalyv1.RecordState_RECORD_STATE_REVOKED
 	StateExpired        = tessalyv1.RecordState_RECORD_STATE_EXPIRED
 	StateAccountDeleted = tessalyv1.RecordState_RECORD_STATE_ACCOUNT_DELETED
+	StateQuarantined    = tessalyv1.RecordState_RECORD_STATE_QUARANTINED
 )
 
 // Account is an account record. Listings omit Document.

@@ -70,6 +70,13 @@ type keptWrite struct {
 }
 
 func startRestoreCluster(t *testing.T, options devcluster.Options) *restoreCluster {
+	c := startIdleRestoreCluster(t, options)
+	c.startBackgroundLoad()
+	return c
+}
+
+// startIdleRestoreCluster omits the background load, which does not expect a loss of quorum.
+func startIdleRestoreCluster(t *testing.T, options devcluster.Options) *restoreCluster {
 	acquireClusterSlot(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
@@ -83,7 +90,6 @@ func startRestoreCluster(t *testing.T, options devcluster.Options) *restoreClust
 	c.liveRunner.environment = append(c.liveRunner.environment, "TESSALY_VAULT_CONFIG=")
 	c.vaultRunner.environment = []string{"TESSALY_VAULT_CONFIG=" + c.VaultClientConfigFile()}
 	c.runner.environment = append(c.runner.environment, c.vaultRunner.environment...)
-	c.startBackgroundLoad()
 	return c
 }
 

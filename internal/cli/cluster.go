@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -40,6 +41,13 @@ func newClusterCommand(app *application) *cobra.Command {
 
 // callCluster runs call with a ClusterService client for the selected profile.
 func (app *application) callCluster(call func(cluster tessalyv1.ClusterServiceClient) error) error {
+	return app.callNodes(func(connection grpc.ClientConnInterface) error {
+		return call(tessalyv1.NewClusterServiceClient(connection))
+	})
+}
+
+// callNodes runs call with a connection that fails over among the profile's endpoints, and discovers no others.
+func (app *application) callNodes(call func(connection grpc.ClientConnInterface) error) error {
 	options, err := app.loadClientOptions()
 	if err != nil {
 		return err
@@ -50,7 +58,7 @@ func (app *application) callCluster(call func(cluster tessalyv1.ClusterServiceCl
 		return withExitCode(exitUsage, err)
 	}
 	defer registryClient.Close()
-	return call(tessalyv1.NewClusterServiceClient(registryClient.Connection()))
+	return call(registryClient.Connection())
 }
 
 // bootstrapOutput is the JSON result of a bootstrap.

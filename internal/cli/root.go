@@ -72,6 +72,7 @@ Exit codes:
 		newClusterCommand(app),
 		newVaultCommand(app),
 		newRestoreCommand(app),
+		newRecoveryCommand(app),
 		newDevCommand(app),
 		newDemoCommand(app),
 		newBenchCommand(app),

@@ -160,6 +160,7 @@ func (g *Gateway) runMaintenance(ctx context.Context, startSession func(*session
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	current, changed := g.options.Topology.Watch()
+	g.updateEpochs(current)
 	g.updateSessions(current, startSession)
 	for tickCount := 0; ; {
 		select {
@@ -167,11 +168,18 @@ func (g *Gateway) runMaintenance(ctx context.Context, startSession func(*session
 			return
 		case <-changed:
 			current, changed = g.options.Topology.Watch()
+			g.updateEpochs(current)
 			g.updateSessions(current, startSession)
 		case <-ticker.C:
 			tickCount++
 			g.tick(tickCount%sampleWindowTicks == 0)
 		}
+	}
+}
+
+func (g *Gateway) updateEpochs(current *nodepb.Topology) {
+	for number, placed := range current.GetShards() {
+		g.getShards()[number].observeEpoch(placed.GetEpoch())
 	}
 }
 

@@ -21,6 +21,8 @@ type shard struct {
 	leader atomic.Pointer[leadership]
 
 	mutex sync.RWMutex
+	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
+	epoch uint64
 	// index and holder are nil while no snapshot is loaded.
 	index  *index.Index
 	holder *holder
@@ -61,6 +63,9 @@ func (s *shard) observeLeadership(source *session, announcement *nodepb.Leadersh
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if announcement.GetTerm() < s.epoch {
+		return
+	}
 	if current := s.leader.Load(); current != nil {
 		if current.term > announcement.GetTerm() {
 			return
@@ -71,6 +76,24 @@ func (s *shard) observeLeadership(source *session, announcement *nodepb.Leadersh
 	close(s.leaderFound)
 	s.leaderFound = make(chan struct{})
 	source.schedule(s)
+}
+
+// observeEpoch drops the index and the leader of an earlier epoch. That index may have entries which the
+// recovered history lacks, so no part of it is kept.
+func (s *shard) observeEpoch(epoch uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if epoch == s.epoch {
+		return
+	}
+	if s.epoch = epoch; s.holder != nil {
+		s.unloadLocked()
+		sendSignal(s.reloadSignal)
+	}
+	if current := s.leader.Load(); current != nil && current.term < epoch {
+		current.abandonCalls()
+		s.leader.Store(nil)
+	}
 }
 
 // forgetLeader clears the leader if it is the session's store.
@@ -251,11 +274,15 @@ func (s *shard) awaitRelease(now freshness.Instant, sequence uint64, query fresh
 }
 
 // install starts serving from an index that holds the state at sequence.
-func (s *shard) install(loaded *index.Index, id freshness.HolderID, sequence uint64) {
+func (s *shard) install(loaded *index.Index, id freshness.HolderID, sequence uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if loaded.GetEpoch() != s.epoch {
+		return fmt.Errorf("snapshot has epoch=%d, expected %d", loaded.GetEpoch(), s.epoch)
+	}
 	s.index, s.holder = loaded, freshness.NewHolder[*index.Change](id, loaded, sequence)
 	s.resubscribeLocked()
+	return nil
 }
 
 func (s *shard) unload() {

@@ -56,10 +56,14 @@ func (g *Gateway) loadSnapshot(ctx context.Context, target *shard, source *sessi
 		loaded.Free()
 		return err
 	}
+	tokenCount := loaded.ComputeStatistics().TokenCount
+	if err := target.install(loaded, freshness.HolderID(rand.Uint64()), sequence); err != nil {
+		loaded.Free()
+		return err
+	}
 	g.options.Logger.Info("loaded validity snapshot", "shard", target.number, "store_id", source.storeID,
-		"sequence", sequence, "token_count", loaded.ComputeStatistics().TokenCount, "duration", time.Since(start))
+		"sequence", sequence, "token_count", tokenCount, "duration", time.Since(start))
 	g.metrics.snapshotLoads.Inc()
-	target.install(loaded, freshness.HolderID(rand.Uint64()), sequence)
 	return nil
 }
 

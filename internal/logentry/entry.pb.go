@@ -89,6 +89,7 @@ const (
 	OperationType_OPERATION_TYPE_REVOKE_PREFIX         OperationType = 11
 	OperationType_OPERATION_TYPE_SWEEP                 OperationType = 12
 	OperationType_OPERATION_TYPE_RESTORE               OperationType = 13
+	OperationType_OPERATION_TYPE_ACCEPT_LOSS           OperationType = 14
 )
 
 // Enum value maps for OperationType.
@@ -108,6 +109,7 @@ var (
 		11: "OPERATION_TYPE_REVOKE_PREFIX",
 		12: "OPERATION_TYPE_SWEEP",
 		13: "OPERATION_TYPE_RESTORE",
+		14: "OPERATION_TYPE_ACCEPT_LOSS",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":           0,
@@ -124,6 +126,7 @@ var (
 		"OPERATION_TYPE_REVOKE_PREFIX":         11,
 		"OPERATION_TYPE_SWEEP":                 12,
 		"OPERATION_TYPE_RESTORE":               13,
+		"OPERATION_TYPE_ACCEPT_LOSS":           14,
 	}
 )
 
@@ -826,6 +829,104 @@ func (x *WatermarkRow) GetExpiry() uint32 {
 	return 0
 }
 
+// RecoveryRow describes the shard's latest rebuild or forced recovery. Until accepted_by is set, the
+// shard is quarantined: it answers checks only for expired tokens and those issued after start_sequence.
+type RecoveryRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the topology.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The position from which the epoch continues. It is above every sequence of the earlier history.
+	StartSequence uint64 `protobuf:"varint,2,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
+	// Writes that committed between these times, in Unix nanoseconds, may be lost.
+	MissingSince int64 `protobuf:"varint,3,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
+	MissingUntil int64 `protobuf:"varint,4,opt,name=missing_until,json=missingUntil,proto3" json:"missing_until,omitempty"`
+	// "store:NAME" or "vault:COPY".
+	Source        string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	StartedBy     string `protobuf:"bytes,6,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	AcceptedBy    string `protobuf:"bytes,7,opt,name=accepted_by,json=acceptedBy,proto3" json:"accepted_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRow) Reset() {
+	*x = RecoveryRow{}
+	mi := &file_internal_logentry_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRow) ProtoMessage() {}
+
+func (x *RecoveryRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_logentry_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRow.ProtoReflect.Descriptor instead.
+func (*RecoveryRow) Descriptor() ([]byte, []int) {
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecoveryRow) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecoveryRow) GetStartSequence() uint64 {
+	if x != nil {
+		return x.StartSequence
+	}
+	return 0
+}
+
+func (x *RecoveryRow) GetMissingSince() int64 {
+	if x != nil {
+		return x.MissingSince
+	}
+	return 0
+}
+
+func (x *RecoveryRow) GetMissingUntil() int64 {
+	if x != nil {
+		return x.MissingUntil
+	}
+	return 0
+}
+
+func (x *RecoveryRow) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RecoveryRow) GetStartedBy() string {
+	if x != nil {
+		return x.StartedBy
+	}
+	return ""
+}
+
+func (x *RecoveryRow) GetAcceptedBy() string {
+	if x != nil {
+		return x.AcceptedBy
+	}
+	return ""
+}
+
 // RosterRow lists the gateway processes that may hold a lease on the shard.
 type RosterRow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -838,7 +939,7 @@ type RosterRow struct {
 
 func (x *RosterRow) Reset() {
 	*x = RosterRow{}
-	mi := &file_internal_logentry_entry_proto_msgTypes[10]
+	mi := &file_internal_logentry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +951,7 @@ func (x *RosterRow) String() string {
 func (*RosterRow) ProtoMessage() {}
 
 func (x *RosterRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_logentry_entry_proto_msgTypes[10]
+	mi := &file_internal_logentry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +964,7 @@ func (x *RosterRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRow.ProtoReflect.Descriptor instead.
 func (*RosterRow) Descriptor() ([]byte, []int) {
-	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RosterRow) GetHolderIds() []uint64 {
@@ -892,7 +993,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_internal_logentry_entry_proto_msgTypes[11]
+	mi := &file_internal_logentry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1005,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_logentry_entry_proto_msgTypes[11]
+	mi := &file_internal_logentry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1018,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestRow) GetFingerprint() uint64 {
@@ -957,7 +1058,7 @@ type RequestResult struct {
 
 func (x *RequestResult) Reset() {
 	*x = RequestResult{}
-	mi := &file_internal_logentry_entry_proto_msgTypes[12]
+	mi := &file_internal_logentry_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1070,7 @@ func (x *RequestResult) String() string {
 func (*RequestResult) ProtoMessage() {}
 
 func (x *RequestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_logentry_entry_proto_msgTypes[12]
+	mi := &file_internal_logentry_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1083,7 @@ func (x *RequestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
 func (*RequestResult) Descriptor() ([]byte, []int) {
-	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestResult) GetRevision() uint64 {
@@ -1030,7 +1131,7 @@ type QuotaRow struct {
 
 func (x *QuotaRow) Reset() {
 	*x = QuotaRow{}
-	mi := &file_internal_logentry_entry_proto_msgTypes[13]
+	mi := &file_internal_logentry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1143,7 @@ func (x *QuotaRow) String() string {
 func (*QuotaRow) ProtoMessage() {}
 
 func (x *QuotaRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_logentry_entry_proto_msgTypes[13]
+	mi := &file_internal_logentry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1156,7 @@ func (x *QuotaRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
 func (*QuotaRow) Descriptor() ([]byte, []int) {
-	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QuotaRow) GetCount() uint32 {
@@ -1077,7 +1178,7 @@ type PrefixLengthsRow struct {
 
 func (x *PrefixLengthsRow) Reset() {
 	*x = PrefixLengthsRow{}
-	mi := &file_internal_logentry_entry_proto_msgTypes[14]
+	mi := &file_internal_logentry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1190,7 @@ func (x *PrefixLengthsRow) String() string {
 func (*PrefixLengthsRow) ProtoMessage() {}
 
 func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_logentry_entry_proto_msgTypes[14]
+	mi := &file_internal_logentry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1203,7 @@ func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixLengthsRow.ProtoReflect.Descriptor instead.
 func (*PrefixLengthsRow) Descriptor() ([]byte, []int) {
-	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PrefixLengthsRow) GetLengths() []uint32 {
@@ -1129,7 +1230,7 @@ type SweepCursorRow struct {
 
 func (x *SweepCursorRow) Reset() {
 	*x = SweepCursorRow{}
-	mi := &file_internal_logentry_entry_proto_msgTypes[15]
+	mi := &file_internal_logentry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1242,7 @@ func (x *SweepCursorRow) String() string {
 func (*SweepCursorRow) ProtoMessage() {}
 
 func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_logentry_entry_proto_msgTypes[15]
+	mi := &file_internal_logentry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1255,7 @@ func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCursorRow.ProtoReflect.Descriptor instead.
 func (*SweepCursorRow) Descriptor() ([]byte, []int) {
-	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_logentry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SweepCursorRow) GetMarkerKey() []byte {
@@ -1259,7 +1360,17 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\rRevocationRow\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
-	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"K\n" +
+	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xec\x01\n" +
+	"\vRecoveryRow\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\x12#\n" +
+	"\rmissing_since\x18\x03 \x01(\x03R\fmissingSince\x12#\n" +
+	"\rmissing_until\x18\x04 \x01(\x03R\fmissingUntil\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\x12\x1d\n" +
+	"\n" +
+	"started_by\x18\x06 \x01(\tR\tstartedBy\x12\x1f\n" +
+	"\vaccepted_by\x18\a \x01(\tR\n" +
+	"acceptedBy\"K\n" +
 	"\tRosterRow\x12\x1d\n" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +
@@ -1293,7 +1404,7 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\fMutationType\x12\x15\n" +
 	"\x11MUTATION_TYPE_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_TYPE_DELETE\x10\x01\x12\x1e\n" +
-	"\x1aMUTATION_TYPE_DELETE_RANGE\x10\x02*\xe1\x03\n" +
+	"\x1aMUTATION_TYPE_DELETE_RANGE\x10\x02*\x81\x04\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dOPERATION_TYPE_CREATE_ACCOUNT\x10\x01\x12!\n" +
@@ -1309,7 +1420,8 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\x12 \n" +
 	"\x1cOPERATION_TYPE_REVOKE_PREFIX\x10\v\x12\x18\n" +
 	"\x14OPERATION_TYPE_SWEEP\x10\f\x12\x1a\n" +
-	"\x16OPERATION_TYPE_RESTORE\x10\rB/Z-github.com/tessaly/registry/internal/logentryb\x06proto3"
+	"\x16OPERATION_TYPE_RESTORE\x10\r\x12\x1e\n" +
+	"\x1aOPERATION_TYPE_ACCEPT_LOSS\x10\x0eB/Z-github.com/tessaly/registry/internal/logentryb\x06proto3"
 
 var (
 	file_internal_logentry_entry_proto_rawDescOnce sync.Once
@@ -1324,7 +1436,7 @@ func file_internal_logentry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_logentry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_logentry_entry_proto_goTypes = []any{
 	(MutationType)(0),        // 0: tessaly.logentry.v1.MutationType
 	(OperationType)(0),       // 1: tessaly.logentry.v1.OperationType
@@ -1338,19 +1450,20 @@ var file_internal_logentry_entry_proto_goTypes = []any{
 	(*TokenMarkerRow)(nil),   // 9: tessaly.logentry.v1.TokenMarkerRow
 	(*RevocationRow)(nil),    // 10: tessaly.logentry.v1.RevocationRow
 	(*WatermarkRow)(nil),     // 11: tessaly.logentry.v1.WatermarkRow
-	(*RosterRow)(nil),        // 12: tessaly.logentry.v1.RosterRow
-	(*RequestRow)(nil),       // 13: tessaly.logentry.v1.RequestRow
-	(*RequestResult)(nil),    // 14: tessaly.logentry.v1.RequestResult
-	(*QuotaRow)(nil),         // 15: tessaly.logentry.v1.QuotaRow
-	(*PrefixLengthsRow)(nil), // 16: tessaly.logentry.v1.PrefixLengthsRow
-	(*SweepCursorRow)(nil),   // 17: tessaly.logentry.v1.SweepCursorRow
+	(*RecoveryRow)(nil),      // 12: tessaly.logentry.v1.RecoveryRow
+	(*RosterRow)(nil),        // 13: tessaly.logentry.v1.RosterRow
+	(*RequestRow)(nil),       // 14: tessaly.logentry.v1.RequestRow
+	(*RequestResult)(nil),    // 15: tessaly.logentry.v1.RequestResult
+	(*QuotaRow)(nil),         // 16: tessaly.logentry.v1.QuotaRow
+	(*PrefixLengthsRow)(nil), // 17: tessaly.logentry.v1.PrefixLengthsRow
+	(*SweepCursorRow)(nil),   // 18: tessaly.logentry.v1.SweepCursorRow
 }
 var file_internal_logentry_entry_proto_depIdxs = []int32{
 	3,  // 0: tessaly.logentry.v1.Entry.mutations:type_name -> tessaly.logentry.v1.Mutation
 	4,  // 1: tessaly.logentry.v1.Entry.operations:type_name -> tessaly.logentry.v1.OperationRecord
 	0,  // 2: tessaly.logentry.v1.Mutation.type:type_name -> tessaly.logentry.v1.MutationType
 	1,  // 3: tessaly.logentry.v1.OperationRecord.type:type_name -> tessaly.logentry.v1.OperationType
-	14, // 4: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
+	15, // 4: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -1369,7 +1482,7 @@ func file_internal_logentry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_logentry_entry_proto_rawDesc), len(file_internal_logentry_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

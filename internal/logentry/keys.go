@@ -28,6 +28,8 @@ const (
 	KindAccount Kind = 0x06
 	// KindToken is keyed by owner and token ID, and holds a TokenRow.
 	KindToken Kind = 0x07
+	// KindRecovery has no further key bytes and holds a RecoveryRow once the shard has been recovered.
+	KindRecovery Kind = 0x08
 
 	// KindAccountDocument is keyed by owner and holds a compressed document.
 	KindAccountDocument Kind = 0x10

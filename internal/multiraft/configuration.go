@@ -45,8 +45,8 @@ func (c Configuration) listVoters() []uint64 {
 	return sortUnique(slices.Concat(c.Voters, c.OutgoingVoters))
 }
 
-// hasQuorum reports whether the stores that satisfy include form a majority of each voter set.
-func (c Configuration) hasQuorum(include func(storeID uint64) bool) bool {
+// HasQuorum reports whether the stores that satisfy include form a majority of each voter set.
+func (c Configuration) HasQuorum(include func(storeID uint64) bool) bool {
 	return hasMajority(c.Voters, include) && (!c.IsJoint() || hasMajority(c.OutgoingVoters, include))
 }
 

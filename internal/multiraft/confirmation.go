@@ -91,8 +91,8 @@ func (p *pendingClaim) getVoterBit(storeID uint64) voterMask {
 	return 1 << slices.Index(p.view.voters, storeID)
 }
 
-func (p *pendingClaim) hasQuorum(mask voterMask) bool {
-	return p.view.configuration.hasQuorum(func(storeID uint64) bool { return mask&p.getVoterBit(storeID) != 0 })
+func (p *pendingClaim) HasQuorum(mask voterMask) bool {
+	return p.view.configuration.HasQuorum(func(storeID uint64) bool { return mask&p.getVoterBit(storeID) != 0 })
 }
 
 type confirmationRound struct {
@@ -234,8 +234,8 @@ func (c *confirmer) decideClaim(claim *pendingClaim) bool {
 	if claim.view == nil || c.findLeaderView(claim.Claim) == nil {
 		return true
 	}
-	claim.Confirmed = claim.hasQuorum(claim.confirmers)
-	return claim.Confirmed || !claim.hasQuorum(^claim.rejecters)
+	claim.Confirmed = claim.HasQuorum(claim.confirmers)
+	return claim.Confirmed || !claim.HasQuorum(^claim.rejecters)
 }
 
 // reportOutcomes reports the decided claims, or all if the round has expired, with one callback for

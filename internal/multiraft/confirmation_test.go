@@ -85,8 +85,8 @@ func TestJointClaimNeedsBothMajorities(t *testing.T) {
 	configuration := Configuration{Voters: []uint64{1, 4, 5}, OutgoingVoters: []uint64{1, 2, 3}}
 	claim := pendingClaim{view: &termView{configuration: configuration, voters: configuration.listVoters()}}
 	mask := claim.getVoterBit(1) | claim.getVoterBit(4) | claim.getVoterBit(5)
-	require.False(t, claim.hasQuorum(mask))
-	require.True(t, claim.hasQuorum(mask|claim.getVoterBit(2)))
+	require.False(t, claim.HasQuorum(mask))
+	require.True(t, claim.HasQuorum(mask|claim.getVoterBit(2)))
 }
 
 func TestPendingClaimsAreBoundedAndFailOnClose(t *testing.T) {

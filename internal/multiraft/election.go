@@ -184,7 +184,7 @@ func (r *Replica) considerHandover() {
 // store is as slow as its disk under any leader.
 func (r *Replica) chooseSuccessor(health *storeHealth) uint64 {
 	followers := r.listFollowers()
-	if health.canLead && !r.configuration.hasQuorum(func(storeID uint64) bool { return findFollower(followers, storeID).Active }) {
+	if health.canLead && !r.configuration.HasQuorum(func(storeID uint64) bool { return findFollower(followers, storeID).Active }) {
 		return 0
 	}
 	candidates := slices.DeleteFunc(followers, func(follower FollowerStatus) bool {

@@ -53,6 +53,8 @@ type Replica struct {
 	// node is nil until the replica is verified, and after it stops.
 	node   *raft.RawNode
 	record *nodepb.ReplicaRecord
+	// isRetired is set by Retire.
+	isRetired bool
 	// inquiry is set while the replica collects evidence about its disk.
 	inquiry *inquiry
 
@@ -121,7 +123,7 @@ func (r *Replica) startRaft() {
 	r.node = node
 	r.leadership = Leadership{Term: r.hardState.Term}
 	r.publishView()
-	if r.configuration.hasQuorum(r.isSelf) {
+	if r.configuration.HasQuorum(r.isSelf) {
 		r.election.campaignTicks = electionTicks
 	}
 	r.flush()

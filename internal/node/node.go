@@ -23,6 +23,7 @@ import (
 	"github.com/tessaly/registry/internal/peers"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/recovery"
 	"github.com/tessaly/registry/internal/store"
 	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
@@ -43,6 +44,7 @@ type node struct {
 	pool        *transport.Pool
 	monitor     *peers.Monitor
 	placement   *placement.Manager
+	recovery    *recovery.Manager
 	// gateway is nil without the gateway role; store and host are nil without the store role.
 	gateway *gateway.Gateway
 	store   *store.Store
@@ -94,6 +96,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		}
 	}
 	n.createPlacement()
+	n.createRecovery()
 	n.registerMetrics()
 	return n.serve(ctx)
 }
@@ -196,4 +199,12 @@ func (n *node) createPlacement() {
 		options.IsLowOnSpace = n.isLowOnSpace
 	}
 	n.placement = placement.NewManager(options)
+}
+
+func (n *node) createRecovery() {
+	n.recovery = recovery.NewManager(recovery.Options{
+		Self: n.self, Store: n.store, ExpectsVault: n.config.Vault.Expected, MetadataFile: n.directory.locate(metadataFileName),
+		AuthorizeOperator: n.authorizeOperator, Placement: n.placement,
+		Credentials: n.credentials, Topology: n.topology, Pool: n.pool, Monitor: n.monitor, Clock: n.clock, Logger: n.logger,
+	})
 }

@@ -50,7 +50,7 @@ func (n *node) findMembershipProblem() string {
 	case n.stopping.Load():
 		return "the node is stopping"
 	case n.topology.Get() == nil:
-		return "no peer has a topology; for a new cluster, run 'tessaly cluster bootstrap'"
+		return "no peer has a topology; for a new cluster, run 'tessaly cluster bootstrap', and to replace a lost one, 'tessaly recovery rebuild'"
 	case !isMember:
 		return fmt.Sprintf("the node is not a member; run 'tessaly cluster add-node %s --address %s'", n.self.Name, n.self.NodeAddress)
 	}
@@ -73,10 +73,14 @@ func (n *node) listStoreProblems() []string {
 
 // listReplicaProblems examines the groups whose placement includes this store.
 func (n *node) listReplicaProblems() []string {
-	var unverified, leaderless, joining []int
+	var recovering, unverified, leaderless, joining []int
 	var awaited []uint64
 	for group, placed := range placement.ListGroups(n.topology.Get()) {
 		if !slices.Contains(placed.StoreIds, n.self.StoreId) {
+			continue
+		}
+		if placed.Recovery != nil {
+			recovering = append(recovering, group)
 			continue
 		}
 		replica := n.host.Replica(uint32(group))
@@ -94,6 +98,9 @@ func (n *node) listReplicaProblems() []string {
 		}
 	}
 	var problems []string
+	if len(recovering) > 0 {
+		problems = append(problems, fmt.Sprintf("groups %v are being recovered; see 'tessaly recovery status'", recovering))
+	}
 	if len(unverified) > 0 {
 		names := slices.Compact(placement.NameStores(n.topology, awaited))
 		problems = append(problems, fmt.Sprintf("groups %v wait for stores %v to confirm that this disk is not an older copy", unverified, names))

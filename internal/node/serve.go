@@ -79,6 +79,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 		storage.start("store", n.runStore)
 	}
 	front.start("placement", n.placement.Run)
+	front.tasks.Go(func() { n.recovery.Run(front.ctx) })
 	front.tasks.Go(func() { n.logReadiness(front.ctx) })
 	if n.gateway != nil {
 		front.start("gateway", n.gateway.Run)
@@ -130,6 +131,7 @@ func waitForClose(closed <-chan struct{}, timeout time.Duration) {
 func (n *node) newNodeServer() *grpc.Server {
 	server := transport.NewNodeServer(n.credentials)
 	n.placement.RegisterServices(server)
+	n.recovery.RegisterNodeServices(server)
 	nodepb.RegisterNodeStatusServiceServer(server, &nodeStatusService{node: n})
 	if n.store != nil {
 		n.store.RegisterServices(server)
@@ -140,6 +142,7 @@ func (n *node) newNodeServer() *grpc.Server {
 func (n *node) newPublicServer() *grpc.Server {
 	server := transport.Guard{Server: transport.NewPublicServer(n.credentials), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller}
 	tessalyv1.RegisterClusterServiceServer(server, &clusterService{node: n})
+	n.recovery.RegisterPublicServices(server)
 	if n.gateway != nil {
 		n.gateway.RegisterServices(server)
 	}

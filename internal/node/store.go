@@ -72,6 +72,7 @@ func (n *node) buildStoreOptions() store.Options {
 
 			SnapshotBytesPerSecond: int64(n.config.Raft.SnapshotRate),
 		},
+		IsTopologyRecent:   n.monitor.IsTopologyRecent,
 		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration},
 		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),

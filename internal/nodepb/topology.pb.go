@@ -217,10 +217,16 @@ type GroupPlacement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StoreIds []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	// The first voters of the group, which create their replicas themselves. The first of them starts
-	// the first election. It never changes.
+	// the first election. Only a recovery changes it.
 	BootstrapStoreIds []uint64 `protobuf:"fixed64,2,rep,packed,name=bootstrap_store_ids,json=bootstrapStoreIds,proto3" json:"bootstrap_store_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Zero until a recovery re-forms the group. It is then the recovery's time in Unix microseconds, which
+	// is also its topology version and the Raft term and index from which the group continues. A replica
+	// whose applied index is lower holds an abandoned history.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set from the start of a recovery until the group has committed an entry in the new epoch.
+	Recovery      *PendingRecovery `protobuf:"bytes,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupPlacement) Reset() {
@@ -267,6 +273,74 @@ func (x *GroupPlacement) GetBootstrapStoreIds() []uint64 {
 	return nil
 }
 
+func (x *GroupPlacement) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupPlacement) GetRecovery() *PendingRecovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// PendingRecovery tells the first of bootstrap_store_ids, the seed, how to obtain the group's state.
+type PendingRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The seed waits for the vault's offer, instead of using its own replica at once.
+	AwaitsVault   bool   `protobuf:"varint,1,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
+	StartedBy     string `protobuf:"bytes,2,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingRecovery) Reset() {
+	*x = PendingRecovery{}
+	mi := &file_internal_nodepb_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRecovery) ProtoMessage() {}
+
+func (x *PendingRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRecovery.ProtoReflect.Descriptor instead.
+func (*PendingRecovery) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PendingRecovery) GetAwaitsVault() bool {
+	if x != nil {
+		return x.AwaitsVault
+	}
+	return false
+}
+
+func (x *PendingRecovery) GetStartedBy() string {
+	if x != nil {
+		return x.StartedBy
+	}
+	return ""
+}
+
 var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
@@ -289,10 +363,16 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\fnode_address\x18\x05 \x01(\tR\vnodeAddress\x12!\n" +
 	"\fgrpc_address\x18\x06 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"]\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\"\xb1\x01\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
-	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIdsB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12<\n" +
+	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"S\n" +
+	"\x0fPendingRecovery\x12!\n" +
+	"\fawaits_vault\x18\x01 \x01(\bR\vawaitsVault\x12\x1d\n" +
+	"\n" +
+	"started_by\x18\x02 \x01(\tR\tstartedByB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_topology_proto_rawDescOnce sync.Once
@@ -306,21 +386,23 @@ func file_internal_nodepb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_topology_proto_rawDescData
 }
 
-var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_nodepb_topology_proto_goTypes = []any{
-	(*Topology)(nil),       // 0: tessaly.node.v1.Topology
-	(*Node)(nil),           // 1: tessaly.node.v1.Node
-	(*GroupPlacement)(nil), // 2: tessaly.node.v1.GroupPlacement
+	(*Topology)(nil),        // 0: tessaly.node.v1.Topology
+	(*Node)(nil),            // 1: tessaly.node.v1.Node
+	(*GroupPlacement)(nil),  // 2: tessaly.node.v1.GroupPlacement
+	(*PendingRecovery)(nil), // 3: tessaly.node.v1.PendingRecovery
 }
 var file_internal_nodepb_topology_proto_depIdxs = []int32{
 	1, // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
 	2, // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
 	2, // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_topology_proto_init() }
@@ -334,7 +416,7 @@ func file_internal_nodepb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_topology_proto_rawDesc), len(file_internal_nodepb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

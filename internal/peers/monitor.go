@@ -27,6 +27,9 @@ const (
 	probeTimeout           = time.Second
 )
 
+// MaxTopologyAge is how long, beyond two probe intervals, IsTopologyRecent stays true without a probe.
+const MaxTopologyAge = 4 * probeTimeout
+
 // Dialer is implemented by transport.Pool.
 type Dialer interface {
 	DialNode(name string, lane transport.Lane) (grpc.ClientConnInterface, error)
@@ -54,6 +57,9 @@ type Peer struct {
 	ProbedAt time.Duration
 
 	clockSample clockSample
+	// checkedAt is when the last successful probe, or the first of the last two failed ones, was sent. One
+	// failure is no evidence: the first call after a pause can fail on a connection that the peer has closed.
+	checkedAt time.Duration
 }
 
 // Monitor probes peers while it runs. It is safe for concurrent use.
@@ -62,6 +68,8 @@ type Monitor struct {
 	// majorityOrigin is the majority's wall time minus this node's monotonic time, or zero if unknown.
 	majorityOrigin atomic.Int64
 	interval       atomic.Int64
+	// checkedThrough is the oldest checkedAt among the stores, or zero until each has one.
+	checkedThrough atomic.Int64
 
 	mutex sync.Mutex
 	peers map[string]Peer
@@ -167,13 +175,14 @@ func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.Pr
 	if changed {
 		peer.Since = now
 	}
-	peer.Report, peer.ProbedAt = nil, sent
+	peer.Report, peer.checkedAt, peer.ProbedAt = nil, peer.ProbedAt, sent
 	if err == nil {
-		peer.Report = report
+		peer.Report, peer.checkedAt = report, sent
 		peer.clockSample.observe(report, sent, now)
 	}
 	m.peers[name] = peer
 	m.updateMajorityOrigin(now)
+	m.updateCheckedThrough(now)
 	m.mutex.Unlock()
 
 	switch {
@@ -182,4 +191,22 @@ func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.Pr
 	case changed && known:
 		m.options.Logger.Info("peer is reachable", "peer", name)
 	}
+}
+
+// IsTopologyRecent reports whether this node has lately asked every store for a newer topology, successfully or
+// not. It is false after a start or a long pause, during which a recovery may have replaced this node's replicas.
+func (m *Monitor) IsTopologyRecent() bool {
+	checkedThrough := time.Duration(m.checkedThrough.Load())
+	return checkedThrough != 0 && m.options.Clock.Monotonic()-checkedThrough < MaxTopologyAge+2*time.Duration(m.interval.Load())
+}
+
+// updateCheckedThrough requires m.mutex. A store that has just joined does not lower the result.
+func (m *Monitor) updateCheckedThrough(now time.Duration) {
+	oldest := now
+	for _, node := range m.options.Topology.Get().GetNodes() {
+		if node.StoreId != 0 {
+			oldest = min(oldest, m.peers[node.Name].checkedAt)
+		}
+	}
+	m.checkedThrough.Store(max(m.checkedThrough.Load(), int64(oldest)))
 }

@@ -57,7 +57,7 @@ func (m *Manager) Bootstrap(ctx context.Context, shardCount uint32) (*tessalyv1.
 
 // proposeFirstTopology leaves a topology in the cache unless it returns an error.
 func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (proposed bool, err error) {
-	nodes, err := m.probeConfiguredMembers(ctx)
+	nodes, err := m.ProbeConfiguredMembers(ctx)
 	if m.options.Topology.Get() != nil {
 		return false, nil
 	}
@@ -80,7 +80,8 @@ func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (
 	return true, m.options.Topology.Update(decided)
 }
 
-func (m *Manager) probeConfiguredMembers(ctx context.Context) ([]*nodepb.Node, error) {
+// ProbeConfiguredMembers describes this node and its configured peers, which must all be running without a topology.
+func (m *Manager) ProbeConfiguredMembers(ctx context.Context) ([]*nodepb.Node, error) {
 	members := m.options.ConfiguredMembers
 	nodes := make([]*nodepb.Node, len(members))
 	var probes errgroup.Group
@@ -110,13 +111,14 @@ func (m *Manager) dialMembership(name string) (nodepb.MembershipServiceClient, e
 }
 
 // createInitialReplicas runs at every start, which resumes an interrupted bootstrap. An empty data
-// directory has a new store ID that no bootstrap list contains, so it creates nothing.
+// directory has a new store ID that no bootstrap list contains, so it creates nothing. The replicas of a
+// recovered group are left to package recovery.
 func (m *Manager) createInitialReplicas(ctx context.Context) error {
 	host, storeID := m.options.Host, m.options.Self.StoreId
 	var candidates []*multiraft.Replica
 	for index, placed := range ListGroups(m.options.Topology.Get()) {
 		group := uint32(index)
-		if !slices.Contains(placed.BootstrapStoreIds, storeID) || host.Replica(group) != nil {
+		if placed.Epoch != 0 || !slices.Contains(placed.BootstrapStoreIds, storeID) || host.Replica(group) != nil {
 			continue
 		}
 		if err := host.Bootstrap(group, placed.BootstrapStoreIds); err != nil && ctx.Err() == nil {

@@ -30,7 +30,7 @@ func (m *Manager) AddNode(ctx context.Context, request *tessalyv1.AddNodeRequest
 	if err := pki.ValidateName("name", request.Name); err != nil {
 		return nil, apierror.New(reasonInvalid, "add node: %v", err)
 	}
-	report, err := m.probeNewNode(ctx, request)
+	report, err := m.ProbeNewNode(ctx, request)
 	if err != nil {
 		return nil, apierror.New(reasonUnavailable, "add node: node %q is unreachable: %v", request.Name, err)
 	}
@@ -40,7 +40,8 @@ func (m *Manager) AddNode(ctx context.Context, request *tessalyv1.AddNodeRequest
 	return m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_AddNode{AddNode: report.Node}})
 }
 
-func (m *Manager) probeNewNode(ctx context.Context, request *tessalyv1.AddNodeRequest) (*nodepb.ProbeResponse, error) {
+// ProbeNewNode asks a node that need not be a member to describe itself.
+func (m *Manager) ProbeNewNode(ctx context.Context, request *tessalyv1.AddNodeRequest) (*nodepb.ProbeResponse, error) {
 	if request.NodeAddress == "" {
 		return m.options.Monitor.Probe(ctx, request.Name)
 	}
@@ -141,6 +142,9 @@ func (m *Manager) findMetadataLeader() (replica *multiraft.Replica, term uint64)
 
 // proposeTopology increments next.Version, proposes next, and waits until that version is decided.
 func (m *Manager) proposeTopology(ctx context.Context, replica *multiraft.Replica, term uint64, next *nodepb.Topology) error {
+	if epoch := next.Metadata.GetEpoch(); term < epoch {
+		return apierror.New(reasonUnavailable, "propose topology: term=%d precedes the metadata group's epoch=%d", term, epoch)
+	}
 	next.Version++
 	data, err := (&nodepb.MetadataEntry{Topology: next}).MarshalVT()
 	if err == nil {
@@ -168,6 +172,9 @@ func (m *Manager) moveReplicas(ctx context.Context, _ *clusterView) error {
 		return nil
 	}
 	view := m.buildView()
+	if next := finishRecoveries(view); next != nil {
+		return m.proposeTopology(ctx, replica, term, next)
+	}
 	moves := planMoves(view, m.options.ReplaceStoreAfter)
 	if len(moves) == 0 {
 		return nil

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -168,10 +169,12 @@ func (r *recordReader) appendToken(ownerFacts TokenFacts, record *tokenRecord) *
 	if r.request.GetStale() {
 		return message
 	}
-	if result, reason := Decide(r.collectTokenFacts(ownerFacts, record), r.request.GetNow()); result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
+	facts := r.collectTokenFacts(ownerFacts, record)
+	if result, _ := Decide(facts, r.request.GetNow()); result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		message.State = tessalyv1.RecordState_RECORD_STATE_ACTIVE
 	} else {
-		message.State = stateByInvalidReason[reason]
+		// During a quarantine, the state still shows an operator which revocations have survived.
+		message.State = cmp.Or(stateByInvalidReason[findInvalidReason(facts, r.request.GetNow())], tessalyv1.RecordState_RECORD_STATE_QUARANTINED)
 	}
 	return message
 }

@@ -105,9 +105,10 @@ func (t *transaction) collectAccountFacts(name string, uid uint64, row *logentry
 // collectOwnerFacts returns the facts that all tokens of one UID share.
 func (t *transaction) collectOwnerFacts(name string, uid uint64, row *logentry.AccountRow) TokenFacts {
 	facts := TokenFacts{
-		Watermark:      t.getWatermark(),
-		RevokedThrough: t.getRevokedThrough(logentry.KindAccountTokensRevocation, name),
-		Account:        t.collectAccountFacts(name, uid, row),
+		Watermark:          t.getWatermark(),
+		QuarantinedThrough: GetQuarantinedThrough(t.getRecovery()),
+		RevokedThrough:     t.getRevokedThrough(logentry.KindAccountTokensRevocation, name),
+		Account:            t.collectAccountFacts(name, uid, row),
 	}
 	for _, length := range t.getPrefixLengths() {
 		if int(length) <= len(name) {

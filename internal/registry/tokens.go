@@ -121,7 +121,9 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	}
 	account := e.loadAccount(old.account)
 	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
-	if result, reason := Decide(facts, e.CommitTime); result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
+	if result, reason := Decide(facts, e.CommitTime); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+		return effect{}, newPreconditionError("token_id=%s predates a recovery whose loss no operator has accepted", old.id)
+	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
 	}
 	if err := e.checkIssuable(old.account, account, old.row.GetScopes()); err != nil {

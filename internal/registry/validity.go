@@ -31,6 +31,8 @@ func (f AccountFacts) IsRevoked() bool { return f.Exists && f.CreatedSequence <=
 type TokenFacts struct {
 	Expiry    token.Expiry
 	Watermark token.Expiry
+	// QuarantinedThrough is the result of GetQuarantinedThrough for the shard.
+	QuarantinedThrough uint64
 	// Exists is true if the token row exists. Otherwise the fields after Revoked are ignored.
 	Exists bool
 	// Revoked is true if a revocation names the token's ID.
@@ -44,27 +46,42 @@ type TokenFacts struct {
 
 // Decide applies the validity rule at time now, in Unix nanoseconds: the records allow the token and
 // no revocation matches. Expiry is tested first, so that the sweep changes no answer.
+//
+// In a quarantined shard the result is unavailable for every unexpired token that is not known to be
+// newer than the recovery, because its revocation, or its issuance, may have been lost.
 func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
-	var reason tessalyv1.InvalidReason
+	reason := findInvalidReason(facts, now)
+	switch {
+	case facts.QuarantinedThrough != 0 && reason != tessalyv1.InvalidReason_INVALID_REASON_EXPIRED &&
+		(!facts.Exists || facts.CreatedSequence <= facts.QuarantinedThrough):
+		return tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED
+	case reason == tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED:
+		return tessalyv1.CheckResult_CHECK_RESULT_VALID, reason
+	default:
+		return tessalyv1.CheckResult_CHECK_RESULT_INVALID, reason
+	}
+}
+
+// findInvalidReason returns why the rows make the token invalid, or the unspecified reason if they do not.
+func findInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
 	switch {
 	case facts.Expiry <= facts.Watermark || int64(facts.Expiry)*1e9 <= now:
-		reason = tessalyv1.InvalidReason_INVALID_REASON_EXPIRED
+		return tessalyv1.InvalidReason_INVALID_REASON_EXPIRED
 	case facts.Revoked:
-		reason = tessalyv1.InvalidReason_INVALID_REASON_REVOKED
+		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
 	case !facts.Exists:
-		reason = tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN
+		return tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN
 	case facts.CreatedSequence <= max(facts.RevokedThrough, facts.Account.RevokedThrough) || facts.Account.IsRevoked():
 		// A token is newer than its account, so an account revocation that is newer than the token
 		// covers it even if the account row is gone.
-		reason = tessalyv1.InvalidReason_INVALID_REASON_REVOKED
+		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
 	case !facts.Account.Exists:
-		reason = tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED
+		return tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED
 	case facts.Account.Disabled:
-		reason = tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DISABLED
+		return tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DISABLED
 	default:
-		return tessalyv1.CheckResult_CHECK_RESULT_VALID, reason
+		return tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED
 	}
-	return tessalyv1.CheckResult_CHECK_RESULT_INVALID, reason
 }
 
 // ComputeEffectiveScopes returns the scopes that a valid token grants: those of the account that the

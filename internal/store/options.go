@@ -42,6 +42,9 @@ type Options struct {
 	// Raft configures the host. Open sets its StoreID, Directory, OpenStateMachine, FS, Logger and Metrics.
 	Raft multiraft.Options
 
+	// IsTopologyRecent is peers.Monitor.IsTopologyRecent. While it is false, no leader grants or accepts a write.
+	IsTopologyRecent func() bool
+
 	Limits registry.Limits
 	// Lease configures the leases that the store grants. The zero value grants none.
 	Lease freshness.LeaderConfig
@@ -88,6 +91,9 @@ func (o *Options) normalize() error {
 	}
 	if o.ReadMajorityTime == nil {
 		o.ReadMajorityTime = o.Clock.UnixNano
+	}
+	if o.IsTopologyRecent == nil {
+		o.IsTopologyRecent = func() bool { return true }
 	}
 	if o.FS == nil {
 		o.FS = vfs.Default

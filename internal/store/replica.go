@@ -59,9 +59,9 @@ func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica,
 	return r, nil
 }
 
-// canServe reports whether the replica has state that is known not to be an older copy.
+// canServe reports whether the replica has state that is known not to be an older copy or of an earlier epoch.
 func (r *replica) canServe() bool {
-	return r.applier.applied.get().GetIndex() > 0 && r.raft.IsVerified()
+	return r.applier.applied.get().GetIndex() >= max(r.store.options.Topology.GetShardEpoch(r.shard), 1) && r.raft.IsVerified()
 }
 
 // AppliedState implements multiraft.StateMachine.

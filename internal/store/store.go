@@ -113,7 +113,7 @@ func Open(options Options) (*Store, error) {
 		Lease:             options.Lease,
 		Clock:             options.Clock,
 		Logger:            options.Logger,
-		ConfirmLeadership: s.host.ConfirmLeadership,
+		ConfirmLeadership: s.confirmLeadership,
 	})
 	if options.Metrics != nil {
 		options.Metrics.MustRegister(statusCollector{s})
@@ -255,7 +255,7 @@ func (s *Store) findReplica(shard uint32) (*replica, error) {
 // findLeader returns the shard's running leader, or an UNAVAILABLE error.
 func (s *Store) findLeader(shard uint32) (*leader, error) {
 	if found := s.getReplica(shard); found != nil {
-		if running := found.leader.Load(); running != nil {
+		if running := found.leader.Load(); running != nil && s.isTermCurrent(shard, running.term) {
 			return running, nil
 		}
 	}

@@ -65,6 +65,14 @@ func OpenCache(path string) (*Cache, error) {
 // Get returns the current topology, or nil if the node has not seen one.
 func (c *Cache) Get() *nodepb.Topology { return c.current.Load().topology }
 
+// GetShardEpoch returns the epoch of a shard's latest recovery, or zero.
+func (c *Cache) GetShardEpoch(shard uint32) uint64 {
+	if shards := c.Get().GetShards(); int(shard) < len(shards) {
+		return shards[shard].GetEpoch()
+	}
+	return 0
+}
+
 // Watch returns the current topology, which may be nil, and a channel that is closed when a newer
 // version replaces it.
 func (c *Cache) Watch() (*nodepb.Topology, <-chan struct{}) {
@@ -104,7 +112,20 @@ func (c *Cache) NodeByStoreID(storeID uint64) (*nodepb.Node, bool) {
 func (c *Cache) Update(topology *nodepb.Topology) error {
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
+	return c.updateLocked(topology)
+}
 
+// Replace is Update that fails unless the cache holds expectedVersion, which is zero for no topology.
+func (c *Cache) Replace(expectedVersion uint64, topology *nodepb.Topology) error {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	if version := c.Get().GetVersion(); version != expectedVersion {
+		return fmt.Errorf("replace topology: version=%d, expected %d", version, expectedVersion)
+	}
+	return c.updateLocked(topology)
+}
+
+func (c *Cache) updateLocked(topology *nodepb.Topology) error {
 	previous := c.current.Load()
 	if topology.GetVersion() <= previous.topology.GetVersion() {
 		return nil

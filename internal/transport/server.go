@@ -47,7 +47,9 @@ const (
 )
 
 // vaultServices are the services on the node listener that vault nodes, and only they, may call.
-var vaultServices = []string{nodepb.FeedService_ServiceDesc.ServiceName, nodepb.RestoreApplyService_ServiceDesc.ServiceName}
+var vaultServices = []string{
+	nodepb.FeedService_ServiceDesc.ServiceName, nodepb.RestoreApplyService_ServiceDesc.ServiceName, nodepb.RecoveryImportService_ServiceDesc.ServiceName,
+}
 
 // NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing
 // services, and nodes only the other services of package tessaly.node.v1.

@@ -3,12 +3,16 @@ package vault
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/vault/history"
 )
 
 // operatorHeader names the operator on whose behalf a node calls another node of its copy.
@@ -66,4 +70,19 @@ func callCopy[T any](ctx context.Context, s *Server, local func() (T, error), re
 	}
 	calls.Wait()
 	return results
+}
+
+// callShardOwner runs local if this node archives the shard for its copy, and otherwise remote on the node that does.
+func callShardOwner[T any](ctx context.Context, s *Server, number uint32, local func(*history.Shard) (T, error),
+	remote func(context.Context, grpc.ClientConnInterface) (T, error),
+) (value T, err error) {
+	owner := s.config.FindOwner(s.config.GetSelf().Zone, number)
+	if owner.Name != s.config.Name && slices.Contains(s.listCopyNodes(ctx), owner) {
+		return remote(metadata.AppendToOutgoingContext(ctx, operatorHeader, s.getOperator(ctx)), s.connections[owner.Name])
+	}
+	shard, err := s.archive.GetShard(number)
+	if err != nil {
+		return value, status.Error(codes.Unavailable, err.Error())
+	}
+	return local(shard)
 }

@@ -44,22 +44,11 @@ func (a *auditService) GetKeyHistory(ctx context.Context, request *vaultv1.GetKe
 	if shardCount == 0 {
 		return nil, status.Error(codes.Unavailable, "the node has archived nothing yet")
 	}
-	number := slot.Shard(shardCount)
-	owner := s.config.FindOwner(s.config.GetSelf().Zone, number)
-	for _, result := range callCopy(ctx, s, func() (*vaultv1.KeyHistory, error) {
-		shard, err := s.archive.GetShard(number)
-		if err != nil {
-			return nil, status.Error(codes.Unavailable, err.Error())
-		}
+	return callShardOwner(ctx, s, slot.Shard(shardCount), func(shard *history.Shard) (*vaultv1.KeyHistory, error) {
 		return readKeyHistory(ctx, shard, request, tokenID)
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.KeyHistory, error) {
 		return vaultv1.NewAuditServiceClient(connection).GetKeyHistory(ctx, request)
-	}) {
-		if result.node == owner.Name {
-			return result.value, result.err
-		}
-	}
-	return nil, status.Errorf(codes.Unavailable, "shard=%d is archived by node=%s", number, owner.Name)
+	})
 }
 
 // parseHistoryKey returns a nil ID for an account name.

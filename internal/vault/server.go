@@ -59,6 +59,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	grpcServer, httpServer := newGRPCServer(s.credentials), s.newHTTPServer()
 	vaultv1.RegisterVaultServiceServer(grpcServer, &vaultService{server: s})
+	vaultv1.RegisterRecoveryServiceServer(grpcServer, &recoveryService{server: s})
 	vaultv1.RegisterAuditServiceServer(grpcServer, &auditService{server: s})
 	vaultv1.RegisterRestoreServiceServer(grpcServer, restores)
 	vaultpb.RegisterPeerServiceServer(grpcServer, &ingest.PeerServer{Archive: s.archive})

@@ -27,7 +27,8 @@ const (
 	CheckResult_CHECK_RESULT_UNSPECIFIED CheckResult = 0
 	CheckResult_CHECK_RESULT_VALID       CheckResult = 1
 	CheckResult_CHECK_RESULT_INVALID     CheckResult = 2
-	// The gateway cannot prove that its state is current. Ask another gateway.
+	// The gateway cannot prove that its state is current, so ask another one; or the token may predate
+	// a recovery whose loss no operator has accepted yet.
 	CheckResult_CHECK_RESULT_UNAVAILABLE CheckResult = 3
 )
 

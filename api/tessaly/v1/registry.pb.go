@@ -120,6 +120,8 @@ const (
 	RecordState_RECORD_STATE_REVOKED         RecordState = 3
 	RecordState_RECORD_STATE_EXPIRED         RecordState = 4
 	RecordState_RECORD_STATE_ACCOUNT_DELETED RecordState = 5
+	// The token would be active, but a recovery may have lost its revocation, and awaits acceptance.
+	RecordState_RECORD_STATE_QUARANTINED RecordState = 6
 )
 
 // Enum value maps for RecordState.
@@ -131,6 +133,7 @@ var (
 		3: "RECORD_STATE_REVOKED",
 		4: "RECORD_STATE_EXPIRED",
 		5: "RECORD_STATE_ACCOUNT_DELETED",
+		6: "RECORD_STATE_QUARANTINED",
 	}
 	RecordState_value = map[string]int32{
 		"RECORD_STATE_UNSPECIFIED":     0,
@@ -139,6 +142,7 @@ var (
 		"RECORD_STATE_REVOKED":         3,
 		"RECORD_STATE_EXPIRED":         4,
 		"RECORD_STATE_ACCOUNT_DELETED": 5,
+		"RECORD_STATE_QUARANTINED":     6,
 	}
 )
 
@@ -2229,14 +2233,15 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x1bERROR_REASON_LIMIT_EXCEEDED\x10\n" +
 	"\x12\x1b\n" +
 	"\x17ERROR_REASON_OVERLOADED\x10\v\x12\x1c\n" +
-	"\x18ERROR_REASON_UNAVAILABLE\x10\f*\xb5\x01\n" +
+	"\x18ERROR_REASON_UNAVAILABLE\x10\f*\xd3\x01\n" +
 	"\vRecordState\x12\x1c\n" +
 	"\x18RECORD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RECORD_STATE_ACTIVE\x10\x01\x12\x19\n" +
 	"\x15RECORD_STATE_DISABLED\x10\x02\x12\x18\n" +
 	"\x14RECORD_STATE_REVOKED\x10\x03\x12\x18\n" +
 	"\x14RECORD_STATE_EXPIRED\x10\x04\x12 \n" +
-	"\x1cRECORD_STATE_ACCOUNT_DELETED\x10\x052\xb4\t\n" +
+	"\x1cRECORD_STATE_ACCOUNT_DELETED\x10\x05\x12\x1c\n" +
+	"\x18RECORD_STATE_QUARANTINED\x10\x062\xb4\t\n" +
 	"\x0fRegistryService\x12J\n" +
 	"\rCreateAccount\x12 .tessaly.v1.CreateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
 	"\rUpdateAccount\x12 .tessaly.v1.UpdateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
 )
 
@@ -18,9 +19,10 @@ type Change struct {
 	audiences            []string
 	revocationsPerMinute uint32
 	disabled             bool
-	// sequence is the created sequence of a record, or the sequence of a revocation.
+	// sequence is the created sequence of a record, or the sequence of a revocation or a quarantine.
 	sequence  uint64
 	watermark token.Expiry
+	epoch     uint64
 }
 
 // DecodeMutation decodes a mutation of the validity stream.
@@ -61,6 +63,10 @@ func (c *Change) DecodeRow(encodedKey, value []byte) error {
 		var row logentry.RevocationRow
 		err = row.UnmarshalVTUnsafe(value)
 		c.sequence = row.GetSequence()
+	case logentry.KindRecovery:
+		var row logentry.RecoveryRow
+		err = row.UnmarshalVTUnsafe(value)
+		c.epoch, c.sequence = row.GetEpoch(), registry.GetQuarantinedThrough(&row)
 	case logentry.KindWatermark:
 		var row logentry.WatermarkRow
 		err = row.UnmarshalVTUnsafe(value)

@@ -16,7 +16,7 @@ const (
 	// totalPartitionCount is the number of token partitions over all shards. At 30 million tokens, one
 	// resize moves about 7,000 entries.
 	totalPartitionCount = 4096
-	// shardKey stands for the rows that every check reads: the watermark and the prefix revocations.
+	// shardKey stands for the rows that every check reads: the watermark, the recovery and the prefix revocations.
 	shardKey freshness.Key = 1
 )
 
@@ -27,8 +27,10 @@ type Index struct {
 	accounts accountTable
 	profiles profileTable
 
-	watermark         token.Expiry
-	prefixRevocations map[string]uint64
+	watermark          token.Expiry
+	epoch              uint64
+	quarantinedThrough uint64
+	prefixRevocations  map[string]uint64
 	// prefixLengths is the sorted set of the lengths of the revoked prefixes.
 	prefixLengths []int
 
@@ -55,6 +57,9 @@ func (x *Index) Free() {
 	x.accounts.free()
 }
 
+// GetEpoch returns the epoch of the shard's latest recovery, or zero.
+func (x *Index) GetEpoch() uint64 { return x.epoch }
+
 // Record is the result of a look-up. The fields after Facts are set if Facts.Exists is true.
 type Record struct {
 	Facts registry.TokenFacts
@@ -71,7 +76,7 @@ type Record struct {
 func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
 	hash := x.tokens.hashID(*id)
 	dependencies := freshness.Dependencies{shardKey, freshness.Key(hash)}
-	*record = Record{Facts: registry.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark}}
+	*record = Record{Facts: registry.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark, QuarantinedThrough: x.quarantinedThrough}}
 	entry := x.tokens.find(id, hash)
 	if entry == nil {
 		return dependencies
@@ -142,6 +147,8 @@ func (x *Index) Apply(change *Change) {
 		if index, found := slices.BinarySearch(x.prefixLengths, len(change.key.Name)); !found {
 			x.prefixLengths = slices.Insert(x.prefixLengths, index, len(change.key.Name))
 		}
+	case logentry.KindRecovery:
+		x.epoch, x.quarantinedThrough = change.epoch, change.sequence
 	default:
 		x.watermark = change.watermark
 	}

@@ -56,6 +56,10 @@ func (s *Shard) LoadValues(ctx context.Context, versions []*Version) error {
 
 // ReadAllRows yields the rows of ScanAllRows with their values, in batches of about a megabyte.
 func (s *Shard) ReadAllRows(ctx context.Context, sequence uint64) iter.Seq2[[]*logentry.Row, error] {
+	return s.loadRows(ctx, s.ScanAllRows(ctx, sequence))
+}
+
+func (s *Shard) loadRows(ctx context.Context, scan iter.Seq2[*Version, error]) RowBatches {
 	return NewScan(func(emit func([]*logentry.Row) error) error {
 		var versions []*Version
 		size := 0
@@ -70,7 +74,7 @@ func (s *Shard) ReadAllRows(ctx context.Context, sequence uint64) iter.Seq2[[]*l
 			versions, size = versions[:0], 0
 			return emit(rows)
 		}
-		for version, err := range s.ScanAllRows(ctx, sequence) {
+		for version, err := range scan {
 			if err == nil {
 				if versions, size = append(versions, version), size+len(version.Key)+version.Size; size >= maxRowBatchSize {
 					err = emitBatch()

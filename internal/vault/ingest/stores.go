@@ -68,7 +68,7 @@ func NewStores(credentials *pki.Credentials, addresses map[string]string) (*Stor
 // Close closes every connection.
 func (s *Stores) Close() error {
 	var errs []error
-	for _, store := range s.listStores() {
+	for _, store := range s.ListStores() {
 		errs = append(errs, store.close())
 	}
 	return errors.Join(errs...)
@@ -95,7 +95,8 @@ func (s *Stores) addStore(name string) (err error) {
 	return nil
 }
 
-func (s *Stores) listStores() []*Store {
+// ListStores returns the configured and discovered stores, reachable or not.
+func (s *Stores) ListStores() []*Store {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Values(s.stores))
@@ -109,7 +110,7 @@ type acknowledgementFunc func(*nodepb.DescribeFeedResponse) map[uint32]uint64
 func (s *Stores) poll(ctx context.Context, computeAcknowledgements acknowledgementFunc) (shardCount uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	stores := s.listStores()
+	stores := s.ListStores()
 	descriptions, errs := make([]*nodepb.DescribeFeedResponse, len(stores)), make([]error, len(stores))
 	var calls sync.WaitGroup
 	for index, store := range stores {

@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+const recoveryPollInterval = 250 * time.Millisecond
+
+// recoveryOutput is the JSON result of approve, status and accept.
+type recoveryOutput struct {
+	// MissingSince and MissingUntil span the intervals that no operator has accepted.
+	MissingSince timestamp             `json:"missing_since"`
+	MissingUntil timestamp             `json:"missing_until"`
+	Shards       []shardRecoveryOutput `json:"shards"`
+}
+
+type shardRecoveryOutput struct {
+	Shard        uint32    `json:"shard"`
+	Epoch        uint64    `json:"epoch"`
+	State        string    `json:"state"`
+	Source       string    `json:"source,omitempty"`
+	MissingSince timestamp `json:"missing_since"`
+	MissingUntil timestamp `json:"missing_until"`
+	StartedBy    string    `json:"started_by,omitempty"`
+	AcceptedBy   string    `json:"accepted_by,omitempty"`
+	Problem      string    `json:"problem,omitempty"`
+}
+
+func newRecoveryOutput(shards []*tessalyv1.ShardRecovery) recoveryOutput {
+	var result recoveryOutput
+	result.Shards = convertAll(shards, func(shard *tessalyv1.ShardRecovery) shardRecoveryOutput {
+		since, until := convertTimestamp(shard.MissingSince), convertTimestamp(shard.MissingUntil)
+		if shard.MissingUntil != nil && shard.AcceptedBy == "" {
+			if time.Time(result.MissingUntil).IsZero() || time.Time(since).Before(time.Time(result.MissingSince)) {
+				result.MissingSince = since
+			}
+			if time.Time(until).After(time.Time(result.MissingUntil)) {
+				result.MissingUntil = until
+			}
+		}
+		return shardRecoveryOutput{
+			Shard: shard.Shard, Epoch: shard.Epoch, State: formatEnum(shard.State, "RECOVERY_STATE_"), Source: shard.Source,
+			MissingSince: since, MissingUntil: until, StartedBy: shard.StartedBy, AcceptedBy: shard.AcceptedBy, Problem: shard.Problem,
+		}
+	})
+	return result
+}
+
+func (app *application) printRecovery(shards []*tessalyv1.ShardRecovery) error {
+	result := newRecoveryOutput(shards)
+	return app.printResult(result, func(output io.Writer) {
+		if len(shards) == 0 {
+			fmt.Fprintln(output, "no shard has been recovered")
+			return
+		}
+		printTable(output, []string{"SHARD", "STATE", "SOURCE", "MISSING SINCE", "ACCEPTED BY", "PROBLEM"}, convertAll(result.Shards, func(shard shardRecoveryOutput) []string {
+			return []string{fmt.Sprint(shard.Shard), shard.State, shard.Source, shard.MissingSince.String(), shard.AcceptedBy, shard.Problem}
+		}))
+		if result.MissingUntil.String() != "" {
+			fmt.Fprintf(output, "\nWrites between %s and %s may be lost, revocations included.\n", result.MissingSince, result.MissingUntil)
+			fmt.Fprintf(output, "Checks of older tokens are refused. Repeat the revocations of that interval, then run:\n  tessaly recovery accept --missing-since %s\n", result.MissingSince)
+		}
+	})
+}
+
+func isShardForming(shard *tessalyv1.ShardRecovery) bool {
+	return shard.State != tessalyv1.RecoveryState_RECOVERY_STATE_QUARANTINED && shard.State != tessalyv1.RecoveryState_RECOVERY_STATE_ACCEPTED
+}
+
+func newRecoveryStatusCommand(app *application) *cobra.Command {
+	var waits bool
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show each recovered shard, and the interval that may be missing",
+		Example: `  tessaly recovery status --wait`,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.callRecovery(func(recovery tessalyv1.RecoveryServiceClient) error {
+				shards, err := readRecovery(command.Context(), app, recovery, waits)
+				if err != nil {
+					return err
+				}
+				return app.printRecovery(shards)
+			})
+		},
+	}
+	command.Flags().BoolVar(&waits, "wait", false, "wait until every recovered shard serves")
+	return command
+}
+
+func readRecovery(ctx context.Context, app *application, recovery tessalyv1.RecoveryServiceClient, waits bool) ([]*tessalyv1.ShardRecovery, error) {
+	for printed := ""; ; {
+		status, err := recovery.GetRecovery(ctx, new(tessalyv1.GetRecoveryRequest))
+		if err != nil || !waits || !slices.ContainsFunc(status.Shards, isShardForming) {
+			return status.GetShards(), err
+		}
+		counts := map[tessalyv1.RecoveryState]int{}
+		for _, shard := range status.Shards {
+			counts[shard.State]++
+		}
+		progress := fmt.Sprintf("of %d shards, %d await the vault and %d are forming", len(status.Shards),
+			counts[tessalyv1.RecoveryState_RECOVERY_STATE_AWAITING_VAULT], counts[tessalyv1.RecoveryState_RECOVERY_STATE_FORMING])
+		if progress != printed {
+			printed = progress
+			app.printProgress("%s", progress)
+		}
+		select {
+		case <-time.After(recoveryPollInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("stopped waiting, but the recovery continues: %w", ctx.Err())
+		}
+	}
+}
+
+func newRecoveryAcceptCommand(app *application) *cobra.Command {
+	var sinceText string
+	command := &cobra.Command{
+		Use:   "accept --missing-since TIME",
+		Short: "Accept that recent writes may be lost, and end the quarantine",
+		Long: `End the quarantine of the recovered shards. A token whose revocation was lost becomes valid again, so first
+repeat the revocations that you know of, or revoke every older token by prefix. The command waits until every
+recovered shard serves, and is refused if one may lack writes from before TIME.`,
+		Example: `  tessaly recovery accept --missing-since 2027-01-07T14:30:00Z`,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			since, err := time.Parse(time.RFC3339Nano, sinceText)
+			if err != nil {
+				return newUsageError("--missing-since=%q, expected RFC 3339 with an offset, as 'tessaly recovery status' prints it", sinceText)
+			}
+			return app.callRecovery(func(recovery tessalyv1.RecoveryServiceClient) error {
+				return runRecoveryAccept(command.Context(), app, recovery, since)
+			})
+		},
+	}
+	command.Flags().StringVar(&sinceText, "missing-since", "", "accept the loss of any write after this `time`")
+	cobra.CheckErr(command.MarkFlagRequired("missing-since"))
+	return command
+}
+
+func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1.RecoveryServiceClient, since time.Time) error {
+	shards, err := readRecovery(ctx, app, recovery, true)
+	if err != nil {
+		return err
+	}
+	request := &tessalyv1.AcceptLossRequest{Epochs: map[uint32]uint64{}}
+	for _, shard := range shards {
+		if shard.State == tessalyv1.RecoveryState_RECOVERY_STATE_QUARANTINED {
+			request.Epochs[shard.Shard] = shard.Epoch
+		}
+	}
+	if len(request.Epochs) == 0 {
+		return app.printRecovery(shards)
+	}
+	stated := newRecoveryOutput(shards)
+	if time.Time(stated.MissingSince).Before(since) {
+		return fmt.Errorf("writes may be missing since %s, which is before --missing-since=%s; nothing changed", stated.MissingSince, timestamp(since))
+	}
+	if err := app.confirm(ctx, "Accept that tokens revoked between %s and %s may become valid again?", stated.MissingSince, stated.MissingUntil); err != nil {
+		return err
+	}
+	accepted, err := recovery.AcceptLoss(ctx, request)
+	if err != nil {
+		return err
+	}
+	return app.printRecovery(accepted.Shards)
+}

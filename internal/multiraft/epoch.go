@@ -1,0 +1,115 @@
+package multiraft
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raftlog"
+)
+
+// A group whose quorum is lost continues in a new epoch: from a term and an index, both equal to the epoch, that
+// exceed every earlier one. To Raft the earlier replicas are then members that lag, or no members at all, so they
+// can neither win a vote nor overwrite an entry. One store, the seed, installs the first state with ReplaceState.
+// The other voters call CreateReplica, elect it, and receive its snapshot.
+
+// tailReadBytes bounds one read of ReadTail.
+const tailReadBytes = 4 << 20
+
+// NewEpochState returns the applied state from which an epoch continues.
+func NewEpochState(epoch uint64, voters []uint64) AppliedState {
+	return AppliedState{Index: epoch, Term: epoch, Configuration: Configuration{Voters: sortUnique(voters)}}
+}
+
+// Inspect describes the replica's log and state, also if it is unverified or retired.
+func (r *Replica) Inspect() *nodepb.InspectedReplica {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := r.log.LastPosition()
+	return &nodepb.InspectedReplica{
+		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
+		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
+		Voters: r.applied.Configuration.Voters, OutgoingVoters: r.applied.Configuration.OutgoingVoters,
+	}
+}
+
+// Retire ends the replica's part in its group unless it has reached epoch, and keeps its log and state. It lasts
+// until the replica is removed or replaced, or the host restarts. It reports whether the replica is retired.
+func (r *Replica) Retire(epoch uint64) bool {
+	r.mutex.Lock()
+	if !r.isRetired && r.applied.Index < epoch {
+		r.isRetired = true
+		r.logger.Warn("retiring a replica of an earlier epoch", "applied_index", r.applied.Index, "epoch", epoch)
+	}
+	isRetired := r.isRetired
+	r.mutex.Unlock()
+	if isRetired {
+		r.stop()
+	}
+	return isRetired
+}
+
+// IsRetired reports whether Retire has stopped the replica.
+func (r *Replica) IsRetired() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isRetired
+}
+
+// ReadTail returns the entries of a retired replica from index first on, committed or not, and the highest index
+// that is known to be committed.
+func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, err error) {
+	r.tasks.Wait()
+	if err := r.host.log.WaitDurable(); err != nil {
+		return nil, 0, err
+	}
+	for end := r.log.LastPosition().Index + 1; first < end; {
+		stored, err := r.log.ReadEntries(first, end, tailReadBytes)
+		if err != nil {
+			return nil, 0, fmt.Errorf("read tail: group=%d first_index=%d: %w", r.group, first, err)
+		}
+		entries, first = append(entries, convertEntries(stored)...), first+uint64(len(stored))
+	}
+	return entries, max(r.log.HardState().Commit, r.getApplied().Index), nil
+}
+
+// CreateReplica creates an empty replica unless the store has one. A leader's heartbeat does the same, but the
+// first leader of an epoch needs the votes of such replicas.
+func (h *Host) CreateReplica(group uint32) error {
+	return h.changeLifecycle("create replica", group, func(log *raftlog.Group, record *nodepb.ReplicaRecord) error {
+		if h.Replica(group) != nil {
+			return nil
+		}
+		return h.createReplica(log, record, raftlog.Write{})
+	})
+}
+
+// ReplaceState closes a retired replica's state machine, calls install, and opens the replica again. install must
+// atomically and durably store data with a NewEpochState; as after a snapshot, the log then restarts from there.
+// An error from install stops the host.
+func (h *Host) ReplaceState(retired *Replica, install func() error) error {
+	isCurrent := false
+	err := h.changeLifecycle("replace state", retired.group, func(log *raftlog.Group, record *nodepb.ReplicaRecord) error {
+		if isCurrent = h.Replica(retired.group) == retired; !isCurrent {
+			return nil
+		}
+		retired.tasks.Wait()
+		replicas := maps.Clone(h.getReplicaMap())
+		delete(replicas, retired.group)
+		h.replicas.Store(&replicas)
+		if err := retired.machine.Close(); err != nil {
+			return err
+		}
+		if err := h.log.WaitDurable(); err != nil {
+			return err
+		}
+		if err := install(); err != nil {
+			return err
+		}
+		return h.openReplica(log, record)
+	})
+	if err == nil && !isCurrent {
+		return fmt.Errorf("replace state: group=%d: %w", retired.group, ErrStopped)
+	}
+	return err
+}

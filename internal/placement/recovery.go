@@ -1,0 +1,120 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// Recovery describes the groups to re-form.
+type Recovery struct {
+	// Epoch exceeds every topology version, Raft term and Raft index so far.
+	Epoch uint64
+	// Reachable holds the running nodes' descriptions of themselves. Each becomes or stays a member.
+	Reachable []*nodepb.Node
+	// Survivors maps each lost shard's group to the store with its newest replica, or to zero.
+	Survivors   map[uint32]uint64
+	AwaitsVault bool
+	StartedBy   string
+}
+
+// NewUnplacedTopology returns the topology of a cluster that has lost every node.
+func NewUnplacedTopology(clusterID string, shardCount uint32) *nodepb.Topology {
+	unplaced := &nodepb.Topology{ClusterId: clusterID, ShardCount: shardCount, Metadata: new(nodepb.GroupPlacement)}
+	for range shardCount {
+		unplaced.Shards = append(unplaced.Shards, new(nodepb.GroupPlacement))
+	}
+	return unplaced
+}
+
+// PlanRecovery returns a topology that places the lost groups on reachable stores, in a new epoch. The metadata group
+// always gets that epoch too, because it has not committed the result and must not commit a rival to it.
+func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology, error) {
+	next := proto.CloneOf(current)
+	next.Version = recovery.Epoch
+	reachable, err := admitNodes(next, recovery.Reachable)
+	if err != nil {
+		return nil, err
+	}
+	if err := ValidateLayout(reachable, next.ShardCount); err != nil {
+		return nil, apierror.New(reasonPrecondition, "among the reachable nodes, %v; start replacements first", err)
+	}
+	survivors := map[uint32]uint64{MetadataGroup: 0}
+	maps.Copy(survivors, recovery.Survivors)
+	groups, replicaCounts, seedCounts := ListGroups(next), map[uint64]int{}, map[uint64]int{}
+	for group, placed := range groups {
+		if _, isLost := survivors[uint32(group)]; !isLost {
+			for _, storeID := range placed.StoreIds {
+				replicaCounts[storeID]++
+			}
+		}
+	}
+	for _, group := range slices.Sorted(maps.Keys(survivors)) {
+		storeIDs := selectVoters(&nodepb.Topology{Nodes: reachable}, survivors[group], replicaCounts, seedCounts)
+		placed := groups[group]
+		placed.StoreIds, placed.BootstrapStoreIds, placed.Epoch = storeIDs, slices.Clone(storeIDs), recovery.Epoch
+		placed.Recovery = &nodepb.PendingRecovery{AwaitsVault: recovery.AwaitsVault && group != MetadataGroup, StartedBy: recovery.StartedBy}
+	}
+	return next, nil
+}
+
+// admitNodes adds or updates members, and returns them in name order.
+func admitNodes(next *nodepb.Topology, nodes []*nodepb.Node) (members []*nodepb.Node, err error) {
+	for _, node := range nodes {
+		if findNode(next, node.Name) == nil {
+			err = addNode(next, node)
+		} else {
+			err = updateNode(newClusterView(next, nil, 0), next, node)
+		}
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, findNode(next, node.Name))
+	}
+	slices.SortFunc(members, compareNames)
+	return slices.Compact(members), nil
+}
+
+// selectVoters returns stores of distinct zones, the seed first, and adds them to the counts. The seed is the
+// survivor, or without one the store that seeds the fewest groups.
+func selectVoters(candidates *nodepb.Topology, survivorID uint64, replicaCounts, seedCounts map[uint64]int) (storeIDs []uint64) {
+	if survivorID != 0 {
+		storeIDs = append(storeIDs, survivorID)
+	}
+	for len(storeIDs) < ReplicaCount {
+		storeIDs = append(storeIDs, selectStore(candidates, storeIDs, replicaCounts, func(*nodepb.Node) bool { return true }).StoreId)
+	}
+	if survivorID == 0 {
+		slices.SortStableFunc(storeIDs, func(a, b uint64) int { return cmp.Compare(seedCounts[a], seedCounts[b]) })
+	}
+	for _, storeID := range storeIDs {
+		replicaCounts[storeID]++
+	}
+	seedCounts[storeIDs[0]]++
+	return storeIDs
+}
+
+// finishRecoveries returns a topology in which the groups that have committed an entry in their new epoch are no
+// longer pending, or nil if there is no such group.
+func finishRecoveries(view *clusterView) (next *nodepb.Topology) {
+	for group, placed := range view.groups {
+		if placed.Recovery != nil && view.leaders[uint32(group)].GetAppliedIndex() > placed.Epoch {
+			if next == nil {
+				next = proto.CloneOf(view.topology)
+			}
+			ListGroups(next)[group].Recovery = nil
+		}
+	}
+	return next
+}
+
+// WriteMetadataState makes the closed state machine at path continue from applied, with the node's topology.
+func WriteMetadataState(path string, applied multiraft.AppliedState) error {
+	return (&metadataState{path: path}).recordApplied(applied)
+}

@@ -1,0 +1,139 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store"
+)
+
+// operatorService serves live operators. recovery.proto states the contract of each method.
+type operatorService struct {
+	tessalyv1.UnimplementedRecoveryServiceServer
+	manager *Manager
+}
+
+func (s *operatorService) StartRecovery(ctx context.Context, request *tessalyv1.StartRecoveryRequest) (*tessalyv1.RecoveryPlan, error) {
+	operator, err := s.manager.options.AuthorizeOperator(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.manager.startRecovery(ctx, request, operator.String())
+}
+
+func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecoveryRequest) (*tessalyv1.RecoveryStatus, error) {
+	m := s.manager
+	if _, err := m.options.AuthorizeOperator(ctx); err != nil {
+		return nil, err
+	}
+	current := m.options.Topology.Get()
+	if current == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", m.options.Self.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	response := new(tessalyv1.RecoveryStatus)
+	var calls sync.WaitGroup
+	for shard, placed := range current.Shards {
+		if placed.Epoch != 0 {
+			described := &tessalyv1.ShardRecovery{Shard: uint32(shard), Epoch: placed.Epoch, StartedBy: placed.Recovery.GetStartedBy()}
+			response.Shards = append(response.Shards, described)
+			calls.Go(func() { m.describeShard(ctx, described, placed.Recovery.GetAwaitsVault()) })
+		}
+	}
+	calls.Wait()
+	return response, nil
+}
+
+func (m *Manager) describeShard(ctx context.Context, described *tessalyv1.ShardRecovery, awaitsVault bool) {
+	var row *logentry.RecoveryRow
+	leader, err := m.dialLeader(described.Shard, described.Epoch)
+	if err == nil {
+		row, err = leader.GetShardRecovery(ctx, &nodepb.GetShardRecoveryRequest{Shard: described.Shard})
+	} else if awaitsVault {
+		described.State = tessalyv1.RecoveryState_RECOVERY_STATE_AWAITING_VAULT
+		return
+	}
+	if err != nil {
+		described.State, described.Problem = tessalyv1.RecoveryState_RECOVERY_STATE_FORMING, status.Convert(err).Message()
+		return
+	}
+	copyRow(described, row)
+}
+
+func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.AcceptLossRequest) (*tessalyv1.RecoveryStatus, error) {
+	m := s.manager
+	operator, err := m.options.AuthorizeOperator(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for shard, epoch := range request.Epochs {
+		if current := m.options.Topology.GetShardEpoch(shard); current == 0 || epoch != current {
+			return nil, apierror.New(reasonPrecondition, "shard=%d has no recovery with epoch=%d; its latest has epoch=%d", shard, epoch, current)
+		}
+	}
+	response := new(tessalyv1.RecoveryStatus)
+	var calls errgroup.Group
+	for _, shard := range slices.Sorted(maps.Keys(request.Epochs)) {
+		described := &tessalyv1.ShardRecovery{Shard: shard, Epoch: request.Epochs[shard]}
+		response.Shards = append(response.Shards, described)
+		calls.Go(func() error { return m.acceptShardLoss(ctx, described, operator.String()) })
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	m.options.Logger.Warn("accepted the loss of a recovery", "operator", operator.Name, "epochs", request.Epochs)
+	return response, nil
+}
+
+func (m *Manager) acceptShardLoss(ctx context.Context, described *tessalyv1.ShardRecovery, principal string) error {
+	leader, err := m.dialLeader(described.Shard, described.Epoch)
+	if err != nil {
+		return err
+	}
+	row, err := leader.AcceptShardLoss(ctx, &nodepb.AcceptShardLossRequest{Shard: described.Shard, Epoch: described.Epoch, Principal: principal})
+	if err != nil {
+		return apierror.New(reasonUnavailable, "accept loss: shard=%d: %v", described.Shard, err)
+	}
+	if row.Epoch != described.Epoch {
+		return apierror.New(reasonPrecondition, "shard=%d has epoch=%d, expected %d", described.Shard, row.Epoch, described.Epoch)
+	}
+	copyRow(described, row)
+	return nil
+}
+
+// dialLeader selects, by the latest probes, the store that claims the shard and has applied the most of its epoch.
+func (m *Manager) dialLeader(shard uint32, epoch uint64) (nodepb.RecoveryPeerServiceClient, error) {
+	leader, appliedIndex := "", epoch
+	for name, peer := range m.options.Monitor.Peers() {
+		for _, led := range peer.Report.GetLedGroups() {
+			if led.Group == store.GetGroup(shard) && led.AppliedIndex >= appliedIndex {
+				leader, appliedIndex = name, led.AppliedIndex
+			}
+		}
+	}
+	if leader == "" {
+		return nil, apierror.New(reasonUnavailable, "shard=%d has no reachable leader", shard)
+	}
+	return m.dialPeer(leader)
+}
+
+func copyRow(described *tessalyv1.ShardRecovery, row *logentry.RecoveryRow) {
+	described.State = tessalyv1.RecoveryState_RECOVERY_STATE_QUARANTINED
+	if row.AcceptedBy != "" {
+		described.State = tessalyv1.RecoveryState_RECOVERY_STATE_ACCEPTED
+	}
+	described.Epoch, described.Source, described.StartedBy, described.AcceptedBy = row.Epoch, row.Source, row.StartedBy, row.AcceptedBy
+	described.MissingSince, described.MissingUntil = timestamppb.New(time.Unix(0, row.MissingSince)), timestamppb.New(time.Unix(0, row.MissingUntil))
+}

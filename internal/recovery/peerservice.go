@@ -1,0 +1,74 @@
+package recovery
+
+import (
+	"context"
+
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/store"
+)
+
+// peerService serves other nodes. recovery.proto states the contract of each method.
+type peerService struct {
+	nodepb.UnimplementedRecoveryPeerServiceServer
+	manager *Manager
+}
+
+func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsRequest) (*nodepb.InspectGroupsResponse, error) {
+	options := &s.manager.options
+	response := &nodepb.InspectGroupsResponse{Node: options.Self, TopologyVersion: options.Topology.Get().GetVersion()}
+	if options.Store != nil {
+		response.ExpectsVault, response.Replicas = options.ExpectsVault, map[uint32]*nodepb.InspectedReplica{}
+		for _, replica := range options.Store.Host().Replicas() {
+			response.Replicas[replica.Group()] = replica.Inspect()
+		}
+	}
+	return response, nil
+}
+
+func (s *peerService) ReplaceTopology(_ context.Context, request *nodepb.ReplaceTopologyRequest) (*nodepb.ReplaceTopologyResponse, error) {
+	options := &s.manager.options
+	if expected := options.Credentials.Identity().ClusterID; request.Topology.GetClusterId() != expected {
+		return nil, apierror.New(reasonInvalid, "replace topology: cluster_id=%q, expected %q", request.Topology.GetClusterId(), expected)
+	}
+	if err := options.Topology.Replace(request.ExpectedVersion, request.Topology); err != nil {
+		return nil, apierror.New(reasonUnavailable, "node %q: %v", options.Self.Name, err)
+	}
+	return new(nodepb.ReplaceTopologyResponse), nil
+}
+
+func (s *peerService) GetShardRecovery(ctx context.Context, request *nodepb.GetShardRecoveryRequest) (*logentry.RecoveryRow, error) {
+	return s.submitTask(ctx, request.Shard, "", func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
+		row, err := registry.ReadRecovery(reader)
+		return registry.Outcome{}, row, err
+	})
+}
+
+func (s *peerService) AcceptShardLoss(ctx context.Context, request *nodepb.AcceptShardLossRequest) (*logentry.RecoveryRow, error) {
+	return s.submitTask(ctx, request.Shard, request.Principal, func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
+		return registry.AcceptLoss(reader, request.Epoch, request.Principal)
+	})
+}
+
+// submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.
+func (s *peerService) submitTask(ctx context.Context, shard uint32, principal string,
+	evaluate func(registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error),
+) (*logentry.RecoveryRow, error) {
+	options := &s.manager.options
+	if options.Store == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
+	}
+	var row *logentry.RecoveryRow
+	if _, err := options.Store.Submit(ctx, shard, store.Task{
+		Priority: store.PriorityRevocation, Principal: principal,
+		Evaluate: func(reader registry.Reader, _ registry.Environment) (outcome registry.Outcome, err error) {
+			outcome, row, err = evaluate(reader)
+			return outcome, err
+		},
+	}); err != nil {
+		return nil, err
+	}
+	return row, nil
+}

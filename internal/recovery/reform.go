@@ -1,0 +1,139 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/peers"
+	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/store"
+)
+
+const stepInterval = 200 * time.Millisecond
+
+// Run moves the store's replicas into the epochs of the topology until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
+	if m.options.Store == nil {
+		return
+	}
+	for loggedError := ""; ; {
+		current, replaced := m.options.Topology.Watch()
+		if err := m.reformGroups(ctx, placement.ListGroups(current)); err == nil {
+			loggedError = ""
+		} else if err.Error() != loggedError && ctx.Err() == nil {
+			loggedError = err.Error()
+			m.options.Logger.Warn("a recovery step failed and will be retried", "error", err)
+		}
+		select {
+		case <-replaced:
+		case <-time.After(stepInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reformGroups retires every replica of an earlier epoch before it does anything that may wait.
+func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacement) (err error) {
+	var pendingVoters []uint64
+	for group, placed := range groups {
+		m.retireReplica(uint32(group), placed)
+		if m.isPendingVoter(placed) {
+			pendingVoters = append(pendingVoters, placed.BootstrapStoreIds...)
+		}
+	}
+	answers := m.inspectVoters(ctx, pendingVoters)
+	for group, placed := range groups {
+		if mutex := &m.groupMutexes[group]; placed.Epoch != 0 && mutex.TryLock() {
+			if stepErr := m.reformGroup(uint32(group), placed, answers); stepErr != nil {
+				err = errors.Join(err, fmt.Errorf("group=%d: %w", group, stepErr))
+			}
+			mutex.Unlock()
+		}
+	}
+	return err
+}
+
+// retireReplica reports whether the store's replica is retired. An empty replica belongs to no epoch.
+func (m *Manager) retireReplica(group uint32, placed *nodepb.GroupPlacement) bool {
+	replica := m.options.Store.Host().Replica(group)
+	if replica == nil || placed.Epoch == 0 {
+		return false
+	}
+	return replica.IsRetired() || replica.Inspect().AppliedIndex > 0 && replica.Retire(placed.Epoch)
+}
+
+func (m *Manager) isPendingVoter(placed *nodepb.GroupPlacement) bool {
+	return placed.GetRecovery() != nil && slices.Contains(placed.BootstrapStoreIds, m.options.Self.StoreId)
+}
+
+func (m *Manager) isPendingSeed(placed *nodepb.GroupPlacement) bool {
+	return placed.GetRecovery() != nil && placed.BootstrapStoreIds[0] == m.options.Self.StoreId
+}
+
+// inspectVoters leaves out a store with another topology version: it may not have retired its replicas yet, or may
+// know that the recovery is over.
+func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) survey {
+	if len(storeIDs) == 0 {
+		return nil
+	}
+	version := m.options.Topology.Get().GetVersion()
+	answers, _ := m.inspectNodes(ctx, slices.Compact(placement.NameStores(m.options.Topology, storeIDs)))
+	return slices.DeleteFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion != version })
+}
+
+// reformGroup takes this store's next step for one group. A retired replica is kept until the new epoch has a state
+// elsewhere, because a repeated recovery may need it.
+func (m *Manager) reformGroup(group uint32, placed *nodepb.GroupPlacement, answers survey) error {
+	host := m.options.Store.Host()
+	joinsEpoch := m.isPendingVoter(placed) && answers.isSeeded(group, placed.Epoch)
+	if (placed.Recovery == nil || joinsEpoch) && m.retireReplica(group, placed) {
+		if err := host.RemoveReplica(group); err != nil {
+			return err
+		}
+	}
+	switch {
+	case joinsEpoch:
+		return host.CreateReplica(group)
+	case m.isPendingSeed(placed) && !placed.Recovery.AwaitsVault && answers.canSeed(group, placed):
+		_, err := m.seedGroup(group, placed, nil)
+		return err
+	default:
+		return nil
+	}
+}
+
+// seedGroup installs the first state of the group's epoch. It requires the group's mutex, and survey.canSeed. The
+// result is nil for the metadata group.
+func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, archived *store.ArchivedState) (*logentry.RecoveryRow, error) {
+	host := m.options.Store.Host()
+	if err := host.CreateReplica(group); err != nil {
+		return nil, err
+	}
+	replica := host.Replica(group)
+	if replica == nil || !replica.Retire(placed.Epoch) {
+		return nil, apierror.New(reasonPrecondition, "group=%d has already started epoch=%d", group, placed.Epoch)
+	}
+	if group == placement.MetadataGroup {
+		return nil, host.ReplaceState(replica, func() error {
+			return placement.WriteMetadataState(m.options.MetadataFile, multiraft.NewEpochState(placed.Epoch, placed.BootstrapStoreIds))
+		})
+	}
+	shard := group - store.GetGroup(0)
+	row, err := m.options.Store.StartEpoch(store.EpochStart{
+		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds,
+		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: peers.MaxTopologyAge, Archived: archived,
+	})
+	if err == nil {
+		m.options.Logger.Warn("started a quarantined epoch", "shard", shard, "epoch", row.Epoch, "source", row.Source,
+			"missing_since", time.Unix(0, row.MissingSince).UTC().Format(time.RFC3339Nano))
+	}
+	return row, err
+}

@@ -1,0 +1,154 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/ingest"
+)
+
+// recoveryService sends archived state to the stores of a recovery. recovery.proto states the contract of each method.
+type recoveryService struct {
+	vaultv1.UnimplementedRecoveryServiceServer
+	server *Server
+}
+
+func (r *recoveryService) ListWaitingShards(ctx context.Context, request *vaultv1.ListWaitingShardsRequest) (*vaultv1.ListWaitingShardsResponse, error) {
+	total := new(vaultv1.ListWaitingShardsResponse)
+	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.ListWaitingShardsResponse, error) {
+		return r.listOwnWaitingShards(ctx), nil
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ListWaitingShardsResponse, error) {
+		return vaultv1.NewRecoveryServiceClient(connection).ListWaitingShards(ctx, request)
+	}) {
+		total.Shards, total.Problems = append(total.Shards, result.value.GetShards()...), append(total.Problems, result.value.GetProblems()...)
+		if result.err != nil {
+			total.Problems = append(total.Problems, result.err.Error())
+		}
+	}
+	return total, nil
+}
+
+func (r *recoveryService) listOwnWaitingShards(ctx context.Context) *vaultv1.ListWaitingShardsResponse {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	response := new(vaultv1.ListWaitingShardsResponse)
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, store := range r.server.stores.ListStores() {
+		calls.Go(func() {
+			shards, err := r.listStoreImports(ctx, store)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if response.Shards = append(response.Shards, shards...); err != nil {
+				response.Problems = append(response.Problems, fmt.Sprintf("store=%s: %v", store.Name, err))
+			}
+		})
+	}
+	calls.Wait()
+	return response
+}
+
+// listStoreImports returns those of this node's shards for which store waits.
+func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.Store) (waiting []*vaultv1.WaitingShard, err error) {
+	listed, err := nodepb.NewRecoveryImportServiceClient(store.RestoreConnection).ListImports(ctx, new(nodepb.ListImportsRequest), grpc.WaitForReady(true))
+	if err != nil {
+		return nil, err
+	}
+	if _, expected := r.server.archive.GetIdentity(); len(listed.GetImports()) > 0 && listed.GetShardCount() != expected {
+		return nil, fmt.Errorf("shard_count=%d, expected %d: empty the stores and rebuild with that count", listed.GetShardCount(), expected)
+	}
+	for _, pending := range listed.GetImports() {
+		if shard, err := r.server.archive.GetShard(pending.GetShard()); err == nil {
+			newest := findNewestInterval(shard)
+			waiting = append(waiting, &vaultv1.WaitingShard{
+				Shard: pending.GetShard(), Epoch: pending.GetEpoch(), Store: store.Name, StartedBy: pending.GetStartedBy(),
+				Sequence: newest.LastSequence, CommitTime: convertTime(newest.LastTime),
+			})
+		}
+	}
+	return waiting, nil
+}
+
+// findNewestInterval returns the zero value if no state of the shard is restorable.
+func findNewestInterval(shard *history.Shard) history.Interval {
+	if intervals := shard.ListIntervals(); len(intervals) > 0 {
+		return intervals[len(intervals)-1]
+	}
+	return history.Interval{}
+}
+
+func (r *recoveryService) SendShard(ctx context.Context, request *vaultv1.SendShardRequest) (*vaultv1.SendShardResponse, error) {
+	s := r.server
+	return callShardOwner(ctx, s, request.GetShard(), func(shard *history.Shard) (*vaultv1.SendShardResponse, error) {
+		stores := s.stores.ListStores()
+		index := slices.IndexFunc(stores, func(store *ingest.Store) bool { return store.Name == request.GetStore() })
+		if index < 0 {
+			return nil, status.Errorf(codes.NotFound, "store=%q is neither configured nor a member", request.GetStore())
+		}
+		row, err := offerShard(ctx, shard, stores[index], request.GetEpoch())
+		s.logger.Warn("offered a shard to a recovery", "operator", s.getOperator(ctx), "request", request.String(), "source", row.GetSource(), "error", err)
+		if err != nil {
+			return nil, fmt.Errorf("send shard=%d to store=%s: %w", request.GetShard(), request.GetStore(), err)
+		}
+		return &vaultv1.SendShardResponse{Source: row.GetSource(), MissingSince: convertTime(row.GetMissingSince()), MissingUntil: convertTime(row.GetMissingUntil())}, nil
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.SendShardResponse, error) {
+		return vaultv1.NewRecoveryServiceClient(connection).SendShard(ctx, request)
+	})
+}
+
+// offerShard offers the shard's newest state, and sends its rows if the store asks for them.
+func offerShard(ctx context.Context, shard *history.Shard, store *ingest.Store, epoch uint64) (row *logentry.RecoveryRow, err error) {
+	offer := &nodepb.ImportOffer{Shard: shard.GetNumber(), Epoch: epoch, ShardCount: shard.GetState().GetShardCount(), Head: shard.GetHead()}
+	if sequence := findNewestInterval(shard).LastSequence; sequence > 0 {
+		if offer.Position, err = shard.ReadPosition(ctx, sequence); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := nodepb.NewRecoveryImportServiceClient(store.RestoreConnection).ImportShard(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// After io.EOF from Send, Recv returns the stream's status.
+	if err := ignoreError(stream.Send(&nodepb.ImportShardRequest{Offer: offer}), io.EOF); err != nil {
+		return nil, err
+	}
+	response, err := stream.Recv()
+	if err != nil || response.GetRecovery() != nil {
+		return response.GetRecovery(), err
+	}
+	if err := ignoreError(sendRows(shard.ReadRowsInKeyOrder(ctx, offer.GetPosition().GetSequence()), stream), io.EOF); err != nil {
+		return nil, err
+	}
+	if response, err = stream.Recv(); response.GetRecovery() == nil {
+		return nil, cmp.Or(err, errors.New("the store asked for the rows twice"))
+	}
+	return response.GetRecovery(), nil
+}
+
+func sendRows(batches history.RowBatches, stream nodepb.RecoveryImportService_ImportShardClient) error {
+	for rows, err := range batches {
+		if err != nil {
+			// A truncated segment's io.EOF must not pass for that of the stream.
+			return status.Errorf(codes.DataLoss, "read rows: %v", err)
+		}
+		if err := stream.Send(&nodepb.ImportShardRequest{Rows: rows}); err != nil {
+			return err
+		}
+	}
+	return stream.Send(&nodepb.ImportShardRequest{Complete: true})
+}
