@@ -77,9 +77,7 @@ func (m *Manager) waitForVoters(ctx context.Context, group uint32, placed *nodep
 	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
 	for !m.inspectVoters(ctx, placed.BootstrapStoreIds).canSeed(group, placed) {
-		select {
-		case <-time.After(stepInterval):
-		case <-ctx.Done():
+		if !waitForNextStep(ctx) {
 			return apierror.New(reasonUnavailable, "not all of stores %v have confirmed that group=%d has no state in epoch=%d",
 				placement.NameStores(m.options.Topology, placed.BootstrapStoreIds), group, placed.Epoch)
 		}

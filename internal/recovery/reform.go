@@ -40,6 +40,16 @@ func (m *Manager) Run(ctx context.Context) {
 	}
 }
 
+// waitForNextStep reports whether stepInterval passed before ctx ended.
+func waitForNextStep(ctx context.Context) bool {
+	select {
+	case <-time.After(stepInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // reformGroups retires every replica of an earlier epoch before it does anything that may wait.
 func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacement) (err error) {
 	var pendingVoters []uint64

@@ -54,7 +54,30 @@ func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRec
 		return nil, err
 	}
 	m.options.Logger.Warn("started a recovery", "operator", operator, "epoch", epoch, "plan", a.plan.String())
+	m.waitForSpread(ctx, a, epoch)
 	return a.plan, nil
+}
+
+// waitForSpread waits briefly until the reachable nodes have the epoch's topology, so that the operator's next
+// command sees the recovery on any of them.
+func (m *Manager) waitForSpread(ctx context.Context, a *assessment, epoch uint64) {
+	ctx, cancel := context.WithTimeout(ctx, 2*peerTimeout)
+	defer cancel()
+	names := listNames(slices.Concat(a.members, a.newNodes))
+	for {
+		answers, _ := m.inspectNodes(ctx, names)
+		if !slices.ContainsFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion < epoch }) || !waitForNextStep(ctx) {
+			return
+		}
+	}
+}
+
+func listNames(nodes []*nodepb.Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	return names
 }
 
 func (m *Manager) assessCluster(ctx context.Context, request *tessalyv1.StartRecoveryRequest) (*assessment, error) {
@@ -94,11 +117,7 @@ func (m *Manager) inspectMembers(ctx context.Context, a *assessment, shardCount 
 	if shardCount != 0 && shardCount != a.topology.ShardCount {
 		return apierror.New(reasonPrecondition, "the cluster has shard_count=%d, not %d", a.topology.ShardCount, shardCount)
 	}
-	var names []string
-	for _, node := range a.topology.Nodes {
-		names = append(names, node.Name)
-	}
-	a.answers, a.plan.UnreachableNodes = m.inspectNodes(ctx, names)
+	a.answers, a.plan.UnreachableNodes = m.inspectNodes(ctx, listNames(a.topology.Nodes))
 	for _, answer := range a.answers {
 		if answer.TopologyVersion > a.topology.Version {
 			return apierror.New(reasonUnavailable, "node %q has topology_version=%d, expected at most %d", answer.Node.GetName(), answer.TopologyVersion, a.topology.Version)
