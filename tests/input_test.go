@@ -23,11 +23,11 @@ import (
 	"github.com/tessaly/registry/internal/registry"
 )
 
-func (c *testCluster) dialWithoutCertificate(gateway string) *grpc.ClientConn {
+func (c *testCluster) dialWithoutCertificate(gateway string, options ...grpc.DialOption) *grpc.ClientConn {
 	trusted, err := pki.Load(pki.Files{LiveCAFile: c.Manifest().CAFile})
 	require.NoError(c.t, err)
 	connection, err := grpc.NewClient("passthrough:///"+c.getNode(gateway).GRPCAddress,
-		grpc.WithTransportCredentials(credentials.NewTLS(trusted.ClientConfig(pki.RoleNode, ""))))
+		append(options, grpc.WithTransportCredentials(credentials.NewTLS(trusted.ClientConfig(pki.RoleNode, ""))))...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = connection.Close() })
 	return connection
@@ -104,4 +104,25 @@ func TestCheckStreamDividesLargeResponses(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Without a send time, each batch of a caller with an admin token is authenticated on its own goroutine.
+func TestUnreadCheckStreamHoldsFewGoroutines(t *testing.T) {
+	const windowSize, batchCount, expectedLimit = 64 << 10, 8000, 1500
+	c := startCluster(t, devcluster.Options{})
+	admin := c.createAccountWithToken("payments/checker", "tessaly:check")
+	ctx := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token)
+	stream, err := tessalyv1.NewCheckServiceClient(c.dialWithoutCertificate("a1", grpc.WithStaticStreamWindowSize(windowSize))).CheckStream(ctx)
+	require.NoError(t, err)
+	initialCount := c.readMetric("a1", "go_goroutines")
+	// The results of these batches fill the flow-control window.
+	for range 4 {
+		require.NoError(t, stream.Send(&tessalyv1.CheckStreamRequest{FirstCheckId: 1 << 63, Tokens: make([]string, 2048)}))
+	}
+	for range batchCount {
+		require.NoError(t, stream.Send(&tessalyv1.CheckStreamRequest{Tokens: []string{""}}))
+	}
+	for start := time.Now(); time.Since(start) < refusalTimeout; time.Sleep(pollInterval) {
+		require.Less(t, c.readMetric("a1", "go_goroutines")-initialCount, float64(expectedLimit))
+	}
 }

@@ -59,15 +59,17 @@ func (q *checkQueue) receiveResults(firstLateCheckID uint64) {
 }
 
 // pauseAcrossRevocation pauses a gateway with checks queued, revokes through b1, queues more checks and
-// resumes it. None of the later checks may be valid. The gateway is also isolated, because it could
-// otherwise read the revocation from its socket before it answers its queue.
-func pauseAcrossRevocation(c *testCluster, paused string) {
+// resumes it. None of the later checks may be valid. An isolated gateway cannot read the revocation
+// from its socket before it answers its queue; a connected one races that message against the queue.
+func pauseAcrossRevocation(c *testCluster, paused string, isIsolated bool) {
 	monitor, token := c.startMonitor(ledgerAccount)
 	c.pinLeader(ledgerAccount, "a1")
 	monitor.waitForAnswers(paused)
 	queue := c.openCheckQueue(paused, token.Token)
 	require.NoError(c.t, c.PauseNode(paused))
-	require.NoError(c.t, c.Isolate(paused))
+	if isIsolated {
+		require.NoError(c.t, c.Isolate(paused))
+	}
 	queue.sendChecks(token.Token)
 	monitor.revokeToken(token, "b1")
 	firstLateCheckID := queue.sendChecks(token.Token)
@@ -81,13 +83,19 @@ func pauseAcrossRevocation(c *testCluster, paused string) {
 
 func TestPausedGatewayGivesNoStaleAnswer(t *testing.T) {
 	runOnBothPaths(t, devcluster.Options{GatewaysPerZone: 1}, func(_ *testing.T, c *testCluster) {
-		pauseAcrossRevocation(c, "gateway-c1")
+		pauseAcrossRevocation(c, "gateway-c1", true)
 	})
 }
 
 func TestPausedLeaderGivesNoStaleAnswer(t *testing.T) {
 	runOnBothPaths(t, devcluster.Options{}, func(_ *testing.T, c *testCluster) {
-		pauseAcrossRevocation(c, "a1")
+		pauseAcrossRevocation(c, "a1", true)
+	})
+}
+
+func TestPausedConnectedLeaderGivesNoStaleAnswer(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(_ *testing.T, c *testCluster) {
+		pauseAcrossRevocation(c, "a1", false)
 	})
 }
 

@@ -195,6 +195,13 @@ func TestLostDiskDoesNotUndoARevocation(t *testing.T) {
 			for start := time.Now(); time.Since(start) < refusalTimeout; time.Sleep(pollInterval) {
 				require.Empty(t, c.GetLeaders(c.ctx)[c.GetShard(ledgerAccount)], "a leader was elected without the revocation")
 			}
+			for _, name := range []string{"b1", "c1"} {
+				registryClient := c.openGatewayClient(name)
+				requireRefusals(c, map[string]func(context.Context) error{name + " check": func(ctx context.Context) error {
+					_, err := registryClient.Check(ctx, token.Token)
+					return err
+				}})
+			}
 
 			c.startNodes("a1")
 			monitor.waitForAnswers(c.listGateways()...)

@@ -19,6 +19,8 @@ const (
 	// maxWaitingChecks bounds the checks of one stream whose results are not yet sent. Beyond it the
 	// gateway stops reading the stream.
 	maxWaitingChecks = 4 * maxCheckBatchSize
+	// minBatchSlots is what a small batch counts toward maxWaitingChecks, because it may hold a goroutine.
+	minBatchSlots = 16
 	// maxResponseBytes ends a stream's message, well below the 4 MiB that gRPC clients accept by default.
 	maxResponseBytes = 1 << 20
 )
@@ -110,7 +112,7 @@ func (s *checkStream) receiveBatches(ctx context.Context) error {
 // serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
 // checks. If that must wait for a grant, it continues on another goroutine, so later batches share it.
 func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, buffers *batchBuffers) error {
-	slotCount := int64(max(len(request.GetTokens()), 1))
+	slotCount := int64(max(len(request.GetTokens()), minBatchSlots))
 	if err := s.waitingSlots.Acquire(ctx, slotCount); err != nil {
 		return err
 	}

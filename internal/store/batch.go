@@ -23,10 +23,7 @@ const (
 
 // buildWriteTasks divides a request into consecutive parts, each of which becomes one entry.
 func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
-	priority := PriorityRevocation
-	if slices.ContainsFunc(request.GetOperations(), func(operation *tessalyv1.Operation) bool { return !registry.IsRevocation(operation) }) {
-		priority = PriorityWrite
-	}
+	priority := selectPriority(request)
 	// reused is the first part's rejection if another request has used the ID. That request may have had
 	// fewer parts, so the later parts cannot find this out themselves.
 	var reused *tessalyv1.WriteResult
@@ -56,6 +53,18 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 		}
 	}
 	return tasks
+}
+
+// selectPriority puts revocations first only for a principal that may revoke. No rate limit applies to
+// those of other principals, which are all rejected.
+func selectPriority(request *nodepb.WriteRequest) Priority {
+	if slices.ContainsFunc(request.GetOperations(), func(operation *tessalyv1.Operation) bool { return !registry.IsRevocation(operation) }) {
+		return PriorityWrite
+	}
+	if access := registry.NewAccess(request.GetPrincipal()); !access.AllowsAny(registry.PermissionRevoke) {
+		return PriorityWrite
+	}
+	return PriorityRevocation
 }
 
 // splitRequest gives each later part a request ID with a space, which no caller's ID contains.

@@ -204,6 +204,15 @@ func TestFullQueueRefusesWritesButAdmitsRevocations(t *testing.T) {
 	}
 }
 
+func TestRevocationPriorityRequiresThePermission(t *testing.T) {
+	revocation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeAccount{RevokeAccount: &tessalyv1.RevokeAccountRequest{Name: "payments"}}}
+	request := buildRequest(t, revocation)
+	for scope, expected := range map[string]Priority{"tessaly:revoke:payments": PriorityRevocation, "tessaly:write": PriorityWrite} {
+		request.Principal = &nodepb.Principal{Name: "client:deployer", Scopes: []string{scope}}
+		require.Equal(t, expected, new(Store).buildWriteTasks(request)[0].Priority, "scope=%s", scope)
+	}
+}
+
 func TestQueueOrdersByPriorityThenArrival(t *testing.T) {
 	queue := jobQueue{pushed: make(chan struct{}, 1)}
 	var jobs []*job
