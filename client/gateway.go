@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -125,16 +126,25 @@ func buildDialOptions(options Options) []grpc.DialOption {
 		grpc.WithNoProxy(),
 	}
 	if options.AdminToken != "" {
-		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerCredentials{"authorization": "Bearer " + options.AdminToken}))
+		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerCredentials{"Bearer " + options.AdminToken, options.OmitSendTime}))
 	}
 	return dialOptions
 }
 
 // bearerCredentials is the metadata that authenticates every call.
-type bearerCredentials map[string]string
+type bearerCredentials struct {
+	authorization string
+	omitSendTime  bool
+}
 
+// GetRequestMetadata adds the send time, without which the token's own check would cost a quorum round.
+// Checks carry theirs in the request.
 func (b bearerCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return b, nil
+	values := map[string]string{"authorization": b.authorization}
+	if !b.omitSendTime {
+		values[tessalyv1.SendTimeMetadataKey] = strconv.FormatInt(time.Now().UnixNano(), 10)
+	}
+	return values, nil
 }
 
 func (bearerCredentials) RequireTransportSecurity() bool { return true }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/credentials"
@@ -62,7 +63,7 @@ func (g *Gateway) Authenticate(ctx context.Context) (*nodepb.Principal, error) {
 	if err != nil {
 		return nil, err
 	}
-	principal, err := identified.authenticate(ctx, 0)
+	principal, err := identified.authenticate(ctx, identified.filterSendTime(readSendTime(ctx)))
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +72,17 @@ func (g *Gateway) Authenticate(ctx context.Context) (*nodepb.Principal, error) {
 			"principal=%q has no reserved scope, such as %s", principal.GetName(), registry.PermissionCheck)
 	}
 	return principal, nil
+}
+
+// readSendTime returns the call's send time, which lets an admin token be checked under a lease. A missing
+// or malformed one is zero, which costs only a barrier.
+func readSendTime(ctx context.Context) int64 {
+	if values := metadata.ValueFromIncomingContext(ctx, tessalyv1.SendTimeMetadataKey); len(values) == 1 {
+		if sendTime, err := strconv.ParseInt(values[0], 10, 64); err == nil {
+			return sendTime
+		}
+	}
+	return 0
 }
 
 // RecognizeAdminToken reports whether the index holds the call's token as a valid admin token. It needs no

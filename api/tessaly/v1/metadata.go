@@ -1,0 +1,6 @@
+// Package tessalyv1 is the registry's public gRPC API.
+package tessalyv1
+
+// SendTimeMetadataKey is the gRPC metadata key for the caller's wall clock at the start of a call, in decimal
+// Unix nanoseconds. It is to the call's admin token what CheckRequest.send_time_unix_nanos is to a checked one.
+const SendTimeMetadataKey = "tessaly-send-time-unix-nanos"
