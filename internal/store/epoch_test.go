@@ -2,13 +2,16 @@ package store
 
 import (
 	"bytes"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 func TestSurvivingLogIncludesOnlyItsOwnHistory(t *testing.T) {
@@ -56,5 +59,42 @@ func TestArchivedRowsGetAQuarantineAndARoster(t *testing.T) {
 		}), name)
 		require.Equal(t, []any{test.expectedKinds, test.expectedMissingSince, int64(5 * time.Second), 1},
 			[]any{kinds, recovery.GetMissingSince(), roster.GetLeaseBound(), len(roster.GetHolderIds())}, name)
+	}
+}
+
+// A survivor that has lost power holds its last entries only in its log, and cannot know whether they committed.
+func TestEpochStartsFromTheWholeSurvivingLog(t *testing.T) {
+	t.Parallel()
+	const epoch = 1 << 40
+	cluster := startCluster(t, nil)
+	survivor := cluster.waitForLeader(0)
+	survivor.write(buildCreateAccount("committed", nil))
+	survivor.setIsolated(true)
+	requireCode(t, codes.Unavailable, <-survivor.startWrite(buildCreateAccount("uncommitted", nil)))
+	cluster.cutPower()
+
+	survivor.start()
+	require.NoError(t, survivor.store.options.Topology.Update(&nodepb.Topology{
+		Version: epoch, ClusterId: testClusterID, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{Epoch: epoch}},
+	}))
+	start := EpochStart{Epoch: epoch, Voters: []uint64{survivor.id}, StoreName: survivor.name, Archived: &ArchivedState{
+		Position: &logentry.Position{Sequence: 1000, CommitTime: survivor.clock.UnixNano(), Hash: []byte("newer")},
+		Rows:     func(yield func([]*logentry.Row, error) bool) { yield(nil, io.ErrUnexpectedEOF) },
+	}}
+	_, err := survivor.store.StartEpoch(start)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	start.Archived = nil
+	recovery, err := survivor.store.StartEpoch(start)
+	require.NoError(t, err)
+	_, err = survivor.store.StartEpoch(start)
+	require.ErrorContains(t, err, "no replica of an earlier epoch")
+
+	cluster.waitForLeader(0)
+	for _, name := range []string{"committed", "uncommitted"} {
+		accounts := survivor.read(buildGetAccount(name, recovery.GetStartSequence())).GetAccounts()
+		require.Len(t, accounts, 1, name)
+		if name == "uncommitted" {
+			require.Less(t, recovery.GetMissingSince(), accounts[0].GetCreateTime().AsTime().UnixNano())
+		}
 	}
 }
