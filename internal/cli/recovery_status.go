@@ -126,7 +126,7 @@ func newRecoveryAcceptCommand(app *application) *cobra.Command {
 		Use:   "accept --missing-since TIME",
 		Short: "Accept that recent writes may be lost, and end the quarantine",
 		Long: `End the quarantine of the recovered shards. A token whose revocation was lost becomes valid again, so first
-repeat the revocations that you know of, or revoke every older token by prefix. The command waits until every
+repeat the revocations that you know of, or revoke older tokens by prefix. The command waits until every
 recovered shard serves, and is refused if one may lack writes from before TIME.`,
 		Example: `  tessaly recovery accept --missing-since 2027-01-07T14:30:00Z`,
 		Args:    cobra.NoArgs,

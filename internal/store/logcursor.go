@@ -116,6 +116,8 @@ func (r *replica) readFirstProposal(committed *storepb.AppliedState, first, end 
 		raftEntries, err := r.raft.ReadEntries(index, index+1, 0)
 		if err != nil {
 			return 0, nil, err
+		} else if len(raftEntries) == 0 {
+			return 0, nil, fmt.Errorf("index=%d is applied, but is not readable in the log", index)
 		}
 		if proposal, err := decodeAppliedProposal(committed, raftEntries[0]); proposal != nil || err != nil {
 			return index, proposal, err

@@ -115,7 +115,8 @@ func (s *Store) computeBacklogBudget(logBytes int64) (int64, error) {
 }
 
 func (r *replica) advanceTruncationLimit(budgetBytes int64) error {
-	if r.applier.applied.get().GetIndex() == 0 {
+	// The log of a replica that has not started may not match its state yet, and a retired one must keep its log.
+	if r.applier.applied.get().GetIndex() == 0 || !r.raft.IsVerified() {
 		return nil
 	}
 	limit, err := r.store.db.ReadDurableIndex(r.shard)
