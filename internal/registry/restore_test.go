@@ -236,9 +236,28 @@ func TestSweepPausesInsideTheRangeAndSparesARestoredAccount(t *testing.T) {
 
 	f.applySteps("job", steps...)
 	f.finishJob("job")
+	f.advanceTime(25 * time.Hour)
 	f.sweep()
 	require.Zero(t, f.Rows.Count(logentry.KindDeletedAccount))
 	require.Equal(t, stateActive, f.getToken(id).GetState())
+}
+
+func TestSweepContinuesOutsideTheRangeOfAnOpenJob(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"inside/a", "outside/a"} {
+		f.write(createAccount(name))
+		f.issue(name, longLifetime)
+		f.write(deleteAccount(name))
+	}
+	f.openJob(operator, "job", &tessalyv1.KeyRange{End: "outside/"})
+	f.advanceTime(48 * time.Hour)
+	f.sweep()
+	require.Equal(t, 1, f.Rows.Count(logentry.KindToken))
+
+	f.finishJob("job")
+	f.advanceTime(25 * time.Hour)
+	f.sweep()
+	require.Zero(t, f.Rows.Count(logentry.KindToken)+f.Rows.Count(logentry.KindDeletedAccount))
 }
 
 func TestTokenAtTheWatermarkIsNotRecreatedBeforeItsMarkerIsSwept(t *testing.T) {

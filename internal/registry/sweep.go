@@ -156,12 +156,14 @@ func (s *sweepStep) removeDeletedAccounts() {
 	for _, row := range rows {
 		key := s.parseKey(row.GetKey())
 		name := string(key.Name)
-		if s.findFence(name) != nil {
-			// The vault computed its differences on the assumption that these rows stay.
-			return
-		}
-		// A restore may have brought the UID back. Its next deletion then schedules another sweep.
-		if s.getAccountRow(name).GetUid() != key.UID {
+		switch {
+		case s.getAccountRow(name).GetUid() == key.UID:
+			// A restore has brought the UID back. Its next deletion schedules another sweep.
+		case s.findFence(name) != nil:
+			// The vault computed its differences on the assumption that these rows stay. Postponing them, instead
+			// of waiting, lets the cursor reach the deletions outside the job's range.
+			s.scheduleSweep(s.CommitTime, name, key.UID)
+		default:
 			if budget -= s.removeAccountTokens(name, key.UID, budget); budget == 0 {
 				s.cursor.DeletedAccountKey, s.hasMore = row.GetKey(), true
 				return
