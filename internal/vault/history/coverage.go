@@ -83,6 +83,17 @@ func findExtent(state *vaultpb.ShardState, sequence uint64) *vaultpb.Extent {
 	return nil
 }
 
+// findBound returns the position at sequence if an extent starts or ends there, or nil.
+func findBound(state *vaultpb.ShardState, sequence uint64) *logentry.Position {
+	extent := findExtent(state, sequence)
+	for _, bound := range []*logentry.Position{extent.GetAfter(), extent.GetLast()} {
+		if bound.GetSequence() == sequence {
+			return bound
+		}
+	}
+	return nil
+}
+
 func findFirstImage(state *vaultpb.ShardState, extent *vaultpb.Extent) *vaultpb.Image {
 	for _, image := range state.GetImages() {
 		if containsSequence(extent, image.GetPosition().GetSequence()) {

@@ -123,12 +123,8 @@ func (s *Shard) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte
 
 // ReadPosition returns the position at an archived sequence, or ErrNotCovered.
 func (s *Shard) ReadPosition(ctx context.Context, sequence uint64) (*logentry.Position, error) {
-	if extent := findExtent(s.GetState(), sequence); extent != nil {
-		for _, bound := range []*logentry.Position{extent.GetAfter(), extent.GetLast()} {
-			if bound.GetSequence() == sequence {
-				return bound, nil
-			}
-		}
+	if bound := findBound(s.GetState(), sequence); bound != nil {
+		return bound, nil
 	}
 	entries, err := s.ReadEntries(ctx, sequence)
 	if err != nil {
@@ -137,6 +133,21 @@ func (s *Shard) ReadPosition(ctx context.Context, sequence uint64) (*logentry.Po
 	entry, err := logentry.Decode(entries[0])
 	hash := sha256.Sum256(entries[0])
 	return &logentry.Position{Sequence: sequence, CommitTime: entry.GetCommitTime(), Hash: hash[:]}, err
+}
+
+// GetCommitTime is ReadPosition for the commit time alone. It reads only the index.
+func (s *Shard) GetCommitTime(sequence uint64) (int64, error) {
+	state := s.GetState()
+	if bound := findBound(state, sequence); bound != nil {
+		return bound.GetCommitTime(), nil
+	} else if findExtent(state, sequence) == nil {
+		return 0, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
+	}
+	frame, err := s.findFrame(sequence)
+	if err != nil {
+		return 0, err
+	}
+	return frame.commitTimes[sequence-frame.firstSequence], nil
 }
 
 // CheckPosition returns ErrFork if position contradicts this history, or ErrNotCovered if it cannot tell.

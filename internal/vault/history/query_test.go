@@ -84,6 +84,9 @@ func checkSequence(f *fixture, sequence uint64) bool {
 	} else {
 		require.Equal(f, sequence, resolved)
 	}
+	archivedTime, err := f.shard.GetCommitTime(sequence)
+	require.NoError(f, err)
+	require.Equal(f, commitTime, archivedTime)
 	require.NoError(f, f.shard.CheckPosition(f.Context(), f.log.Positions[sequence]))
 	f.requireState(sequence)
 	return true

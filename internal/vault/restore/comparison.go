@@ -118,24 +118,33 @@ func (c *comparison) hasEntriesThrough(sequence uint64) bool {
 	})
 }
 
-// selectState selects the state at sequence from history. If the vault does not have it in time, it selects the
-// live rows at or after sequence, which costs a scan of the whole range on both sides.
-func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, sequence uint64) error {
+// selectState selects the state at a position of the live cluster from history. If the vault does not have it in
+// time, or has another entry there, as after a fork, it selects the live rows at or after that position, which
+// costs a scan of the whole range on both sides. The position's hash is not used.
+func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, position *logentry.Position) error {
+	sequence := position.GetSequence()
 	if sequence < c.targetSequence {
 		return errors.New("the live cluster is behind the archived state at the target time")
 	}
 	waitForHead(ctx, c.shard, func(head *logentry.Position) bool { return head.GetSequence() >= sequence })
-	if c.principal != "" && !c.hasEntriesThrough(sequence) {
+	archivedTime, err := c.shard.GetCommitTime(sequence)
+	c.usesLiveRows = err != nil || archivedTime != position.GetCommitTime() || !c.shard.IsRestorable(sequence)
+	if c.principal != "" && (c.usesLiveRows || !c.hasEntriesThrough(sequence)) {
 		return newPreconditionError(
 			"changed_by_principal=%q requires every entry after the target time, but the vault lacks some of sequences %d to %d on shard=%d; wait for the backfill, or restore without that filter",
 			c.principal, c.targetSequence+1, sequence, c.shard.GetNumber())
 	}
-	if c.usesLiveRows = !c.shard.IsRestorable(sequence); c.usesLiveRows {
+	if c.usesLiveRows {
 		c.scan = (&liveComparer{shard: c.shard, find: find, targetSequence: c.targetSequence, minimumSequence: sequence}).scanChanges
 	} else {
 		c.scan = newHistoryScanner(c.shard, c.targetSequence, sequence)
 	}
 	return nil
+}
+
+// getFencePosition returns the position, without a hash, of the entry that opened job.
+func getFencePosition(job *logentry.RestoreJobRow) *logentry.Position {
+	return &logentry.Position{Sequence: job.GetFenceSequence(), CommitTime: job.GetFenceTime()}
 }
 
 func newHistoryScanner(shard *history.Shard, from, to uint64) changeScanner {

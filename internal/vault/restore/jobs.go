@@ -96,22 +96,23 @@ func (m *Manager) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRe
 		}
 		approval.FenceSequences = append(approval.FenceSequences, job.GetFenceSequence())
 	}
-	if err := m.checkHistory(ctx, approval); err != nil || request.GetValidateOnly() {
+	if err := m.checkHistory(ctx, jobs); err != nil || request.GetValidateOnly() {
 		return err
 	}
 	return m.recordApproval(approval)
 }
 
-// checkHistory refuses a job that some of this node's shards could not apply.
-func (m *Manager) checkHistory(ctx context.Context, approval *vaultv1.RestoreApproval) error {
+// checkHistory refuses a job that some of this node's shards could not apply. jobs has its row on every shard.
+func (m *Manager) checkHistory(ctx context.Context, jobs []*logentry.RestoreJobRow) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range m.options.Archive.ListShards() {
 		group.Go(func() error {
-			c, err := newComparison(ctx, shard, approval.GetSpecification())
+			job := jobs[shard.GetNumber()]
+			c, err := newComparison(ctx, shard, job.GetSpecification())
 			if err != nil || c.principal == "" {
 				return err
 			}
-			return c.selectState(ctx, m.options.FindLeader, approval.GetFenceSequences()[shard.GetNumber()])
+			return c.selectState(ctx, m.options.FindLeader, getFencePosition(job))
 		})
 	}
 	return group.Wait()

@@ -50,16 +50,19 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, specifica
 	if err != nil {
 		return nil, err
 	}
-	plan, sequence := newPlan(), c.getLastSequence()
-	if position, err := m.options.FindLeader.readPosition(ctx, shard.GetNumber()); err == nil {
-		sequence = max(sequence, position.GetSequence())
-	} else {
-		plan.StaleSince = timestamppb.New(time.Unix(0, shard.GetHead().GetCommitTime()))
-	}
-	if err := c.selectState(ctx, m.options.FindLeader, sequence); err != nil {
+	plan, position := newPlan(), &logentry.Position{Sequence: c.getLastSequence()}
+	if position.CommitTime, err = shard.GetCommitTime(position.GetSequence()); err != nil {
 		return nil, err
 	}
-	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(sequence)
+	if live, err := m.options.FindLeader.readPosition(ctx, shard.GetNumber()); err != nil {
+		plan.StaleSince = timestamppb.New(time.Unix(0, shard.GetHead().GetCommitTime()))
+	} else if live.GetCommitTime() > position.GetCommitTime() {
+		position = live
+	}
+	if err := c.selectState(ctx, m.options.FindLeader, position); err != nil {
+		return nil, err
+	}
+	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(position.GetSequence())
 	for account, err := range c.scanAccounts(ctx, "") {
 		if err == nil {
 			err = c.planAccount(ctx, account, plan)

@@ -100,7 +100,7 @@ func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) erro
 	if err != nil {
 		return err
 	}
-	if err := c.selectState(ctx, find, job.GetFenceSequence()); err != nil {
+	if err := c.selectState(ctx, find, getFencePosition(job)); err != nil {
 		return err
 	}
 	r.logger.Info("applying restore", "target_sequence", c.targetSequence, "fence_sequence", job.GetFenceSequence(),

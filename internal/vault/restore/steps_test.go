@@ -150,7 +150,7 @@ func archiveStates(t *testing.T, states ...registrytest.Rows) (*history.Shard, t
 func newTestTransfer(t *testing.T, shard *history.Shard, target time.Time, leader *mockLeader, usesLiveRows bool) *transfer {
 	c, err := newComparison(t.Context(), shard, &tessalyv1.RestoreSpecification{Range: &tessalyv1.KeyRange{End: "c"}, TargetTime: timestamppb.New(target)})
 	require.NoError(t, err)
-	require.NoError(t, c.selectState(t.Context(), leader.findLeader, 3))
+	require.NoError(t, c.selectState(t.Context(), leader.findLeader, shard.GetHead()))
 	if usesLiveRows {
 		c.scan = (&liveComparer{shard: shard, find: leader.findLeader, targetSequence: c.targetSequence}).scanChanges
 	}
@@ -186,6 +186,19 @@ func TestStepsEqualNaiveComparison(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A cluster that lost its newest entries reuses their sequences, and the vault sees no fork before it passes the head.
+func TestFenceOfAnotherHistoryIsComparedWithLiveRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	target, lost, current := generateRows(t, random), generateRows(t, random), generateRows(t, random)
+	shard, targetTime := archiveStates(t, target, lost, lost)
+	leader := &mockLeader{rows: current, streamErr: io.EOF}
+	sender := newTestTransfer(t, shard, targetTime, leader, false)
+	fence := &logentry.Position{Sequence: 2, CommitTime: targetTime.Add(time.Hour).UnixNano()}
+	require.NoError(t, sender.selectState(t.Context(), leader.findLeader, fence))
+	require.NoError(t, sender.run(t.Context(), ""))
+	require.Equal(t, encodeSteps(t, registrytest.ComputeRestoreSteps(t, target, current, registry.NameRange{End: "c"})), encodeSteps(t, leader.steps))
 }
 
 func TestTransferReactsToTheLeader(t *testing.T) {
