@@ -14,3 +14,16 @@ has a test that failed before its fix.
 | After a restart and a truncation, a fork looked like an ordinary gap. | The fork was a flag in memory, and another copy's entries cleared it. | It is signed in the manifest. Only a store's matching entry or an epoch clears it. |
 | A fork inside a gap raised no alarm. | The backfill counted a contradiction as "does not have the entries". | It is signed and reported as a fork. |
 | Needed objects lost their locks after a corrected forward clock jump. | Lock extension stopped at the first manifest with a sufficient lock, which was the one from the future. | It continues past such a manifest. |
+| On a cluster that had lost its newest entries, a restore sent wrong differences and reported success. | The fence was looked up by sequence alone, which the archive held for another entry. The vault sees such a fork only when the cluster passes its head. | The fence's commit time must match too; otherwise the live rows are compared. |
+| An open restore job stopped the sweep of every later deleted account. | The sweep's one cursor waited at the first name in the job's range. | That account is scheduled again, a retention period later. |
+
+## Background work
+
+Damage stayed unnoticed until someone ran `vault verify`. Calling that on a timer was rejected: at the measured 36 MB/s it
+would hold a shard's maintenance lock, and so its backfills, for about 11 hours of a 14-day history. Each minute a node
+instead verifies the share of its manifests that is due, from a cursor in the index. This does not look for extra index
+records, which fail authentication when they are read.
+
+Images and index pruning now share a limit in bytes per second, and pruning no longer holds the maintenance lock. The
+default of 100 MiB/s is arithmetic, not a measurement: an image of 400 GB takes about an hour, and a pass over 2.1 TB of
+index six.

@@ -29,8 +29,11 @@ type Config struct {
 
 	Retention        config.Duration `toml:"retention"`
 	ImageInterval    config.Duration `toml:"image_interval"`
+	VerifyInterval   config.Duration `toml:"verify_interval"`
 	FlushInterval    config.Duration `toml:"flush_interval"`
 	MinimumFreeSpace config.ByteSize `toml:"minimum_free_space"`
+	// MaintenanceRate is in bytes per second.
+	MaintenanceRate config.ByteSize `toml:"maintenance_rate"`
 
 	Listen Listen `toml:"listen"`
 	// TLS.CAFile is the live CA, which only verifies stores. TLS.VaultCAFile verifies callers.
@@ -65,8 +68,10 @@ func DefaultConfig() Config {
 		KeysFile:         keysFileName,
 		Retention:        config.Duration{Duration: retention.Minimum},
 		ImageInterval:    config.Duration{Duration: 24 * time.Hour},
+		VerifyInterval:   config.Duration{Duration: 7 * 24 * time.Hour},
 		FlushInterval:    config.Duration{Duration: 500 * time.Millisecond},
 		MinimumFreeSpace: config.GiB,
+		MaintenanceRate:  100 * config.MiB,
 		TLS: config.TLS{
 			CertificateFile: "node.crt", KeyFile: "node.key", CAFile: liveCAFileName, VaultCAFile: caFileName, DenyListFile: denyListFileName,
 		},
@@ -93,6 +98,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("retention=%s, expected %s to %s", c.Retention, retention.Minimum, retention.Maximum)
 	case c.ImageInterval.Duration < time.Hour:
 		return fmt.Errorf("image_interval=%s, expected at least 1h", c.ImageInterval)
+	case c.VerifyInterval.Duration < time.Hour:
+		return fmt.Errorf("verify_interval=%s, expected at least 1h", c.VerifyInterval)
+	case c.MaintenanceRate < config.MiB:
+		return fmt.Errorf("maintenance_rate=%s, expected at least 1MiB", c.MaintenanceRate)
 	case c.FlushInterval.Duration < minFlushInterval || c.FlushInterval.Duration > maxFlushInterval:
 		return fmt.Errorf("flush_interval=%s, expected %s to %s", c.FlushInterval, minFlushInterval, maxFlushInterval)
 	case c.MinimumFreeSpace < 0:

@@ -14,6 +14,8 @@ func TestConfigValidationNamesTheKey(t *testing.T) {
 	for expected, change := range map[string]func(*vault.Config){
 		"retention=312h":      func(c *vault.Config) { c.Retention.Duration = 13 * 24 * time.Hour },
 		"flush_interval=1m":   func(c *vault.Config) { c.FlushInterval.Duration = time.Minute },
+		"verify_interval=0s":  func(c *vault.Config) { c.VerifyInterval.Duration = 0 },
+		"maintenance_rate=0":  func(c *vault.Config) { c.MaintenanceRate = 0 },
 		"is not among nodes":  func(c *vault.Config) { c.Name = "other" },
 		"appears twice":       func(c *vault.Config) { c.Nodes = append(c.Nodes, c.Nodes[0]) },
 		"stores is empty":     func(c *vault.Config) { c.Stores = nil },

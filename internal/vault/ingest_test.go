@@ -288,6 +288,18 @@ func TestDamageIsRepairedFromAnotherCopy(t *testing.T) {
 	require.Zero(t, online+offline)
 }
 
+func TestDamageIsFoundAndRepairedWithoutAnOperator(t *testing.T) {
+	h := newHarness(t, "a1")
+	h.writeSegment(10, "a1")
+	h.writeSegment(10, "a1")
+	require.NoError(t, os.Remove(h.listSegments("a1")[0]))
+	require.Eventually(t, func() bool {
+		h.clock.Advance(time.Hour)
+		response, err := vault.VerifyOffline(t.Context(), h.configs["a1"])
+		return err == nil && len(response.GetShards()[0].GetDamage())+len(response.GetShards()[0].GetGaps()) == 0
+	}, waitTimeout, 20*time.Millisecond)
+}
+
 func TestUnrepairableDamageIsAnExactGap(t *testing.T) {
 	h := newHarness(t, "a1")
 	for range 3 {

@@ -128,7 +128,7 @@ func (c *Config) loadArchiveOptions(ctx context.Context) (history.Options, error
 	store, err := c.openObjectStore(ctx)
 	return history.Options{
 		Copy: c.GetSelf().Zone, Store: store, Keys: keys, FS: vfs.Default, Directory: c.DataDirectory,
-		OwnsShard: c.OwnsShard, MinimumFreeBytes: uint64(c.MinimumFreeSpace),
+		OwnsShard: c.OwnsShard, MinimumFreeBytes: uint64(c.MinimumFreeSpace), MaintenanceRate: int64(c.MaintenanceRate),
 	}, err
 }
 
@@ -156,7 +156,8 @@ func (s *Server) createIngester(context.Context) (err error) {
 	}
 	s.ingester = ingest.New(ingest.Options{
 		Archive: s.archive, Stores: s.stores, Peers: peers, Clock: s.clock, Logger: s.logger,
-		FlushInterval: s.config.FlushInterval.Duration, ImageInterval: s.config.ImageInterval.Duration, Retention: s.config.Retention.Duration,
+		FlushInterval: s.config.FlushInterval.Duration, ImageInterval: s.config.ImageInterval.Duration,
+		VerifyInterval: s.config.VerifyInterval.Duration, Retention: s.config.Retention.Duration,
 	})
 	return nil
 }

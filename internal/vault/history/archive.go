@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/vault/keyring"
@@ -30,6 +31,9 @@ import (
 
 // maxParallelShards bounds the shards that are replayed or verified at once. Each holds a segment in memory.
 const maxParallelShards = 4
+
+// maintenanceBurstBytes may pass Options.MaintenanceRate at once.
+const maintenanceBurstBytes = 4 << 20
 
 // ErrDiskFull reports that the data directory has less free space than Options.MinimumFreeBytes.
 var ErrDiskFull = errors.New("vault disk is full")
@@ -49,13 +53,16 @@ type Options struct {
 	OwnsShard func(shard uint32) bool
 	// MinimumFreeBytes is the free space below which ingest stops, so that reads and expiry keep working.
 	MinimumFreeBytes uint64
+	// MaintenanceRate is the bytes per second that building images and pruning the index may read. Zero is unlimited.
+	MaintenanceRate int64
 }
 
 // Archive is the history of one node's shards. It is safe for concurrent use.
 type Archive struct {
-	options      Options
-	index        *index
-	storageBytes atomic.Int64
+	options            Options
+	index              *index
+	storageBytes       atomic.Int64
+	maintenanceLimiter *rate.Limiter
 
 	mutex         sync.Mutex
 	shards        []*Shard
@@ -74,7 +81,10 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	archive := &Archive{options: options, index: index}
+	archive := &Archive{options: options, index: index, maintenanceLimiter: rate.NewLimiter(rate.Inf, maintenanceBurstBytes)}
+	if options.MaintenanceRate > 0 {
+		archive.maintenanceLimiter = rate.NewLimiter(rate.Limit(options.MaintenanceRate), maintenanceBurstBytes)
+	}
 	if err := archive.openShards(ctx); err != nil {
 		return nil, errors.Join(err, index.close())
 	}
@@ -178,6 +188,11 @@ func (a *Archive) checkFreeSpace() error {
 		return fmt.Errorf("%w: free_bytes=%d, minimum %d", ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes)
 	}
 	return nil
+}
+
+// waitForMaintenanceRate returns once Options.MaintenanceRate allows byteCount more bytes.
+func (a *Archive) waitForMaintenanceRate(ctx context.Context, byteCount int) error {
+	return a.maintenanceLimiter.WaitN(ctx, min(byteCount, maintenanceBurstBytes))
 }
 
 // allocateSegmentID returns an ID that no segment or image of this archive has had: the system time in

@@ -114,6 +114,22 @@ func (s *Shard) recordDamage(ctx context.Context, audit *auditor) error {
 	})
 }
 
+// recordPartialAudit records the damage that a run over some manifests found. To derive what remains, it reads every
+// manifest through last, and takes the other segments to be intact.
+func (s *Shard) recordPartialAudit(ctx context.Context, partial *auditor, last uint64) error {
+	whole := &auditor{options: s.options, shard: s.number, state: partial.state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		name := locateSegmentObject(descriptor).Name
+		if index := slices.IndexFunc(partial.damage, func(damage Damage) bool { return damage.Object == name }); index >= 0 {
+			return partial.damage[index].Err
+		}
+		return nil
+	}}
+	if err := whole.run(ctx, partial.state.GetFirstManifest(), last); err != nil {
+		return err
+	}
+	return s.recordDamage(ctx, whole)
+}
+
 func isManifestLost(state *vaultpb.ShardState, number uint64) bool {
 	return slices.ContainsFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool {
 		return lost.GetFirst() <= number && number <= lost.GetLast()

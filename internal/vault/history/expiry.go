@@ -15,15 +15,18 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-const maxPruneBatchSize = 1 << 20
+// pruneBatchSize is the bytes of index records that pruning reads for each batch of deletions.
+const pruneBatchSize = 1 << 20
 
 // EnforceRetention extends the locks of needed objects, and removes the history before the oldest needed image.
 // It signs the expiry before it deletes anything, so a missing object is never mistaken for an expired one.
 func (s *Shard) EnforceRetention(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
 	// Each step runs even if another fails: deleting is what frees a full disk.
-	return errors.Join(s.raiseFloor(ctx), s.extendLocks(ctx), s.deleteExpiredObjects(ctx), s.pruneIndex(ctx))
+	err := errors.Join(s.raiseFloor(ctx), s.extendLocks(ctx), s.deleteExpiredObjects(ctx))
+	s.maintenanceMutex.Unlock()
+	// Pruning is slow and touches only records below the floor, so backfills do not wait for it.
+	return errors.Join(err, s.pruneIndex(ctx))
 }
 
 func (s *Shard) raiseFloor(ctx context.Context) error {
@@ -147,15 +150,17 @@ func (s *Shard) pruneIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	batch := index.database.NewBatch()
+	batch, byteCount := index.database.NewBatch(), 0
 	defer func() { _, _ = iterator.Close(), batch.Close() }()
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		if decodeKeySequence(iterator.Key()) < floor {
 			err = batch.Delete(iterator.Key(), nil)
 		}
-		if err == nil && batch.Len() >= maxPruneBatchSize {
-			err = errors.Join(batch.Commit(pebble.NoSync), ctx.Err())
+		value := iterator.LazyValue()
+		if byteCount += len(iterator.Key()) + value.Len(); err == nil && byteCount >= pruneBatchSize {
+			err = errors.Join(batch.Commit(pebble.NoSync), s.archive.waitForMaintenanceRate(ctx, byteCount))
 			batch.Reset()
+			byteCount = 0
 		}
 	}
 	if err := errors.Join(err, iterator.Error(), batch.Commit(pebble.NoSync)); err != nil {

@@ -27,7 +27,18 @@ func (s *Shard) BuildImage(ctx context.Context) error {
 	defer s.maintenanceMutex.Unlock()
 	committed, _ := s.getCommitted()
 	position := getHead(committed)
-	return s.writeImage(ctx, &vaultpb.Image{Position: position}, s.ReadAllRows(ctx, position.GetSequence()), func(*vaultpb.ShardState) {})
+	rows := func(yield func([]*logentry.Row, error) bool) {
+		for batch, err := range s.ReadAllRows(ctx, position.GetSequence()) {
+			byteCount := 0
+			for _, row := range batch {
+				byteCount += row.SizeVT()
+			}
+			if !yield(batch, cmp.Or(err, s.archive.waitForMaintenanceRate(ctx, byteCount))) {
+				return
+			}
+		}
+	}
+	return s.writeImage(ctx, &vaultpb.Image{Position: position}, rows, func(*vaultpb.ShardState) {})
 }
 
 // AddImage stores an image of a position that is archived or lies in a gap, and is not restorable.

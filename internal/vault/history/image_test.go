@@ -1,12 +1,16 @@
 package history_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
 
@@ -74,4 +78,26 @@ func TestImagesKeepEveryRowThatDecidesValidity(t *testing.T) {
 	f.requireState(2)
 	f.requireState(3)
 	require.Contains(t, historytest.ReadState(t, f.shard, 3), string(logentry.SingletonKey(logentry.KindPrefixLengths)))
+}
+
+func TestImagesAndPruningObeyTheMaintenanceRate(t *testing.T) {
+	f := newFixture(t, 1)
+	for index := range 2 {
+		row := &logentry.Mutation{Key: logentry.NameKey(logentry.KindAccount, fmt.Sprint(index)), Value: make([]byte, 3<<20)}
+		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(&logentry.Entry{Mutations: []*logentry.Mutation{row}})}))
+	}
+	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	f.write(1)
+
+	// The limiter fails at once if it would have to wait beyond the deadline.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	f.options.MaintenanceRate = 1
+	for _, maintain := range []func(*history.Shard, context.Context) error{(*history.Shard).BuildImage, (*history.Shard).EnforceRetention} {
+		f.reopen()
+		f.clock.Advance(15 * day)
+		require.NoError(t, f.shard.ConfirmClock(t.Context()))
+		require.ErrorContains(t, maintain(f.shard, ctx), "would exceed context deadline")
+	}
 }

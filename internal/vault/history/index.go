@@ -39,6 +39,8 @@ const (
 	counterIndexedManifest uint64 = iota
 	// counterPrunedSequence is the sequence below which the index has no records.
 	counterPrunedSequence
+	// counterVerifiedManifest is the last manifest that VerifyNext has checked.
+	counterVerifiedManifest
 )
 
 const (

@@ -57,17 +57,7 @@ func (s *Shard) replayManifests(ctx context.Context) error {
 	if len(replay.damage) == 0 {
 		return s.archive.index.setCounter(s.number, counterIndexedManifest, last)
 	}
-	remainder := &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
-		name := locateSegmentObject(descriptor).Name
-		if index := slices.IndexFunc(replay.damage, func(damage Damage) bool { return damage.Object == name }); index >= 0 {
-			return replay.damage[index].Err
-		}
-		return nil
-	}}
-	if err := remainder.run(ctx, state.GetFirstManifest(), last); err != nil {
-		return err
-	}
-	return s.recordDamage(ctx, remainder)
+	return s.recordPartialAudit(ctx, replay, last)
 }
 
 // recoverStaging adopts the head segment that the previous process left, and removes its other files.

@@ -37,6 +37,7 @@ type Shard struct {
 	nextLockCheck    time.Duration
 	lockedRetention  int64
 	deletedBelow     uint64
+	dueManifestCount float64
 
 	// commitMutex serializes manifests. uncertain is a manifest whose Create did not succeed; it may be
 	// stored, so its number can hold nothing else.

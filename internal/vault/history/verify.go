@@ -16,6 +16,9 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+// maxManifestsPerStep bounds one VerifyNext, during which the shard's backfills wait.
+const maxManifestsPerStep = 256
+
 // Verification is the result of verifying one shard.
 type Verification struct {
 	Shard uint32
@@ -112,21 +115,57 @@ func (s *Shard) verify(ctx context.Context) (Verification, error) {
 	if err != nil {
 		return Verification{}, err
 	}
-	audit := &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
-		if err := s.putDescriptor(descriptor); err != nil {
-			return err
-		}
-		return s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error {
-			count, err := s.repairFrameRecords(descriptor.GetHeader(), frame, getFloor(state).GetSequence())
-			repairedCount += count
-			return err
-		})
-	}}
+	audit := s.newRepairingAuditor(ctx, state, &repairedCount)
 	result, err := audit.verifyChain(ctx, last)
 	if result.RepairedIndexRecords = repairedCount; err == nil && len(result.Damage) > 0 {
 		err = s.recordDamage(ctx, audit)
 	}
 	return result, err
+}
+
+// VerifyNext continues a rotating verification of the sealed history by fraction of its manifests, and repairs like
+// Verify. Its cursor survives a restart. Fractions of a manifest add up over calls.
+func (s *Shard) VerifyNext(ctx context.Context, fraction float64) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	state, last := s.getCommitted()
+	s.dueManifestCount = min(s.dueManifestCount+fraction*float64(last+1-state.GetFirstManifest()), maxManifestsPerStep)
+	verified, err := s.archive.index.getCounter(s.number, counterVerifiedManifest)
+	if err != nil || s.dueManifestCount < 1 {
+		return err
+	}
+	if verified >= last {
+		verified = 0
+	}
+	first := max(verified+1, state.GetFirstManifest())
+	count := min(uint64(s.dueManifestCount), last+1-first)
+	var repairedCount int64
+	audit := s.newRepairingAuditor(ctx, state, &repairedCount)
+	if err = audit.run(ctx, first, first+count-1); err == nil && len(audit.damage) > 0 {
+		err = s.recordPartialAudit(ctx, audit, last)
+	}
+	if repairedCount > 0 {
+		s.logger.Error("repaired index records", "record_count", repairedCount)
+	}
+	if err != nil {
+		return fmt.Errorf("verify: shard=%d first_manifest=%d: %w", s.number, first, err)
+	}
+	s.dueManifestCount -= float64(count)
+	return s.archive.index.setCounter(s.number, counterVerifiedManifest, first+count-1)
+}
+
+// newRepairingAuditor returns an auditor that also rewrites wrong index records, and adds them to repairedCount.
+func (s *Shard) newRepairingAuditor(ctx context.Context, state *vaultpb.ShardState, repairedCount *int64) *auditor {
+	return &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		if err := s.putDescriptor(descriptor); err != nil {
+			return err
+		}
+		return s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error {
+			count, err := s.repairFrameRecords(descriptor.GetHeader(), frame, getFloor(state).GetSequence())
+			*repairedCount += count
+			return err
+		})
+	}}
 }
 
 // deleteForgedRecords deletes the index records that fail authentication.

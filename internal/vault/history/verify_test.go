@@ -87,6 +87,31 @@ func TestDamageBecomesAnExactGap(t *testing.T) {
 	}
 }
 
+func TestRotatingVerificationReachesEveryManifestAcrossRestarts(t *testing.T) {
+	f := newFixture(t, 1)
+	for range 3 {
+		f.write(10)
+	}
+	segments := f.listFiles("segments")
+	f.flipByte(segments[2], 900)
+	// The first of the four manifests has no segment.
+	for range 3 {
+		require.NoError(t, f.shard.VerifyNext(t.Context(), 0.125))
+		require.NoError(t, f.shard.VerifyNext(t.Context(), 0.125))
+		require.Empty(t, f.shard.ListGaps())
+	}
+	require.NoError(t, f.shard.AddLegalHold(t.Context(), "fifth manifest"))
+	f.reopen()
+	require.NoError(t, f.shard.VerifyNext(t.Context(), 0.25))
+	require.Equal(t, [][2]uint64{{21, 30}}, listGapBounds(f.shard.ListGaps()))
+
+	f.flipByte(segments[0], 900)
+	for range 2 {
+		require.NoError(t, f.shard.VerifyNext(t.Context(), 1))
+	}
+	require.Equal(t, [][2]uint64{{1, 10}, {21, 30}}, listGapBounds(f.shard.ListGaps()))
+}
+
 func TestEveryChangedByteIsDetected(t *testing.T) {
 	f := newFixture(t, 1)
 	f.write(2)

@@ -30,6 +30,8 @@ type follower struct {
 	needsImage atomic.Bool
 	// nextPermanentRetry belongs to the repair task.
 	nextPermanentRetry time.Duration
+	// verifyTime belongs to the verification task.
+	verifyTime time.Duration
 
 	mutex       sync.Mutex
 	source      string
@@ -38,7 +40,8 @@ type follower struct {
 }
 
 func newFollower(options *Options, shard *history.Shard) *follower {
-	return &follower{options: options, shard: shard, advanceTime: options.Clock.Monotonic(), problems: map[string]error{}}
+	now := options.Clock.Monotonic()
+	return &follower{options: options, shard: shard, verifyTime: now, advanceTime: now, problems: map[string]error{}}
 }
 
 func (f *follower) run(ctx context.Context) {

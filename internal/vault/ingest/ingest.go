@@ -35,6 +35,8 @@ type Options struct {
 	// FlushInterval is how long entries wait for their fsync. It also paces polls, retries and repairs.
 	FlushInterval time.Duration
 	ImageInterval time.Duration
+	// VerifyInterval is the time over which each shard's sealed history is verified once.
+	VerifyInterval time.Duration
 	// Retention raises that of the shards that have less.
 	Retention time.Duration
 }
@@ -90,6 +92,9 @@ func (g *Ingester) Run(ctx context.Context) {
 	})
 	tasks.Go(func() {
 		g.repeat(ctx, maintenancePeriod, func() { g.visitFollowers(ctx, "retention", (*follower).enforceRetention) })
+	})
+	tasks.Go(func() {
+		g.repeat(ctx, maintenancePeriod, func() { g.visitFollowers(ctx, "verify", (*follower).verifyDueHistory) })
 	})
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })

@@ -104,6 +104,14 @@ func (f *follower) buildImageIfDue(ctx context.Context) error {
 	return f.shard.BuildImage(ctx)
 }
 
+// verifyDueHistory verifies the share of the history that corresponds to the time since its last call.
+func (f *follower) verifyDueHistory(ctx context.Context) error {
+	now := f.options.Clock.Monotonic()
+	fraction := float64(now-f.verifyTime) / float64(f.options.VerifyInterval)
+	f.verifyTime = now
+	return f.shard.VerifyNext(ctx, fraction)
+}
+
 // applyRetention signs the configured retention if it is longer than the shard's.
 func (f *follower) applyRetention(ctx context.Context) error {
 	if int64(f.options.Retention) <= f.shard.GetState().GetRetention() {
