@@ -61,7 +61,9 @@ type gateway struct {
 
 	// requestConnection carries writes and reads, so that checks never queue behind a document.
 	requestConnection *grpc.ClientConn
-	streams           []*checkStream
+	// revocationConnection keeps revocations out of the other writes' queue when the gateway is overloaded.
+	revocationConnection *grpc.ClientConn
+	streams              []*checkStream
 
 	health      atomic.Int32
 	probeSignal chan struct{}
@@ -74,7 +76,7 @@ type gateway struct {
 
 // startGateway creates a gateway and starts its goroutines. The caller holds routingMutex.
 func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
-	connections := make([]*grpc.ClientConn, 0, 1+c.options.StreamsPerGateway)
+	connections := make([]*grpc.ClientConn, 0, 2+c.options.StreamsPerGateway)
 	closeConnections := func() {
 		for _, connection := range connections {
 			_ = connection.Close() // It fails only if it is already closed.
@@ -89,15 +91,16 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 		connections = append(connections, connection)
 	}
 	g := &gateway{
-		client:            c,
-		endpoint:          endpoint,
-		isLocal:           c.options.Zone == "" || c.options.Zone == endpoint.Zone,
-		bit:               1 << (index % 64),
-		requestConnection: connections[0],
-		probeSignal:       make(chan struct{}, 1),
+		client:               c,
+		endpoint:             endpoint,
+		isLocal:              c.options.Zone == "" || c.options.Zone == endpoint.Zone,
+		bit:                  1 << (index % 64),
+		requestConnection:    connections[0],
+		revocationConnection: connections[1],
+		probeSignal:          make(chan struct{}, 1),
 	}
 	g.lifetime, g.endLifetime = context.WithCancel(c.lifetime)
-	for _, connection := range connections[1:] {
+	for _, connection := range connections[2:] {
 		g.streams = append(g.streams, newCheckStream(g, connection))
 	}
 	for _, stream := range g.streams {

@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 const (
@@ -29,7 +31,21 @@ const (
 // attempt is one try of a request on one gateway. It implements grpc.ClientConnInterface.
 type attempt struct {
 	*grpc.ClientConn
-	peer peer.Peer
+	gateway *gateway
+	peer    peer.Peer
+}
+
+// selectWriteConnection moves the attempt to the revocation connection if every operation is a revocation.
+func (a *attempt) selectWriteConnection(operations ...*tessalyv1.Operation) {
+	for _, operation := range operations {
+		switch operation.GetKind().(type) {
+		case *tessalyv1.Operation_RevokeToken, *tessalyv1.Operation_RevokeAccount, *tessalyv1.Operation_RevokeAccountTokens,
+			*tessalyv1.Operation_RevokePrefix, *tessalyv1.Operation_RotateToken:
+		default:
+			return
+		}
+	}
+	a.ClientConn = a.gateway.revocationConnection
 }
 
 // Invoke makes a unary call and records whether it reached a connection.
@@ -107,7 +123,7 @@ func (g *gateway) runAttempt(ctx context.Context, timeout time.Duration, mayAban
 			}
 		}).Stop()
 	}
-	err := send(ctx, &attempt{ClientConn: g.requestConnection})
+	err := send(ctx, &attempt{ClientConn: g.requestConnection, gateway: g})
 	if ctx.Err() == nil {
 		g.lastReplyTime.Store(int64(g.client.readElapsed()))
 	}

@@ -62,6 +62,7 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	requestID := selectRequestID(options)
 	state := writeState{prepared: prepared}
 	failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
+		connection.selectWriteConnection(prepared.message)
 		result, err := sendOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), prepared.message, requestID)
 		if err != nil {
 			state.recordFailure(convertError(err), connection.mayHaveArrived())
@@ -96,6 +97,7 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 		return results, nil
 	}
 	failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
+		connection.selectWriteConnection(request.Operations...)
 		return sendBatch(ctx, connection, request, states)
 	})
 	var firstErr error
