@@ -47,10 +47,13 @@ type Holder[Change any] struct {
 	// nextLease replaces lease once the stream has reached its sequence.
 	nextLease lease
 
-	lastRequest     sentRequest
-	outstanding     []sentRequest
-	unansweredSince time.Duration
-	isRequestNeeded bool
+	lastRequest sentRequest
+	outstanding []sentRequest
+	// lastGrantSequence answers the request that was sent at lastGrantSendTime.
+	lastGrantSequence uint64
+	lastGrantSendTime time.Duration
+	unansweredSince   time.Duration
+	isRequestNeeded   bool
 	// hasCaughtUp is set once a grant has arrived whose sequence was already received.
 	hasCaughtUp bool
 
@@ -120,6 +123,11 @@ func (h *Holder[Change]) NeedsRequest(now Instant) bool {
 	return !h.isClosed && (h.isRequestNeeded || now.Monotonic-h.lastRequest.sendTime.Monotonic >= RenewalInterval)
 }
 
+// PrefetchGrant makes a request due for a query that has arrived but will be submitted later.
+func (h *Holder[Change]) PrefetchGrant(arrival Instant, sendTime int64) {
+	h.isRequestNeeded = h.isRequestNeeded || h.isUncovered(h.newWaiter(arrival, sendTime, nil))
+}
+
 // CreateRequest returns the next grant request. The caller reads now before it sends the request.
 func (h *Holder[Change]) CreateRequest(now Instant, leaseRequested bool) GrantRequest {
 	h.lastRequest = sentRequest{number: h.lastRequest.number + 1, sendTime: now}
@@ -141,6 +149,7 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 	if len(h.outstanding) > 0 {
 		h.unansweredSince = h.outstanding[0].sendTime.Monotonic
 	}
+	h.lastGrantSequence, h.lastGrantSendTime = grant.Sequence, request.sendTime.Monotonic
 	h.hasCaughtUp = h.hasCaughtUp || grant.Sequence <= h.received && h.released >= h.snapshotSequence
 	if grant.LeaseDuration > 0 && !h.isClosed {
 		h.nextLease = lease{sequence: grant.Sequence, end: Instant{

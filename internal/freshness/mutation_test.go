@@ -18,6 +18,7 @@ type mutant struct {
 
 var mutants = []mutant{
 	{"rule 1, grant requested before the arrival", "holder.go", "waiter.firstRequest <= request.number && ", "waiter.firstRequest != noFloor && "},
+	{"rule 1, answered grant requested before the arrival", "query.go", "h.lastGrantSendTime > arrival.Monotonic", "h.lastGrantSendTime > 0"},
 	{"rule 1, floor not tested", "query.go", "candidate.floor > h.received ||", "candidate.floor == noFloor ||"},
 	{"rule 1, lease used before its sequence is received", "holder.go", "if h.received >= h.nextLease.sequence {", "{"},
 	{"rule 2, pending keys ignored", "query.go", "return candidate.blockedOn == 0", "return true"},

@@ -43,15 +43,33 @@ func (h *Holder[Change]) TryLease(now Instant, sendTime int64, query Query) bool
 	return h.tryRead(&attempt)
 }
 
-// Submit calls the query's Answer or Refuse exactly once, now or from a later call.
+// Submit calls the query's Answer or Refuse exactly once, now or from a later call. arrival is any reading
+// taken after the query arrived.
 //
 // A query that waits for a release under a lease asks for a grant only at the next Tick, since the release
 // usually comes first. If a dead lease holder stalls it, the grant lowers the floor below the pending change.
-func (h *Holder[Change]) Submit(now Instant, sendTime int64, query Query) {
-	floor := h.computeLeaseFloor(now, sendTime)
-	if h.enqueue(now, waiter{query: query, floor: floor, firstRequest: h.lastRequest.number + 1}) && floor == noFloor {
+func (h *Holder[Change]) Submit(arrival Instant, sendTime int64, query Query) {
+	if candidate := h.newWaiter(arrival, sendTime, query); h.enqueue(arrival, candidate) && h.isUncovered(candidate) {
 		h.isRequestNeeded = true
 	}
+}
+
+// newWaiter counts every request that was sent strictly after the arrival, even if it is already answered.
+// A stopped clock gives equal readings, which prove no order.
+func (h *Holder[Change]) newWaiter(arrival Instant, sendTime int64, query Query) waiter {
+	created := waiter{query: query, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: h.lastRequest.number + 1}
+	if h.lastGrantSendTime > arrival.Monotonic {
+		created.floor = min(created.floor, h.lastGrantSequence)
+	}
+	for index := len(h.outstanding) - 1; index >= 0 && h.outstanding[index].sendTime.Monotonic > arrival.Monotonic; index-- {
+		created.firstRequest = h.outstanding[index].number
+	}
+	return created
+}
+
+// isUncovered reports whether only a new request can give the waiter a floor.
+func (h *Holder[Change]) isUncovered(candidate waiter) bool {
+	return candidate.floor == noFloor && candidate.firstRequest > h.lastRequest.number
 }
 
 // AwaitRelease is like Submit, but answers once sequence is released. A result that was read elsewhere

@@ -197,8 +197,17 @@ func (g *simulatedGateway) startCheck() {
 			finish("check under a lease", &w.leaseAnswers)
 			return
 		}
-		g.holder.Submit(g.readClocks(), sendTime, check)
+		// Authenticating the caller can delay the submission.
+		arrival := g.readClocks()
+		g.holder.PrefetchGrant(arrival, sendTime)
 		g.requestGrant()
+		w.schedule(pickOne(w, 0, w.drawDelay()), func() {
+			g.execute(func() {
+				state = g.table
+				g.holder.Submit(arrival, sendTime, check)
+				g.requestGrant()
+			})
+		})
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/registry"
@@ -93,7 +94,7 @@ func (g *Gateway) RecognizeAdminToken(ctx context.Context) bool {
 		return false
 	}
 	attempt := new(check)
-	attempt.begin(g, nil, 0)
+	attempt.begin(g, nil, g.readClocks(), 0)
 	if !attempt.tryNow(identified.adminToken, new(tessalyv1.CheckResponse)) {
 		attempt.shard.readUnproven(attempt)
 	}
@@ -112,7 +113,7 @@ func (c *caller) authenticate(ctx context.Context, sendTime int64) (*nodepb.Prin
 	if c.adminToken == "" {
 		return c.authenticateCertificate()
 	}
-	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, sendTime)
+	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, c.gateway.readClocks(), sendTime)
 	if err != nil {
 		return nil, err
 	}
@@ -160,13 +161,13 @@ func (c *caller) authorizeChecks(ctx context.Context, sendTime int64) (*registry
 }
 
 // tryAuthorizeChecks is authorizeChecks without waiting. isDecided is false if it would have to wait.
-func (c *caller) tryAuthorizeChecks(sendTime int64) (access *registry.Access, isDecided bool, err error) {
+func (c *caller) tryAuthorizeChecks(arrival freshness.Instant, sendTime int64) (access *registry.Access, isDecided bool, err error) {
 	if c.adminToken == "" {
 		access, err = requireCheckPermission(c.authenticateCertificate())
 		return access, true, err
 	}
 	attempt := new(check)
-	attempt.begin(c.gateway, nil, sendTime)
+	attempt.begin(c.gateway, nil, arrival, sendTime)
 	if !attempt.tryNow(c.adminToken, new(tessalyv1.CheckResponse)) {
 		return nil, false, nil
 	}

@@ -33,9 +33,9 @@ type check struct {
 	onResult func(*check)
 }
 
-// begin prepares the check for tokens that have already arrived. sendTime is the caller's, or zero.
-func (c *check) begin(gateway *Gateway, access *registry.Access, sendTime int64) {
-	c.gateway, c.access, c.arrival, c.sendTime = gateway, access, gateway.readClocks(), sendTime
+// begin prepares the check for tokens that were received before arrival. sendTime is the caller's, or zero.
+func (c *check) begin(gateway *Gateway, access *registry.Access, arrival freshness.Instant, sendTime int64) {
+	c.gateway, c.access, c.arrival, c.sendTime = gateway, access, arrival, sendTime
 	c.expiryTime, _ = gateway.majorityClock.correct(c.arrival)
 	if gateway.options.TrustOwnClock && sendTime == 0 {
 		c.sendTime = c.arrival.Wall
@@ -104,9 +104,9 @@ func (c *check) setResult(result tessalyv1.CheckResult, reason tessalyv1.Invalid
 }
 
 // runCheck checks one token and waits for the result. It fails if the result is unavailable.
-func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, sendTime int64) (*check, error) {
+func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, arrival freshness.Instant, sendTime int64) (*check, error) {
 	finished := new(check)
-	finished.begin(g, access, sendTime)
+	finished.begin(g, access, arrival, sendTime)
 	if !finished.tryNow(tokenString, new(tessalyv1.CheckResponse)) {
 		results := make(chan *check, 1)
 		finished.submit(func(result *check) { results <- result })
@@ -122,13 +122,30 @@ func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenSt
 	return finished, nil
 }
 
+// prefetchGrants requests the grants for tokens whose checks start only once their caller is authenticated,
+// so that they share the caller's barrier instead of following it.
+func (g *Gateway) prefetchGrants(arrival freshness.Instant, sendTime int64, tokenStrings ...string) {
+	for _, tokenString := range tokenStrings {
+		if id, err := token.Parse(tokenString); err == nil {
+			if target, err := g.findShard(id.Slot()); err == nil {
+				target.prefetchGrant(arrival, sendTime)
+			}
+		}
+	}
+}
+
 // checkToken serves a protocol that has one check per request. The response is valid or invalid.
 func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
 	sendTime = caller.filterSendTime(sendTime)
-	access, err := caller.authorizeChecks(ctx, sendTime)
+	arrival := g.readClocks()
+	access, isDecided, err := caller.tryAuthorizeChecks(arrival, sendTime)
+	if !isDecided {
+		g.prefetchGrants(arrival, sendTime, tokenString)
+		access, err = caller.authorizeChecks(ctx, sendTime)
+	}
 	var finished *check
 	if err == nil {
-		finished, err = g.runCheck(ctx, access, tokenString, sendTime)
+		finished, err = g.runCheck(ctx, access, tokenString, arrival, sendTime)
 	}
 	if errors.Is(err, errNotFresh) {
 		g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Inc()

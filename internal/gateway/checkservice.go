@@ -11,6 +11,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/registry"
 )
 
@@ -81,6 +82,13 @@ type checkStream struct {
 	delayed      tessalyv1.CheckStreamResponse
 }
 
+// checkBatch is one request message and the slots that it holds.
+type checkBatch struct {
+	request   *tessalyv1.CheckStreamRequest
+	arrival   freshness.Instant
+	slotCount int64
+}
+
 // batchBuffers is the memory that consecutive batches reuse.
 type batchBuffers struct {
 	check     check
@@ -112,17 +120,19 @@ func (s *checkStream) receiveBatches(ctx context.Context) error {
 // serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
 // checks. If that must wait for a grant, it continues on another goroutine, so later batches share it.
 func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, buffers *batchBuffers) error {
-	slotCount := int64(max(len(request.GetTokens()), minBatchSlots))
-	if err := s.waitingSlots.Acquire(ctx, slotCount); err != nil {
+	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
+	if err := s.waitingSlots.Acquire(ctx, batch.slotCount); err != nil {
 		return err
 	}
-	access, isDecided, err := s.caller.tryAuthorizeChecks(request.GetSendTimeUnixNanos())
+	sendTime := request.GetSendTimeUnixNanos()
+	access, isDecided, err := s.caller.tryAuthorizeChecks(batch.arrival, sendTime)
 	if isDecided {
-		return s.startChecks(request, slotCount, access, err, buffers)
+		return s.startChecks(batch, access, err, buffers)
 	}
+	s.gateway.prefetchGrants(batch.arrival, sendTime, request.GetTokens()...)
 	go func() {
-		access, err := s.caller.authorizeChecks(ctx, request.GetSendTimeUnixNanos())
-		if err := s.startChecks(request, slotCount, access, err, new(batchBuffers)); err != nil {
+		access, err := s.caller.authorizeChecks(ctx, sendTime)
+		if err := s.startChecks(batch, access, err, new(batchBuffers)); err != nil {
 			s.end(err)
 		}
 	}()
@@ -130,14 +140,15 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 }
 
 // startChecks sends the results that are known at once, and keeps one slot for each of the others.
-func (s *checkStream) startChecks(request *tessalyv1.CheckStreamRequest, slotCount int64, access *registry.Access, accessErr error, buffers *batchBuffers) error {
+func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, accessErr error, buffers *batchBuffers) error {
 	if accessErr != nil && !errors.Is(accessErr, errNotFresh) {
 		return accessErr
 	}
+	request, slotCount := batch.request, batch.slotCount
 	tokens, message := request.GetTokens(), &buffers.message
 	buffers.responses = slices.Grow(buffers.responses[:0], len(tokens))[:len(tokens)]
 	message.CheckIds, message.Results = message.GetCheckIds()[:0], message.GetResults()[:0]
-	buffers.check.begin(s.gateway, access, request.GetSendTimeUnixNanos())
+	buffers.check.begin(s.gateway, access, batch.arrival, request.GetSendTimeUnixNanos())
 	for position, tokenString := range tokens {
 		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]
 		if accessErr != nil {

@@ -257,6 +257,22 @@ func (s *shard) submit(now freshness.Instant, sendTime int64, query freshness.Qu
 	}
 	wasNeeded := s.holder.NeedsRequest(now)
 	s.holder.Submit(now, sendTime, query)
+	s.scheduleNewRequest(now, wasNeeded)
+}
+
+// prefetchGrant is freshness.Holder.PrefetchGrant under the shard's lock.
+func (s *shard) prefetchGrant(arrival freshness.Instant, sendTime int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.holder != nil {
+		wasNeeded := s.holder.NeedsRequest(arrival)
+		s.holder.PrefetchGrant(arrival, sendTime)
+		s.scheduleNewRequest(arrival, wasNeeded)
+	}
+}
+
+// scheduleNewRequest wakes the session only for the first query that needs the next request.
+func (s *shard) scheduleNewRequest(now freshness.Instant, wasNeeded bool) {
 	if !wasNeeded && s.holder.NeedsRequest(now) {
 		s.scheduleMessage()
 	}
