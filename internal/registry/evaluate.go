@@ -40,8 +40,6 @@ type evaluator struct {
 	accounts map[string]*cachedAccount
 	// revokedRanges holds the prefixes whose tokens the request has revoked.
 	revokedRanges []NameRange
-	// copiedSize is the size of the documents that rotations have copied.
-	copiedSize int
 }
 
 type cachedAccount struct {
@@ -109,6 +107,9 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation) Outcom
 }
 
 func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, error) {
+	if e.mutationBytes >= maxMutationBytes {
+		return effect{}, newArgumentError("the batch's earlier operations write %d bytes, expected less than %d; send a smaller batch", e.mutationBytes, maxMutationBytes)
+	}
 	switch kind := operation.GetKind().(type) {
 	case *tessalyv1.Operation_CreateAccount:
 		return e.createAccount(kind.CreateAccount)

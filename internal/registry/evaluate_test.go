@@ -116,11 +116,11 @@ func TestRotationsCopyABoundedAmountOfDocuments(t *testing.T) {
 	f := newFixture(t)
 	f.write(createAccount("a"))
 	var rotations []*tessalyv1.Operation
-	for range 9 {
+	for range 15 {
 		id := f.write(wrapRequest(&tessalyv1.IssueTokenRequest{Account: "a", Document: generateRandomDocument(registry.MaxDocumentSize)})).GetTokenId()
 		rotations = append(rotations, rotateToken(id, ""))
 	}
-	require.Equal(t, []tessalyv1.ErrorReason{committed, invalidArgument}, listReasons(f.submit(admin, "", rotations...))[7:])
+	require.Equal(t, []tessalyv1.ErrorReason{committed, invalidArgument}, listReasons(f.submit(admin, "", rotations...))[13:])
 }
 
 func TestIssuanceChecksLifetimeAndScopes(t *testing.T) {

@@ -29,6 +29,9 @@ const (
 	// lifetimeTolerance admits a token of the maximum lifetime whose expiry was rounded up, or was
 	// computed from a client's clock.
 	lifetimeTolerance = time.Minute
+	// maxMutationBytes ends an entry, which exceeds its request if the operations copy stored rows. It leaves
+	// room in a Raft proposal for one more operation and the request row.
+	maxMutationBytes = 14 << 20
 )
 
 // Limits holds the configurable limits. A zero field selects its value in DefaultLimits.

@@ -133,11 +133,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	if err != nil {
 		return effect{}, err
 	}
-	if e.copiedSize >= MaxBatchSize {
-		return effect{}, newArgumentError("the batch's rotations have copied %d bytes of documents, expected less than %d; send a smaller batch", e.copiedSize, MaxBatchSize)
-	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
-	e.copiedSize += len(document)
 	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, old.id))
 	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil

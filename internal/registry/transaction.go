@@ -32,6 +32,8 @@ type transaction struct {
 	err       error
 	mutations []*logentry.Mutation
 	block     []logentry.Mutation
+	// mutationBytes is the size of the mutations' keys and values.
+	mutationBytes int
 	// written maps a key to the last of mutations[:indexedCount] that has it. The next read extends it,
 	// so a request that ends with its first write never builds it.
 	written      map[string]*logentry.Mutation
@@ -103,6 +105,7 @@ func (t *transaction) addMutation(mutationType logentry.MutationType, key, value
 	if len(t.block) == 0 {
 		t.block = make([]logentry.Mutation, max(cap(t.mutations)-len(t.mutations), len(t.mutations), 1))
 	}
+	t.mutationBytes += len(key) + len(value)
 	mutation := &t.block[0]
 	mutation.Type, mutation.Key, mutation.Value = mutationType, key, value
 	t.block, t.mutations = t.block[1:], append(t.mutations, mutation)

@@ -213,6 +213,30 @@ func TestRevocationPriorityRequiresThePermission(t *testing.T) {
 	}
 }
 
+// A rotation copies a stored document, so an entry can be much larger than its request.
+func TestBatchWithAnOversizedEntryRejectsItsLaterOperations(t *testing.T) {
+	t.Parallel()
+	leader := startCluster(t, nil).waitForLeader(0)
+	leader.write(buildCreateAccount("payments", nil))
+	document := buildDocument(registry.MaxDocumentSize - 1024)
+	var operations []*tessalyv1.Operation
+	for range registry.MaxBatchSize / len(document) {
+		issuance := buildIssueToken("payments")
+		issuance.GetIssueToken().Document = document
+		rotation := &tessalyv1.RotateTokenRequest{TokenId: leader.write(issuance).GetTokenId()}
+		operations = append(operations,
+			buildUpdateDocument("payments", 0, document), &tessalyv1.Operation{Kind: &tessalyv1.Operation_RotateToken{RotateToken: rotation}})
+	}
+	require.NoError(t, registry.ValidateBatch(&tessalyv1.BatchWriteRequest{Operations: operations}))
+
+	response, err := leader.shards.Write(newContext(t), buildRequest(t, operations...))
+	require.NoError(t, err)
+	require.Nil(t, response.GetResults()[0].GetError())
+	rejection := response.GetResults()[len(operations)-1].GetError()
+	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, rejection.GetReason())
+	require.Contains(t, rejection.GetMessage(), "send a smaller batch")
+}
+
 func TestQueueOrdersByPriorityThenArrival(t *testing.T) {
 	queue := jobQueue{pushed: make(chan struct{}, 1)}
 	var jobs []*job
