@@ -31,30 +31,32 @@ type Services struct {
 	Authenticate func(context.Context) (*nodepb.Principal, error)
 }
 
-// RegisterHTTP adds the HTTP protocols to mux, under /v1/ and /oauth2/, and returns the server's handler.
-func (s *Services) RegisterHTTP(mux *http.ServeMux) (http.Handler, error) {
+// RegisterHTTP makes server, which must use TLS, serve mux with the HTTP protocols added under /v1/ and /oauth2/.
+func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
+	server.ConnContext, server.Handler = attachPeer, mux
 	jsonAPI, err := s.newJSONHandler()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// A browser attaches an installed client certificate to the requests of any site.
 	crossOrigin := http.NewCrossOriginProtection()
 	mux.Handle("/v1/", crossOrigin.Handler(jsonAPI))
 	if s.Check == nil {
-		return mux, nil
+		return nil
 	}
 	mux.HandleFunc(subrequestPath, s.handleSubrequest)
 	mux.HandleFunc("POST /v1/tokenreview", s.handleTokenReview)
 	mux.HandleFunc("POST /oauth2/introspect", s.handleIntrospection)
 	mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	server.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..".
 		if strings.HasPrefix(request.URL.Path, subrequestPath+"/") {
 			s.handleSubrequest(response, request)
 		} else {
 			mux.ServeHTTP(response, request)
 		}
-	}), nil
+	})
+	return nil
 }
 
 // RegisterGRPC registers Envoy's external authorization service, if the node has a gateway.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -28,6 +29,12 @@ import (
 )
 
 const reviewBody = `{"apiVersion": "authentication.k8s.io/v1beta1", "kind": "TokenReview", "spec": {"token": "secret", "audiences": ["api", "ledger"]}}`
+
+type mockConnection struct{ net.Conn }
+
+func (mockConnection) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1234}
+}
 
 // mockGateway records the last check, and answers every call with its fields.
 type mockGateway struct {
@@ -58,15 +65,15 @@ func (m *mockGateway) buildServices() *Services {
 
 // serve sends a form's content type, and headers, which alternates names and values.
 func (m *mockGateway) serve(t *testing.T, method, target string, body io.Reader, headers ...string) *httptest.ResponseRecorder {
-	handler, err := m.buildServices().RegisterHTTP(http.NewServeMux())
-	require.NoError(t, err)
-	request := httptest.NewRequest(method, "https://gateway"+target, body)
+	server := &http.Server{}
+	require.NoError(t, m.buildServices().RegisterHTTP(server, http.NewServeMux()))
+	request := httptest.NewRequestWithContext(server.ConnContext(t.Context(), mockConnection{}), method, "https://gateway"+target, body)
 	request.Header.Set("Content-Type", formContentType)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Add(headers[index], headers[index+1])
 	}
 	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
+	server.Handler.ServeHTTP(recorder, request)
 	return recorder
 }
 

@@ -6,9 +6,9 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -39,17 +39,27 @@ var (
 	jsonContentTypeValue = []string{"application/json"}
 )
 
-// buildCallerContext presents an HTTP caller as a gRPC peer. authorization holds the caller's own
+// connectionPeer presents the caller on one HTTP connection as a gRPC peer. It holds the certificates, not
+// the result of their verification, which the services repeat for every request.
+type connectionPeer struct {
+	peer.Peer
+	// completion adds the TLS state, which is unknown when the connection is accepted.
+	completion sync.Once
+}
+
+type connectionPeerKey struct{}
+
+func attachPeer(ctx context.Context, connection net.Conn) context.Context {
+	remote := &connectionPeer{Peer: peer.Peer{Addr: connection.RemoteAddr()}}
+	return context.WithValue(peer.NewContext(ctx, &remote.Peer), connectionPeerKey{}, remote)
+}
+
+// buildCallerContext returns the context for calling a service. authorization holds the caller's own
 // Authorization values, never the token under test.
 func buildCallerContext(request *http.Request, authorization []string) context.Context {
-	remote := &peer.Peer{}
-	if address, err := netip.ParseAddrPort(request.RemoteAddr); err == nil {
-		remote.Addr = net.TCPAddrFromAddrPort(address)
-	}
-	if request.TLS != nil {
-		remote.AuthInfo = credentials.TLSInfo{State: *request.TLS}
-	}
-	ctx := peer.NewContext(request.Context(), remote)
+	ctx := request.Context()
+	remote := ctx.Value(connectionPeerKey{}).(*connectionPeer)
+	remote.completion.Do(func() { remote.AuthInfo = credentials.TLSInfo{State: *request.TLS} })
 	if len(authorization) == 0 {
 		return ctx
 	}

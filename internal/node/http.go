@@ -34,10 +34,6 @@ func (n *node) newAdapterServices() *adapter.Services {
 
 func (n *node) newHTTPServer() (*http.Server, error) {
 	mux := http.NewServeMux()
-	handler, err := n.newAdapterServices().RegisterHTTP(mux)
-	if err != nil {
-		return nil, err
-	}
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", n.handleReadiness)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
@@ -49,8 +45,7 @@ func (n *node) newHTTPServer() (*http.Server, error) {
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	return &http.Server{
-		Handler:           handler,
+	server := &http.Server{
 		TLSConfig:         n.credentials.PublicServerConfig(),
 		ReadHeaderTimeout: httpHeaderTimeout,
 		ReadTimeout:       httpRequestTimeout,
@@ -59,7 +54,8 @@ func (n *node) newHTTPServer() (*http.Server, error) {
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		// Load balancers that probe the port would otherwise fill the log with handshake errors.
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
-	}, nil
+	}
+	return server, n.newAdapterServices().RegisterHTTP(server, mux)
 }
 
 func (n *node) handleReadiness(response http.ResponseWriter, _ *http.Request) {
