@@ -25,6 +25,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
 )
 
@@ -155,6 +156,29 @@ func TestEnvoyRequestEncodings(t *testing.T) {
 
 	checked = check(&authv3.AttributeContext_Request{Http: &authv3.AttributeContext_HttpRequest{Headers: map[string]string{"tessaly-send-time": "2"}}})
 	require.Zero(t, checked.GetSendTimeUnixNanos())
+}
+
+// TestIntrospectionEncodesEveryAllowedCharacter fails if the registry starts to allow one that needs escaping.
+func TestIntrospectionEncodesEveryAllowedCharacter(t *testing.T) {
+	var name, label string
+	for character := range 256 {
+		text := string([]byte{'a', byte(character), 'a'})
+		if registry.ValidateName(text) == nil {
+			name += text
+		}
+		if registry.ValidateScope(text) == nil {
+			label += text
+		}
+	}
+	labels := []string{label, "second"}
+	expected, err := json.Marshal(map[string]any{
+		"active": true, "token_type": "Bearer", "sub": name, "client_id": name, "account_uid": "0000000000000001",
+		"exp": 1_800_000_000, "scope": label + " second", "aud": labels,
+	})
+	require.NoError(t, err)
+	require.JSONEq(t, string(expected), string(encodeIntrospection(&tessalyv1.CheckResponse{
+		Account: name, AccountUid: 1, Scopes: labels, Audiences: labels, ExpireTimeUnixSeconds: 1_800_000_000,
+	})))
 }
 
 func TestTokenReviewAudiences(t *testing.T) {

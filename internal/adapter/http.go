@@ -136,9 +136,14 @@ func writeHeader(response http.ResponseWriter, statusCode int) {
 }
 
 func writeJSON(response http.ResponseWriter, statusCode int, document any) {
+	encoded, _ := json.Marshal(document) // The documents have only strings, booleans and collections of them.
+	writeEncodedJSON(response, statusCode, encoded)
+}
+
+func writeEncodedJSON(response http.ResponseWriter, statusCode int, encoded []byte) {
 	response.Header()["Content-Type"] = jsonContentTypeValue
 	writeHeader(response, statusCode)
-	_ = json.NewEncoder(response).Encode(document) // Only the write can fail, if the caller has left.
+	_, _ = response.Write(encoded) // It fails only if the caller has left.
 }
 
 // writeStatus sends err as a google.rpc.Status.
@@ -151,5 +156,5 @@ func writeStatusWithCode(response http.ResponseWriter, statusCode int, failure *
 	message := failure.Proto()
 	message.Message = strings.ToValidUTF8(message.GetMessage(), "?")
 	encoded, _ := jsonMarshaler.Marshal(message) // Valid UTF-8 and an ErrorInfo always have a JSON form.
-	writeJSON(response, statusCode, json.RawMessage(encoded))
+	writeEncodedJSON(response, statusCode, encoded)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
+	"strconv"
 	"strings"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -14,44 +16,56 @@ import (
 
 const formContentType = "application/x-www-form-urlencoded"
 
-// introspection is the response of RFC 7662. That of an inactive token has no other field.
-type introspection struct {
-	Active     bool     `json:"active"`
-	Subject    string   `json:"sub,omitempty"`
-	ClientID   string   `json:"client_id,omitempty"`
-	AccountUID string   `json:"account_uid,omitempty"`
-	Scope      string   `json:"scope,omitempty"`
-	Audiences  []string `json:"aud,omitempty"`
-	ExpireTime int64    `json:"exp,omitempty"`
-	TokenType  string   `json:"token_type,omitempty"`
-}
+// inactiveIntrospection gives no reason, as RFC 7662 advises.
+var inactiveIntrospection = []byte(`{"active":false}`)
 
+// handleIntrospection serves RFC 7662.
 func (s *Services) handleIntrospection(response http.ResponseWriter, request *http.Request) {
-	ctx, tokenString, err := parseOAuthRequest(response, request)
+	authorization, tokenString, err := parseOAuthRequest(response, request)
 	var checked *tessalyv1.CheckResponse
 	if err == nil {
-		checked, err = s.checkToken(ctx, tokenString, readSendTime(request))
+		checked, err = s.checkToken(buildCallerContext(request, authorization), tokenString, readSendTime(request))
 	}
 	switch {
 	case err != nil:
-		// RFC 7662 section 2.3 has 401 also for a caller that lacks the privilege.
+		// Section 2.3 has 401 also for a caller that lacks the privilege.
 		writeOAuthError(response, request, err, http.StatusUnauthorized)
 	case isValid(checked):
-		writeJSON(response, http.StatusOK, &introspection{
-			Active: true, Subject: checked.GetAccount(), ClientID: checked.GetAccount(), AccountUID: formatUID(checked.GetAccountUid()),
-			Scope: strings.Join(checked.GetScopes(), " "), Audiences: checked.GetAudiences(),
-			ExpireTime: checked.GetExpireTimeUnixSeconds(), TokenType: "Bearer",
-		})
+		writeEncodedJSON(response, http.StatusOK, encodeIntrospection(checked))
 	default:
-		writeJSON(response, http.StatusOK, &introspection{})
+		writeEncodedJSON(response, http.StatusOK, inactiveIntrospection)
 	}
+}
+
+// encodeIntrospection avoids encoding/json, whose reflection is a large part of a check's cost. It escapes
+// nothing, because names, scopes and audiences are printable ASCII without quotation mark and backslash.
+func encodeIntrospection(checked *tessalyv1.CheckResponse) []byte {
+	const typicalSize = 256
+	document := appendStrings(make([]byte, 0, typicalSize),
+		`{"active":true,"token_type":"Bearer","sub":"`, checked.GetAccount(), `","client_id":"`, checked.GetAccount(),
+		`","account_uid":"`, formatUID(checked.GetAccountUid()), `","exp":`)
+	document = strconv.AppendInt(document, checked.GetExpireTimeUnixSeconds(), 10)
+	if scopes := checked.GetScopes(); len(scopes) > 0 {
+		document = appendStrings(document, `,"scope":"`, strings.Join(scopes, " "), `"`)
+	}
+	if audiences := checked.GetAudiences(); len(audiences) > 0 {
+		document = appendStrings(document, `,"aud":["`, strings.Join(audiences, `","`), `"]`)
+	}
+	return append(document, '}')
+}
+
+func appendStrings(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = append(buffer, text...)
+	}
+	return buffer
 }
 
 // handleRevocation serves RFC 7009.
 func (s *Services) handleRevocation(response http.ResponseWriter, request *http.Request) {
-	ctx, tokenString, err := parseOAuthRequest(response, request)
+	authorization, tokenString, err := parseOAuthRequest(response, request)
 	if err == nil {
-		err = s.revokeToken(ctx, tokenString)
+		err = s.revokeToken(buildCallerContext(request, authorization), tokenString)
 	}
 	if err != nil {
 		writeOAuthError(response, request, err, http.StatusBadRequest)
@@ -75,9 +89,10 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 	return access.RequireAny(registry.PermissionRevoke)
 }
 
-// parseOAuthRequest returns the caller's context and the token parameter. It ignores the query, which
-// access logs record, and token_type_hint, because there is one type of token.
-func parseOAuthRequest(response http.ResponseWriter, request *http.Request) (ctx context.Context, tokenString string, err error) {
+// parseOAuthRequest returns the caller's credentials and the token parameter. It ignores the query, which
+// access logs record, and token_type_hint, because there is one type of token. It builds no url.Values,
+// to save that map's allocations on every check.
+func parseOAuthRequest(response http.ResponseWriter, request *http.Request) (authorization []string, tokenString string, err error) {
 	if mediaType, _, _ := strings.Cut(request.Header.Get("Content-Type"), ";"); !strings.EqualFold(strings.TrimSpace(mediaType), formContentType) {
 		return nil, "", newArgumentError("Content-Type must be %s", formContentType)
 	}
@@ -85,28 +100,35 @@ func parseOAuthRequest(response http.ResponseWriter, request *http.Request) (ctx
 	if err != nil {
 		return nil, "", err
 	}
-	form, err := url.ParseQuery(string(body))
-	if err != nil {
-		return nil, "", newArgumentError("the body is not a valid form")
-	}
-	tokens := form["token"]
-	if len(tokens) != 1 || tokens[0] == "" {
-		return nil, "", newArgumentError("the body must have exactly one non-empty token parameter")
-	}
-	return buildCallerContext(request, listClientCredentials(request, form)), tokens[0], nil
-}
-
-// listClientCredentials converts an admin token that was sent as a client secret (RFC 6749 section 2.3.1)
-// to a bearer credential. The client ID is ignored. The services reject several credentials, or another scheme.
-func listClientCredentials(request *http.Request, form url.Values) (authorization []string) {
-	authorization = request.Header["Authorization"]
-	if _, password, isBasic := request.BasicAuth(); isBasic && len(authorization) == 1 {
-		if secret, err := url.QueryUnescape(password); err == nil {
-			authorization = []string{"Bearer " + secret}
+	authorization = convertBasicCredential(request)
+	tokenCount := 0
+	for parameter := range strings.SplitSeq(string(body), "&") {
+		name, encoded, _ := strings.Cut(parameter, "=")
+		switch value, err := url.QueryUnescape(encoded); {
+		case err != nil:
+			return nil, "", newArgumentError("the body is not a valid form")
+		case name == "token":
+			tokenString, tokenCount = value, tokenCount+1
+		case name == "client_secret" && value != "":
+			// The services reject a caller with several credentials.
+			authorization = append(slices.Clip(authorization), "Bearer "+value)
 		}
 	}
-	for _, secret := range form["client_secret"] {
-		authorization = append([]string{"Bearer " + secret}, authorization...)
+	if tokenCount != 1 || tokenString == "" {
+		return nil, "", newArgumentError("the body must have exactly one non-empty token parameter")
+	}
+	return authorization, tokenString, nil
+}
+
+// convertBasicCredential returns the Authorization values, with an admin token that was sent as a client
+// secret (RFC 6749 section 2.3.1) as a bearer credential. The client ID is ignored.
+func convertBasicCredential(request *http.Request) (authorization []string) {
+	if authorization = request.Header["Authorization"]; len(authorization) != 1 {
+		return authorization
+	}
+	_, password, isBasic := request.BasicAuth()
+	if secret, err := url.QueryUnescape(password); isBasic && err == nil {
+		return []string{"Bearer " + secret}
 	}
 	return authorization
 }
