@@ -20,7 +20,7 @@ Still open: a store that starts with a wrong clock while a zone is down has no e
 
 ## Overload ended nearly all service
 
-See [overload.md](overload.md). The limits were on memory only, and 16,000 admitted writes per gateway delayed lease
+See [overload.md](overload.md). The limits were on memory only, and thousands of admitted writes per gateway delayed lease
 renewals until every request failed.
 
 ## A paused gateway cost 2 s of writes
