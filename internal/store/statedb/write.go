@@ -10,10 +10,14 @@ import (
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 
+// maxRetainedBatchBytes bounds the batch buffers that Pebble reuses. Its default of 1 MiB is just below the size
+// of a restore's entry, each of which would then allocate a buffer.
+const maxRetainedBatchBytes = 4 << 20
+
 // Write applies the entries' mutations in order and records applied, all atomically. The change is
 // visible on return and durable after the next flush. It blocks while Pebble stalls writes.
 func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.AppliedState) error {
-	batch := db.pebble.NewBatchWithSize(estimateBatchSize(entries))
+	batch := db.pebble.NewBatchWithSize(estimateBatchSize(entries), pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
 	err := fillBatch(batch, shard, entries, applied)
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)

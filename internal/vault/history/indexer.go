@@ -20,7 +20,13 @@ import (
 // activityPrefixDepth is the number of leading name components by which activity is counted.
 const activityPrefixDepth = 2
 
-const recordBufferSize = 16 << 10
+const (
+	recordBufferSize = 16 << 10
+	// batchRecordOverhead bounds what a Pebble batch adds to a key and a value.
+	batchRecordOverhead = 16
+	// maxRetainedBatchSize lets Pebble reuse the batch of a full frame, which exceeds its default of 1 MiB.
+	maxRetainedBatchSize = 4 << 20
+)
 
 // IsIndexed reports whether rows of a kind are part of the vault's state and images. The others mean nothing
 // outside the cluster that wrote them, and some are removed by range deletes, so only the entries keep them.
@@ -78,7 +84,11 @@ func (x *index) indexFrame(header *vaultpb.SegmentHeader, frame decodedFrame) er
 	if err != nil {
 		return err
 	}
-	batch := x.database.NewBatch()
+	size := 0
+	for _, record := range records {
+		size += len(record.key) + len(record.value) + batchRecordOverhead
+	}
+	batch := x.database.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(maxRetainedBatchSize))
 	defer func() { _ = batch.Close() }()
 	for _, record := range records {
 		if err := batch.Set(record.key, record.value, nil); err != nil {

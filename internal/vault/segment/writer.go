@@ -15,8 +15,19 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// frameBuffers is shared by all writers, so that an idle shard holds no buffer.
-var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// chunkBlockCount is the number of blocks in one write. A chunk fits in a core's cache, unlike a whole frame.
+const chunkBlockCount = 512
+
+// chunkBuffer holds the part of a frame that has not been written yet. It is empty between frames.
+type chunkBuffer struct {
+	plaintext  [chunkBlockCount * payloadSize]byte
+	ciphertext [chunkBlockCount * BlockSize]byte
+	nonce      [nonceSize]byte
+	size       int
+}
+
+// chunkBuffers is shared by all writers, so that an idle shard holds no buffer.
+var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
 // Writer appends frames to a new segment. There is no way to reopen a segment for writing, because a block
 // written twice would reuse a nonce.
@@ -53,7 +64,7 @@ func NewWriter(output io.Writer, keys tink.AEAD, header *vaultpb.SegmentHeader) 
 	return &Writer{output: output, cipher: blockCipher}, nil
 }
 
-// AppendFrame writes items with one call to the output. The result aliases items. After an error of the
+// AppendFrame writes items as one frame. The result aliases items. After an error of the
 // output, every call fails.
 func (w *Writer) AppendFrame(receiptTime int64, items [][]byte) (Frame, error) {
 	size := frameHeaderSize
@@ -64,33 +75,48 @@ func (w *Writer) AppendFrame(receiptTime int64, items [][]byte) (Frame, error) {
 	if w.err != nil || size > MaxFrameSize || w.endOffset > math.MaxUint32-2*MaxFrameSize {
 		return Frame{}, cmp.Or(w.err, fmt.Errorf("append frame: size=%d offset=%d, maximum size %d", size, w.endOffset, MaxFrameSize))
 	}
-	buffer := frameBuffers.Get().(*[]byte)
-	defer frameBuffers.Put(buffer)
-	if cap(*buffer) < blockCount*(payloadSize+BlockSize) {
-		*buffer = make([]byte, blockCount*(payloadSize+BlockSize))
-	}
-	plaintext, ciphertext := (*buffer)[:0], (*buffer)[blockCount*payloadSize:][:0]
-
+	chunk := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(chunk)
 	frame := Frame{Offset: w.endOffset, EndOffset: w.endOffset + uint32(blockCount*payloadSize), ReceiptTime: receiptTime, Items: make([]Item, len(items))}
-	plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(size-frameHeaderSize))
-	plaintext = binary.BigEndian.AppendUint64(plaintext, uint64(receiptTime))
+	var header [frameHeaderSize]byte
+	binary.BigEndian.PutUint32(header[:], uint32(size-frameHeaderSize))
+	binary.BigEndian.PutUint64(header[4:], uint64(receiptTime))
+	w.appendPlaintext(chunk, header[:])
 	for index, item := range items {
-		plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(len(item)))
-		frame.Items[index] = Item{Offset: frame.Offset + uint32(len(plaintext)), Data: item}
-		plaintext = append(plaintext, item...)
+		binary.BigEndian.PutUint32(header[:], uint32(len(item)))
+		w.appendPlaintext(chunk, header[:itemHeaderSize])
+		frame.Items[index] = Item{Offset: w.endOffset + uint32(chunk.size), Data: item}
+		w.appendPlaintext(chunk, item)
 	}
-	plaintext = plaintext[:blockCount*payloadSize]
-	clear(plaintext[size:])
-
-	nonce := make([]byte, nonceSize)
-	for index := range blockCount {
-		binary.BigEndian.PutUint32(nonce, frame.Offset/payloadSize+uint32(index))
-		ciphertext = w.cipher.Seal(ciphertext, nonce, plaintext[index*payloadSize:][:payloadSize], nil)
-	}
-	if _, err := w.output.Write(ciphertext); err != nil {
-		w.err = fmt.Errorf("append frame: offset=%d: %w", frame.Offset, err)
+	if w.writeChunk(chunk); w.err != nil {
 		return Frame{}, w.err
 	}
-	w.endOffset = frame.EndOffset
 	return frame, nil
+}
+
+func (w *Writer) appendPlaintext(chunk *chunkBuffer, data []byte) {
+	for len(data) > 0 {
+		count := copy(chunk.plaintext[chunk.size:], data)
+		if data, chunk.size = data[count:], chunk.size+count; chunk.size == len(chunk.plaintext) {
+			w.writeChunk(chunk)
+		}
+	}
+}
+
+// writeChunk pads, encrypts and writes the chunk's plaintext, and empties it. After an error it only empties it.
+func (w *Writer) writeChunk(chunk *chunkBuffer) {
+	blockCount := countBlocks(chunk.size)
+	clear(chunk.plaintext[chunk.size : blockCount*payloadSize])
+	if chunk.size = 0; w.err != nil || blockCount == 0 {
+		return
+	}
+	ciphertext := chunk.ciphertext[:0]
+	for index := range blockCount {
+		binary.BigEndian.PutUint32(chunk.nonce[:], w.endOffset/payloadSize+uint32(index))
+		ciphertext = w.cipher.Seal(ciphertext, chunk.nonce[:], chunk.plaintext[index*payloadSize:][:payloadSize], nil)
+	}
+	if _, err := w.output.Write(ciphertext); err != nil {
+		w.err = fmt.Errorf("append frame: offset=%d: %w", w.endOffset, err)
+	}
+	w.endOffset += uint32(blockCount * payloadSize)
 }
