@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"path"
 	"time"
@@ -41,25 +40,10 @@ type stagedSegment struct {
 	file     vfs.File
 	writer   *segment.Writer
 	openTime time.Duration
-	// digest covers the whole file. It is nil for a recovered segment, and after a failed write.
-	digest *fileDigest
 	// descriptor covers the frames that are written and indexed.
 	descriptor *vaultpb.Segment
 	originTime int64
 	flags      vaultpb.CommitTimeFlags
-}
-
-// fileDigest is the size and SHA-256 of the bytes that are written to it.
-type fileDigest struct {
-	hash.Hash
-	size int64
-}
-
-func newFileDigest() *fileDigest { return &fileDigest{Hash: sha256.New()} }
-
-func (d *fileDigest) Write(data []byte) (int, error) {
-	d.size += int64(len(data))
-	return d.Hash.Write(data)
 }
 
 func (s *Shard) formatSegmentPath(id uint64, suffix string) string {
@@ -70,13 +54,13 @@ func (s *Shard) createSegment(after *logentry.Position, suffix string) (*stagedS
 	header := &vaultpb.SegmentHeader{Id: s.archive.allocateSegmentID(), Shard: s.number, After: after}
 	staged := &stagedSegment{
 		shard: s, path: s.formatSegmentPath(header.GetId(), suffix), openTime: s.options.Clock.Monotonic(),
-		descriptor: &vaultpb.Segment{Header: header, Last: after}, digest: newFileDigest(),
+		descriptor: &vaultpb.Segment{Header: header, Last: after},
 	}
 	var err error
 	if staged.file, err = s.options.FS.Create(staged.path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, fmt.Errorf("create segment: %w", err)
 	}
-	if staged.writer, err = segment.NewWriter(io.MultiWriter(staged.digest, staged.file), s.options.Keys, header); err == nil && suffix == headSuffix {
+	if staged.writer, err = segment.NewWriter(staged.file, s.options.Keys, header); err == nil && suffix == headSuffix {
 		err = errors.Join(objectstore.SyncDirectory(s.options.FS, path.Dir(staged.path)), s.putDescriptor(staged.descriptor))
 	}
 	if err != nil {
@@ -104,12 +88,9 @@ func (g *stagedSegment) writeFrame(items [][]byte) (segment.Frame, error) {
 	frame, err := g.writer.AppendFrame(g.shard.options.Clock.Now().UnixNano(), items)
 	// The manifest's hash will cover a torn frame too, so it is synced as well.
 	if err = errors.Join(err, g.file.SyncData()); err != nil {
-		g.digest = nil
 		g.closeFile()
-		return frame, err
 	}
-	dropCachedPages(g.file)
-	return frame, nil
+	return frame, err
 }
 
 func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) error {
@@ -161,32 +142,22 @@ func (g *stagedSegment) seal(ctx context.Context) error {
 	return nil
 }
 
-// getDigest reads the file only if its content is not known from the writes.
-func (g *stagedSegment) getDigest() (*fileDigest, error) {
-	if g.digest != nil {
-		return g.digest, nil
-	}
-	file, err := g.shard.options.FS.Open(g.path)
-	if err != nil {
-		return nil, err
-	}
-	digest := newFileDigest()
-	_, err = io.CopyBuffer(digest, file, make([]byte, 128<<10))
-	return digest, errors.Join(err, file.Close())
-}
-
 func (g *stagedSegment) upload(ctx context.Context) error {
-	options := g.shard.options
-	digest, err := g.getDigest()
+	options, hash := g.shard.options, sha256.New()
+	file, err := options.FS.Open(g.path)
 	if err != nil {
+		return err
+	}
+	size, err := io.CopyBuffer(hash, file, make([]byte, 128<<10))
+	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	// The lock must not end before that of the manifest, which is written a little later.
 	now, _ := g.shard.guard.Observe()
 	retainUntil := retention.ComputeLockTime(now, now, time.Duration(g.shard.GetState().GetRetention())).Add(time.Hour)
 	object := locateSegmentObject(g.descriptor)
-	object.Version, err = options.Store.Create(ctx, object.Name, objectstore.Source{FS: options.FS, Path: g.path, Size: digest.size}, retainUntil)
-	g.descriptor.Size, g.descriptor.Sha256 = digest.size, digest.Sum(nil)
+	object.Version, err = options.Store.Create(ctx, object.Name, objectstore.Source{FS: options.FS, Path: g.path, Size: size}, retainUntil)
+	g.descriptor.Size, g.descriptor.Sha256 = size, hash.Sum(nil)
 	if errors.Is(err, objectstore.ErrExists) {
 		// An earlier attempt stored it, or this object is not the vault's.
 		if object, _, err = options.Store.Stat(ctx, object); err == nil {
