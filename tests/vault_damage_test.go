@@ -115,7 +115,7 @@ func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) {
 	for index, damage := range segmentDamages {
 		for _, path := range periods[2*index+1].segmentPaths[name] {
 			damage(c.t, path)
-			expectedNames = append(expectedNames, path[strings.Index(path, "shard-0000"):])
+			expectedNames = append(expectedNames, strings.TrimPrefix(path, filepath.Join(c.getNode(name).DataDirectory, "objects")+"/"))
 		}
 	}
 	requireDamage := func(expectedNames []string, report copyReport) {

@@ -1,0 +1,61 @@
+# Restore and catch-up throughput
+
+Every figure here comes from a 32-core virtual machine whose load average was 50 to 145 from other work. Wall times
+of the same binary varied by a factor of two, and latencies were tens of milliseconds even without a restore. So changes
+were judged by CPU time, and no latency is reported.
+
+## What the benchmark measures
+
+- **The restored range is beside the load's accounts.** Restoring the load's own accounts would need a model of how
+  the fence merges concurrent writes, which the property test in `tests/` has. A separate range keeps the expectation
+  independent and simple: a seed, and the acknowledgements of the benchmark's own writes.
+- **The clock starts at the plan**, because an operator waits for that too. It was 2.0 s of 4.5 s for 300,000 deleted
+  accounts, and 0.55 s of 4.7 s for 500 MB.
+- **A byte counts nine times** against the disk limit: Raft log, state database and vault, in three zones. The limit
+  measured 2.5 to 3.3 GB/s. It is taken before and after, and the higher value is kept, because a low one flatters the ratio.
+
+First results, at 20,000 checks/s and 600 writes/s with all cores shared: 300,000 accounts deleted at 49,872/s and
+restored in 4.5 s; 506 MB restored in 4.7 s, which is 0.39 of the disk limit. With each vault node confined to one core,
+as the default core sets do, the 506 MB took 11.0 s. A vault node archives every restored byte and sends a third of them.
+
+## Profile
+
+The guess was that encryption and the three SHA-256 passes (chain, document digest, segment) would dominate the vault.
+They were about a fifth. `perf` over 4 s of a restore of documents gave:
+
+| Share of CPU | Vault | Stores |
+|---|---|---|
+| Kernel: allocating page cache for buffered writes | 24% | 9% |
+| Kernel: page faults on fresh heap | 19% | 17% |
+| SHA-256 | 10% | 3% for the chain on followers |
+
+Half of the vault's faults were in the segment writer. It pooled a buffer of twice the frame's size, but frames vary in
+size and collections empty the pool, so most frames allocated up to 10 MB. The stores' largest source was the Pebble
+batch: Pebble reuses buffers of up to 1 MiB, and a restore's entry is slightly larger.
+
+## Changes
+
+Old and new ran alternately. The vault's figures are `BenchmarkAppend/frame_entries=1800`, the frames of a catch-up.
+
+| Change | Before | After | Result |
+|---|---|---|---|
+| Encrypt a frame through one 256 KiB chunk | 29.2, 28.7, 31.9 µs per write | 24.3, 26.0, 30.3 | Kept. In one pair of 500 MB restores the vault's CPU fell from 21.4 s to 18.0 s. |
+| Let the state database reuse batches of up to 4 MiB | 5.0, 6.2, 5.6 ms of CPU and 1.1 MB allocated per 1 MiB entry | 3.9, 3.7, 3.7 ms and 0.07 MB | Kept. |
+| Size the index batch in advance, and reuse it | 28.4, 28.0 µs per write | 26.9, 28.4 | Kept for the 5.6% of faults that it had in a catch-up's profile; the benchmark does not resolve it. |
+| Hash a segment while writing it, and `fadvise(DONTNEED)` after each fsync | 24.3, 26.0, 30.3 µs per write | 26.7, 23.5, 28.6 | Reverted. The vault's CPU in a restore was 18.0 s and 17.9 s. See the commit "Hash segments while writing, and drop their cached pages". |
+
+## Catch-up
+
+After 20 s cut off at 6,000 writes/s of 1 KB documents, the gap was reported after 10.0 to 10.1 s, and the vault caught
+up in 2.1, 4.3 and 4.3 s. About a third of its CPU was the index records of frames, and an eighth was Pebble's tables.
+
+Two of those runs failed thousands of requests towards their end, which looked like a cost that grows with the backlog.
+A run with an outage of 28 s and a control without one, side by side at 3,000 writes/s, failed none and had the same
+write p99 throughout the outage, so the cause was probably the machine's other load. In the first two seconds of the
+catch-up the write p99 was twice the control's.
+
+## Not tried
+
+- Pacing the feed during a catch-up. Stores send as fast as the vault reads.
+- `O_DIRECT` for segments, whose blocks are already aligned. It would avoid the page cache cost.
+- More than one batch in flight per shard, and reusing the plan's scan for the transfer.
