@@ -30,7 +30,7 @@ They were about a fifth. `perf` over 4 s of a restore of documents gave:
 | SHA-256 | 10% | 3% for the chain on followers |
 
 Half of the vault's faults were in the segment writer. It pooled a buffer of twice the frame's size, but frames vary in
-size and collections empty the pool, so most frames allocated up to 10 MB. The stores' largest source was the Pebble
+size and collections empty the pool, so frames kept allocating up to 10 MB. The stores' largest source was the Pebble
 batch: Pebble reuses buffers of up to 1 MiB, and a restore's entry is slightly larger.
 
 ## Changes

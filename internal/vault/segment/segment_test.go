@@ -42,6 +42,11 @@ func TestItemsOfEverySizeAreReadable(t *testing.T) {
 	for size := 1; size < 3*BlockSize; size++ {
 		frames = append(frames, [][]byte{bytes.Repeat([]byte{byte(size)}, size), []byte("last")})
 	}
+	// The end of a chunk falls on each byte of the second item and its header, and on the end of the frame.
+	for size := chunkBlockCount*payloadSize - 32; size <= chunkBlockCount*payloadSize; size++ {
+		frames = append(frames, [][]byte{bytes.Repeat([]byte{byte(size)}, size), []byte("last")})
+	}
+	frames = append(frames, [][]byte{bytes.Repeat([]byte("several chunks"), 100_000)})
 	content, written := writeSegment(t, keys, frames...)
 	reader, err := openSegment(keys, content)
 	require.NoError(t, err)
