@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -77,15 +76,7 @@ func startRestoreCluster(t *testing.T, options devcluster.Options) *restoreClust
 
 // startIdleRestoreCluster omits the background load, which does not expect a loss of quorum.
 func startIdleRestoreCluster(t *testing.T, options devcluster.Options) *restoreCluster {
-	acquireClusterSlot(t)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(cancel)
-	options.ZoneRTT, options.ShardCount = devcluster.DefaultZoneRTT, cmp.Or(options.ShardCount, testShardCount)
-	cluster, err := devcluster.UpTemporary(ctx, options)
-	require.NoError(t, err)
-	t.Cleanup(func() { inspectAndDestroy(t, cluster) })
-	c := &restoreCluster{testCluster: &testCluster{Cluster: cluster, t: t, ctx: ctx}}
-	c.operator = c.openClient(func(*client.Options) {})
+	c := &restoreCluster{testCluster: startClusterWithVault(t, options)}
 	c.liveRunner, c.vaultRunner, c.runner = c.newRunner(), c.newRunner(), c.newRunner()
 	c.liveRunner.environment = append(c.liveRunner.environment, "TESSALY_VAULT_CONFIG=")
 	c.vaultRunner.environment = []string{"TESSALY_VAULT_CONFIG=" + c.VaultClientConfigFile()}
