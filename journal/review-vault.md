@@ -27,3 +27,15 @@ records, which fail authentication when they are read.
 Images and index pruning now share a limit in bytes per second, and pruning no longer holds the maintenance lock. The
 default of 100 MiB/s is arithmetic, not a measurement: an image of 400 GB takes about an hour, and a pass over 2.1 TB of
 index six.
+
+An entry that cannot be decoded now counts as a fork, so that the vault tries the next store. A vault that is older than the
+stores' entry format therefore raises that alarm, with the version in its message.
+
+## Left as it is
+
+- **A snapshot discards the receiver's unarchived log.** Refusing the snapshot would make a shard's redundancy wait for the
+  vault. Keeping the entries needs a second log on the store, with its own share of the backlog budget, which was not built.
+- **A permanent gap reaches the store's image.** The entries before the image would make no time restorable.
+- **Finding changes reads a key for every row of the range.** Avoiding that needs a second index by time. At the measured
+  450,000 rows/s per shard, a tenth of the registry on 12 shards takes under a second, if the index is cached.
+- **Closed job rows stay.** Only an operator creates one, and it is what refuses a delayed or repeated open.

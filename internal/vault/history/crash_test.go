@@ -34,6 +34,7 @@ func isArchiveWrite(operation errorfs.Op) bool {
 // TestPowerLossAtEveryWrite cuts the power before each write of a workload, keeping a random part of the unsynced
 // data. Every published entry must survive, with nothing damaged.
 func TestPowerLossAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	type crash struct {
 		disk      *vfs.MemFS
 		published uint64
@@ -100,6 +101,7 @@ func (s responseLosingStore) Create(ctx context.Context, name string, source obj
 }
 
 func TestIngestContinuesAfterWriteErrors(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		random, failurePercent := rand.New(rand.NewPCG(seed, 1)), 0
 		isFailing := func() bool { return random.IntN(100) < failurePercent }

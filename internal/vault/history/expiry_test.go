@@ -65,6 +65,7 @@ func (f *fixture) getOldestAge() time.Duration {
 }
 
 func TestRecordWrittenBeforeTheWindowIsRestorable(t *testing.T) {
+	t.Parallel()
 	f, store := newLockingFixture(t)
 	key := logentry.OwnerKey(logentry.KindAccountDocument, "old", 1)
 	require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(putDocument("old", []byte("written 20 days ago"), f.clock.Now()))}))
@@ -114,6 +115,7 @@ func TestNeededObjectsStayLockedWhileIngestIsStopped(t *testing.T) {
 }
 
 func TestClockJumpExpiresNothing(t *testing.T) {
+	t.Parallel()
 	for _, jump := range []time.Duration{15 * day, -15 * day} {
 		for _, whileStopped := range []bool{false, true} {
 			t.Run(fmt.Sprintf("jump=%s/while_stopped=%t", jump, whileStopped), func(t *testing.T) {
@@ -156,6 +158,7 @@ func TestBackdatedCommitTimesExpireNothing(t *testing.T) {
 }
 
 func TestRetentionOnlyGrows(t *testing.T) {
+	t.Parallel()
 	f, store := newLockingFixture(t)
 	f.runDays(2)
 	require.ErrorIs(t, f.shard.ExtendRetention(t.Context(), 13*day), history.ErrInvalidPolicy)

@@ -18,6 +18,7 @@ import (
 // TestQueriesMatchModel mixes appends, gaps, backfills, images, restarts and index rebuilds, and compares every
 // kind of query with a replay of the log.
 func TestQueriesMatchModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -186,6 +187,7 @@ func checkKeyHistory(f *fixture, key []byte) {
 
 // TestNarrowRestoreReadsLittleAtAnyAge archives 14 days with daily images, then damages 20 documents of 3 KB.
 func TestNarrowRestoreReadsLittleAtAnyAge(t *testing.T) {
+	t.Parallel()
 	const documentSize, damagedCount, maxReadMultiple = 3000, 20, 2.5
 	f := newFixture(t, 1)
 	put := func(format string, count int) {

@@ -32,6 +32,7 @@ func (f *fixture) verifyOffline() history.Verification {
 // TestDamageBecomesAnExactGap damages a history of three segments with ten entries each. The damage is found
 // offline, then by either an online verification or an index rebuild, and a backfill repairs it.
 func TestDamageBecomesAnExactGap(t *testing.T) {
+	t.Parallel()
 	remove := func(f *fixture, path string) { require.NoError(f, f.options.FS.Remove(path)) }
 	for name, test := range map[string]struct {
 		damage   func(f *fixture, segments, manifests []string)
@@ -113,6 +114,7 @@ func TestRotatingVerificationReachesEveryManifestAcrossRestarts(t *testing.T) {
 }
 
 func TestEveryChangedByteIsDetected(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	f.write(2)
 	f.options.Directory = ""
