@@ -24,7 +24,7 @@ simulate:
 # Runs the packages that have tests with the build tag `integration`. These need other programs.
 integration:
 	@packages=$$(grep -rl --include='*_test.go' '^//go:build.*integration' . | sed 's|/[^/]*$$||' | sort -u); \
-	if [ -n "$$packages" ]; then set -x; $(GO) test -tags integration $$packages; fi
+	if [ -n "$$packages" ]; then set -x; $(GO) test -tags integration -timeout 30m $$packages; fi
 
 lint:
 	$(GO) vet -tags integration ./...
