@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/placement"
 	"github.com/tessaly/registry/internal/store"
 )
 
@@ -43,33 +45,41 @@ func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecov
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
+	inspect := sync.OnceValue(func() survey {
+		answers, _ := m.inspectNodes(ctx, listNames(current.Nodes))
+		return answers
+	})
 	response := new(tessalyv1.RecoveryStatus)
 	var calls sync.WaitGroup
 	for shard, placed := range current.Shards {
 		if placed.Epoch != 0 {
 			described := &tessalyv1.ShardRecovery{Shard: uint32(shard), Epoch: placed.Epoch, StartedBy: placed.Recovery.GetStartedBy()}
 			response.Shards = append(response.Shards, described)
-			calls.Go(func() { m.describeShard(ctx, described, placed.Recovery.GetAwaitsVault()) })
+			calls.Go(func() { m.describeShard(ctx, described, placed, inspect) })
 		}
 	}
 	calls.Wait()
 	return response, nil
 }
 
-func (m *Manager) describeShard(ctx context.Context, described *tessalyv1.ShardRecovery, awaitsVault bool) {
-	var row *logentry.RecoveryRow
-	leader, err := m.dialLeader(described.Shard, described.Epoch)
-	if err == nil {
-		row, err = leader.GetShardRecovery(ctx, &nodepb.GetShardRecoveryRequest{Shard: described.Shard})
-	} else if awaitsVault {
+// describeShard asks the shard's leader, and without one says what the shard waits for.
+func (m *Manager) describeShard(ctx context.Context, described *tessalyv1.ShardRecovery, placed *nodepb.GroupPlacement, inspect func() survey) {
+	described.State = tessalyv1.RecoveryState_RECOVERY_STATE_FORMING
+	if leader, err := m.dialLeader(described.Shard, described.Epoch); err == nil {
+		if row, err := leader.GetShardRecovery(ctx, &nodepb.GetShardRecoveryRequest{Shard: described.Shard}); err == nil {
+			copyRow(described, row)
+		} else {
+			described.Problem = "the leader has not released an entry in time: " + status.Convert(err).Message()
+		}
+		return
+	}
+	answers := inspect()
+	if placed.Recovery.GetAwaitsVault() && !answers.isSeeded(store.GetGroup(described.Shard), placed.Epoch) {
 		described.State = tessalyv1.RecoveryState_RECOVERY_STATE_AWAITING_VAULT
-		return
 	}
-	if err != nil {
-		described.State, described.Problem = tessalyv1.RecoveryState_RECOVERY_STATE_FORMING, status.Convert(err).Message()
-		return
+	if missing := slices.DeleteFunc(slices.Clone(placed.StoreIds), func(storeID uint64) bool { return answers.findStore(storeID) != nil }); len(missing) > 0 {
+		described.Problem = fmt.Sprintf("stores %v are unreachable", placement.NameStores(m.options.Topology, missing))
 	}
-	copyRow(described, row)
 }
 
 func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.AcceptLossRequest) (*tessalyv1.RecoveryStatus, error) {
