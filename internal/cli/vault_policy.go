@@ -88,9 +88,9 @@ func newVaultEpochCommand(app *application) *cobra.Command {
 	var shards []uint
 	open := newPolicyCommand(app, &cobra.Command{
 		Use:   "open",
-		Short: "Accept a new history after a forced recovery or a rebuild",
-		Long: `Let shards start a new hash chain from a store's image. Earlier epochs stay restorable. Do this only for a
-recovery that you know of: a fork alarm without one means that a store is compromised or corrupt.`,
+		Short: "Accept a history that does not extend the archived one",
+		Long: `Let shards start a new hash chain from a store's image. Earlier epochs stay restorable. 'tessaly recovery
+approve' does this by itself. Use it only for a fork whose cause you know: a store may be compromised or corrupt.`,
 		Example: `  tessaly vault epoch open --shard 3`,
 		Args:    cobra.NoArgs,
 	}, func([]string) (string, policyChange, error) {

@@ -1,0 +1,67 @@
+# Rebuild and forced recovery
+
+## Problem
+
+A shard that has lost two disks, and a cluster that has lost all of them, must continue from an older state. Three things
+can then give a wrong answer: a revocation in the lost tail, a replica of the old history that comes back, and a gateway
+whose index has entries that no survivor has.
+
+## Choosing the mechanism
+
+These options were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Replay the vault's rows through ordinary writes | It needs a quorum first, and the half-filled shard answers "unknown" for good tokens. |
+| Make the survivor the only voter, and grow the group | Writes would be acknowledged by one disk, and one zone would have a majority. |
+| Give every store a new ID, and re-form every group | The fencing is trivial, but healthy shards would go down and be quarantined too. |
+| Add an incarnation number to every Raft message | It touches the hottest path, and every message type. |
+| **Jump term, index and topology version to the time in microseconds** | Chosen. |
+
+After the jump an old replica is, to Raft, a member that lags or no member. The new state reaches the other voters as an
+ordinary snapshot. A counter plus one would not do: the highest value may be on a store that is down, or in an earlier
+recovery that was itself lost. A rebuild is the same code with no survivor and no earlier topology.
+
+Sequences have only 46 bits in the gateway, so they cannot hold the time. They jump by 2³², plus 2¹⁸ for each second since
+the newest known entry. That allows about 8,000 recoveries.
+
+The metadata group is re-formed every time, even if it has a quorum. Otherwise it could commit a rival to a topology that
+it never saw.
+
+The seed decides between its own log and the vault's offer, because only it can compare hashes. A longer log is not
+always newer: its end may be a deposed leader's. The seed keeps its uncommitted tail, since the lost leader may have
+acknowledged it, but the stated interval starts at the last entry known to be committed.
+
+The wait for old leases needed no new code. The first roster has one holder that never acknowledges, and a new leader
+already assumes that every roster member holds a lease.
+
+## The quarantine
+
+It is one validity row, read by `registry.Decide`. An unknown token is refused too, because its issuance may be what was
+lost. A token known to be revoked could safely be reported as invalid. It is refused as well, so that the rule is one
+sentence; `token get` shows its state.
+
+## What the tests found
+
+- **Two paused stores are a working quorum when they resume.** They learn of the recovery from their next probe, up to
+  200 ms later. So a leader acts only while its node has recently asked every store for a topology. With that condition
+  removed, the test with paused stores reported a revoked token as valid in its first run. The test with old disks
+  passed without it, in one run.
+- **No process test depended on the uncommitted tail.** With the tail ignored, the forced recovery test still passed. A
+  store test with an isolated leader and a power cut now fails on that change.
+- **`recovery status` right after `force` could report no shard**, because it reached a node that had not been probed yet.
+  The start now waits until the reachable nodes have the topology.
+- **A store panicked in the third rebuild of 270 MB.** Replacing a state opens a replica while the store runs, and the
+  maintenance loop searched its log before the host had reset it. Maintenance now skips a replica that has not started.
+  The small tests had never hit the window, and no test reproduces it. Restarting the store finished that rebuild.
+- **That crash also showed seeded shards as awaiting the vault**, when they waited for the crashed voter. The status now
+  asks the stores, and names the unreachable ones.
+
+The measured times are in docs/disaster-recovery.md. A rebuild of 270 MB took 10 to 14 s, of which 5 s is the fixed wait.
+
+## The timeline's suggestion
+
+The largest burst is often the initial import, and restoring to before it would remove everything. So bursts are weighted by
+operation, and a principal's creations never move the suggested time before its deletions. The baseline is the lower
+quartile, because the median is the incident's own rate once that fills half of the window. The weights and thresholds
+were not tuned on real incidents.
