@@ -327,6 +327,17 @@ func TestEmptyDiskIsRefilledFromAnotherCopy(t *testing.T) {
 	h.waitUntilArchived("a1")
 }
 
+func TestCopyWithoutAnyEntryReportsGapsAtOnce(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	h.write(10)
+	h.configs["a1"].MinimumFreeSpace = 1 << 20 * config.TiB
+	h.start("a1")
+	status := h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		assert.Len(t, status.GetShards(), testShardCount)
+	})
+	require.Equal(t, []gap{{0, feedBehind, 1, 0, false}, {1, feedBehind, 1, 0, false}}, listGaps(status))
+}
+
 func TestFullDiskIsReportedAndNothingIsAcknowledged(t *testing.T) {
 	h := newHarness(t, "a1")
 	h.write(10)

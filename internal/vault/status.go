@@ -133,8 +133,9 @@ func (s *Server) listShardGaps(status ingest.ShardStatus) []*vaultv1.Gap {
 			gaps = append(gaps, gap)
 		}
 	}
-	// Silence is measured on the monotonic clock, so forged commit times cannot hide a stopped feed.
-	if status.Silence > openGapThreshold || head.GetSequence() > 0 && s.clock.Now().Sub(time.Unix(0, head.GetCommitTime())) > openGapThreshold {
+	// Silence is measured on the monotonic clock, so forged commit times cannot hide a stopped feed. A shard without
+	// any entry, as on an empty disk, has commit time zero, and so has a gap at once.
+	if status.Silence > openGapThreshold || s.clock.Now().Sub(time.Unix(0, head.GetCommitTime())) > openGapThreshold {
 		gaps = append(gaps, &vaultv1.Gap{
 			Shard: number, Reason: vaultv1.GapReason_GAP_REASON_FEED_BEHIND, FirstSequence: head.GetSequence() + 1, Start: convertTime(head.GetCommitTime()),
 		})
