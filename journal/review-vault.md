@@ -16,6 +16,8 @@ has a test that failed before its fix.
 | Needed objects lost their locks after a corrected forward clock jump. | Lock extension stopped at the first manifest with a sufficient lock, which was the one from the future. | It continues past such a manifest. |
 | On a cluster that had lost its newest entries, a restore sent wrong differences and reported success. | The fence was looked up by sequence alone, which the archive held for another entry. The vault sees such a fork only when the cluster passes its head. | The fence's commit time must match too; otherwise the live rows are compared. |
 | An open restore job stopped the sweep of every later deleted account. | The sweep's one cursor waited at the first name in the job's range. | That account is scheduled again, a retention period later. |
+| A restore left the tokens of an account that was already deleted at the target time as they were. `tessaly verify` found this. | Steps covered only the target UID's tokens, and both reference models were lenient about the others. | They are restored after the account row, stay invalid, and are scheduled for the sweep again. |
+| A copy on an empty disk reported no gap for its first 10 s. `tessaly verify` found this. | The lag test exempted a shard without entries. | The exemption is gone. |
 
 ## Background work
 

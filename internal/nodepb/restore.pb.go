@@ -688,14 +688,15 @@ func (x *AccountRestoration) GetDocument() []byte {
 	return nil
 }
 
-// TokenRestoration recreates a token of target_uid, or reverts its document. The tokens of other UIDs
-// were invalid at the target time and are not restored.
+// TokenRestoration recreates a token, or reverts its document.
 type TokenRestoration struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId []byte                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	Row     *logentry.TokenRow     `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`
 	// As in AccountRestoration. A token that is missing from the live rows has no live document.
-	Document      []byte `protobuf:"bytes,3,opt,name=document,proto3,oneof" json:"document,omitempty"`
+	Document []byte `protobuf:"bytes,3,opt,name=document,proto3,oneof" json:"document,omitempty"`
+	// The token's account: target_uid, or a UID that was already deleted at the target time.
+	AccountUid    uint64 `protobuf:"fixed64,4,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +752,13 @@ func (x *TokenRestoration) GetDocument() []byte {
 	return nil
 }
 
+func (x *TokenRestoration) GetAccountUid() uint64 {
+	if x != nil {
+		return x.AccountUid
+	}
+	return 0
+}
+
 var File_internal_nodepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_restore_proto_rawDesc = "" +
@@ -800,11 +808,13 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x12AccountRestoration\x121\n" +
 	"\x03row\x18\x01 \x01(\v2\x1f.tessaly.logentry.v1.AccountRowR\x03row\x12\x1f\n" +
 	"\bdocument\x18\x02 \x01(\fH\x00R\bdocument\x88\x01\x01B\v\n" +
-	"\t_document\"\x8c\x01\n" +
+	"\t_document\"\xad\x01\n" +
 	"\x10TokenRestoration\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.TokenRowR\x03row\x12\x1f\n" +
-	"\bdocument\x18\x03 \x01(\fH\x00R\bdocument\x88\x01\x01B\v\n" +
+	"\bdocument\x18\x03 \x01(\fH\x00R\bdocument\x88\x01\x01\x12\x1f\n" +
+	"\vaccount_uid\x18\x04 \x01(\x06R\n" +
+	"accountUidB\v\n" +
 	"\t_document2\xbb\x02\n" +
 	"\x15RestoreControlService\x12^\n" +
 	"\x0eOpenRestoreJob\x12&.tessaly.node.v1.OpenRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12^\n" +

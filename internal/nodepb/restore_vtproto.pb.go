@@ -707,6 +707,12 @@ func (m *TokenRestoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccountUid != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AccountUid))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Document != nil {
 		i -= len(m.Document)
 		copy(dAtA[i:], m.Document)
@@ -1043,6 +1049,9 @@ func (m *TokenRestoration) SizeVT() (n int) {
 	if m.Document != nil {
 		l = len(m.Document)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AccountUid != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2617,6 +2626,16 @@ func (m *TokenRestoration) UnmarshalVT(dAtA []byte) error {
 				m.Document = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountUid", wireType)
+			}
+			m.AccountUid = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccountUid = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4218,6 +4237,16 @@ func (m *TokenRestoration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Document = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountUid", wireType)
+			}
+			m.AccountUid = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccountUid = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,13 +44,15 @@ type model struct {
 	revokedTokens map[string]bool
 	// written holds each token ID, name and "name field" that was written after the last fence.
 	written map[string]bool
+	// fencedUIDs holds the UID of each name at the last fence.
+	fencedUIDs map[string]uint64
 }
 
 func newModel() *model {
 	return &model{
 		modelState: modelState{map[string]modelAccount{}, map[string]string{}},
 		owners:     map[string]modelOwner{}, uidsByName: map[string][]uint64{},
-		revokedUIDs: map[uint64]bool{}, revokedTokens: map[string]bool{}, written: map[string]bool{},
+		revokedUIDs: map[uint64]bool{}, revokedTokens: map[string]bool{}, written: map[string]bool{}, fencedUIDs: map[string]uint64{},
 	}
 }
 
@@ -200,8 +202,12 @@ func (m *model) applyRevocation(operation *tessalyv1.Operation) {
 func (m *model) restoreName(name string, target modelState) {
 	live, restored := m.accounts[name], target.accounts[name]
 	if m.written[name] && live.uid != restored.uid {
+		if restored.uid == 0 && m.fencedUIDs[name] == 0 {
+			m.restoreTokens(name, target)
+		}
 		return
 	}
+	m.restoreTokens(name, target)
 	if restored.uid == 0 {
 		delete(m.accounts, name)
 		return
@@ -216,8 +222,12 @@ func (m *model) restoreName(name string, target modelState) {
 		restored.document = live.document
 	}
 	m.accounts[name] = restored
+}
+
+// restoreTokens covers every UID that the name has had.
+func (m *model) restoreTokens(name string, target modelState) {
 	for id, owner := range m.owners {
-		if owner.uid != restored.uid || m.written[id] {
+		if owner.name != name || m.written[id] {
 			continue
 		}
 		if document, existed := target.tokens[id]; existed {

@@ -125,6 +125,9 @@ func (c *comparison) runRestore(t *rapid.T) {
 	jobID := fmt.Sprintf("job-%d", c.jobCount)
 	require.Nil(t, c.openJob(operator, jobID, keyRange).GetError())
 	clear(c.model.written)
+	for _, name := range modelNames {
+		c.model.fencedUIDs[name] = c.model.accounts[name].uid
+	}
 
 	compared := maps.Clone(c.Rows)
 	c.runConcurrentWrites(t, "")
@@ -188,6 +191,10 @@ func (c *comparison) checkRecords(t *rapid.T) {
 			record := c.getToken(id)
 			if c.model.maySweep(id, c.Now) {
 				require.NotEqual(t, stateActive, record.GetState(), id)
+				if record.GetState() == stateAccountDeleted {
+					require.Contains(t, c.model.tokens, id)
+					require.Equal(t, c.model.tokens[id], string(record.GetDocument()), id)
+				}
 				continue
 			}
 			require.Equal(t, c.model.getTokenState(id), record.GetState(), id)

@@ -34,6 +34,8 @@ type stepApplier struct {
 	name    string
 	live    *logentry.AccountRow
 	written *logentry.FencedWriteRow
+	// scheduledUID is the last deleted UID whose sweep this batch has scheduled.
+	scheduledUID uint64
 }
 
 // ApplyRestoreSteps evaluates a batch that passed ValidateRestoreSteps. The outcome aliases its documents.
@@ -78,6 +80,7 @@ func isAfterCursor(step *nodepb.RestoreStep, job *logentry.RestoreJobRow) bool {
 func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
 	a.name = steps[0].GetAccount()
 	a.live, a.written = a.getAccountRow(a.name), a.getFencedWrite(a.fence, a.name)
+	a.scheduledUID = 0
 	wasSkipped := a.job.GetCursorAccountSkipped() && a.job.GetCursorAccount() == a.name
 	a.job.CursorAccount, a.job.CursorStep = a.name, encodeStepPosition(steps[len(steps)-1])
 	if a.job.CursorAccountSkipped = wasSkipped || a.skipIfReplaced(steps[0].GetTargetUid()); a.job.GetCursorAccountSkipped() {
@@ -110,7 +113,9 @@ func (a *stepApplier) skipIfReplaced(targetUID uint64) bool {
 	}
 	switch wasTarget := a.written.GetPreviousUid() == targetUID; {
 	case wasTarget && targetUID == 0:
-		// The account was created after the fence, so it is no difference of this job.
+		// The account was created after the fence, so it is no difference of this job, but the tokens of the
+		// name's earlier UIDs can be. restoreAccount leaves it.
+		return false
 	case wasTarget && a.live == nil:
 		a.reportKeptWrite("", keptDeletion)
 	default:
@@ -144,6 +149,10 @@ func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
 		if target != nil {
 			a.revertAccount(action)
 		}
+		return
+	}
+	if a.written != nil {
+		// The account was created after the fence.
 		return
 	}
 	if a.live != nil {
@@ -198,12 +207,13 @@ func (a *stepApplier) putAccount(document []byte) *logentry.Mutation {
 	return a.putRow(logentry.NameKey(logentry.KindAccount, a.name), a.live)
 }
 
-func (a *stepApplier) restoreToken(uid uint64, action *nodepb.TokenRestoration) {
+func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestoration) {
+	uid := action.GetAccountUid()
 	record := &tokenRecord{id: token.ID(action.GetTokenId()), account: a.name, uid: uid, row: new(logentry.TokenRow)}
 	key := record.buildKey(logentry.KindToken)
-	// At or below the watermark the token's revocation may be gone. Without the account row, nothing
-	// would schedule the token for the sweep.
-	if record.id.Expiry() <= a.watermark || a.live.GetUid() != uid {
+	// At or below the watermark the token's revocation may be gone. The token's account must be live
+	// exactly if it was at the target time, or the token would grant what neither state does.
+	if record.id.Expiry() <= a.watermark || (a.live.GetUid() == uid) != (targetUID == uid) {
 		a.report.TokensSkipped++
 		return
 	}
@@ -237,6 +247,11 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 	})
 	if len(action.GetDocument()) > 0 {
 		a.putValue(record.buildKey(logentry.KindTokenDocument), action.GetDocument())
+	}
+	if record.uid != a.live.GetUid() && record.uid != a.scheduledUID {
+		// The sweep may have finished with this deleted account already.
+		a.scheduleSweep(a.CommitTime, a.name, record.uid)
+		a.scheduledUID = record.uid
 	}
 	a.report.TokensRecreated++
 }

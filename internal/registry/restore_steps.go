@@ -45,7 +45,8 @@ func encodeStepPosition(step *nodepb.RestoreStep) []byte {
 	case step.GetRestoreAccount() != nil:
 		return append(position, stageRestoreAccount)
 	default:
-		return append(append(position, stageRestoreTokens), step.GetRestoreToken().GetTokenId()...)
+		position = binary.BigEndian.AppendUint64(append(position, stageRestoreTokens), step.GetRestoreToken().GetAccountUid())
+		return append(position, step.GetRestoreToken().GetTokenId()...)
 	}
 }
 
@@ -100,8 +101,8 @@ func validateStep(step *nodepb.RestoreStep) error {
 		return validateStoredDocument(action.GetDocument())
 	case step.GetRestoreToken() != nil:
 		action := step.GetRestoreToken()
-		if uid == 0 || action.GetRow() == nil {
-			return newArgumentError("restore_token: target_uid and row are required")
+		if action.GetAccountUid() == 0 || action.GetRow() == nil {
+			return newArgumentError("restore_token: account_uid and row are required")
 		}
 		return cmp.Or(validateStepTokenID(action.GetTokenId(), slot), validateStoredDocument(action.GetDocument()))
 	default:

@@ -242,6 +242,34 @@ func TestSweepPausesInsideTheRangeAndSparesARestoredAccount(t *testing.T) {
 	require.Equal(t, stateActive, f.getToken(id).GetState())
 }
 
+func TestTokensOfAnAccountThatWasDeletedAtTheTargetTimeAreRestored(t *testing.T) {
+	for _, isNameReused := range []bool{false, true} {
+		f := newFixture(t)
+		f.write(createAccount("a"))
+		updated, deleted := f.issue("a", longLifetime), f.issue("a", longLifetime)
+		f.write(setTokenDocument(updated, "target"), deleteAccount("a"))
+		target := maps.Clone(f.Rows)
+		f.write(setTokenDocument(updated, "later"), deleteToken(deleted))
+		for index := range 2 {
+			jobID := fmt.Sprint("job-", index)
+			f.openJob(operator, jobID, nil)
+			if isNameReused && index == 1 {
+				f.write(createAccount("a"))
+			}
+			require.Nil(t, f.applySteps(jobID, f.computeSteps(target)...).GetError())
+			f.finishJob(jobID)
+			require.Equal(t, stateAccountDeleted, f.getToken(deleted).GetState())
+			require.Equal(t, "target", string(f.getToken(updated).GetDocument()))
+
+			// The second job starts after the sweep has removed both tokens.
+			f.advanceTime(25 * time.Hour)
+			f.sweep()
+			require.Zero(t, f.Rows.Count(logentry.KindToken)+f.Rows.Count(logentry.KindTokenDocument))
+		}
+		require.Equal(t, isNameReused, f.getAccount("a") != nil)
+	}
+}
+
 func TestSweepContinuesOutsideTheRangeOfAnOpenJob(t *testing.T) {
 	f := newFixture(t)
 	for _, name := range []string{"inside/a", "outside/a"} {

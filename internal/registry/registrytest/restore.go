@@ -42,12 +42,10 @@ func ComputeRestoreSteps(t require.TestingT, target, current Rows, names registr
 			step.Action = &nodepb.RestoreStep_RestoreAccount{RestoreAccount: &nodepb.AccountRestoration{Row: account, Document: document}}
 		case !existed:
 			step.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: &nodepb.TokenRemoval{AccountUid: key.UID, TokenId: key.TokenID[:]}}
-		case key.UID == account.GetUid():
+		default:
 			row, document := new(logentry.TokenRow), compareDocument(logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
 			require.NoError(t, row.UnmarshalVT(value))
-			step.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: &nodepb.TokenRestoration{TokenId: key.TokenID[:], Row: row, Document: document}}
-		default:
-			continue
+			step.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: &nodepb.TokenRestoration{AccountUid: key.UID, TokenId: key.TokenID[:], Row: row, Document: document}}
 		}
 		steps = append(steps, step)
 	}

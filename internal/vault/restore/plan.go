@@ -106,8 +106,8 @@ func (c *comparison) planAccount(ctx context.Context, account *accountChanges, p
 
 // grantsAccess reports whether the step can make a token valid, or give it a scope.
 func (s *step) grantsAccess() bool {
-	if s.message.GetRestoreToken() != nil {
-		return !s.isLiveToken
+	if restoration := s.message.GetRestoreToken(); restoration != nil {
+		return !s.isLiveToken && restoration.GetAccountUid() == s.message.GetTargetUid()
 	}
 	target, live := s.message.GetRestoreAccount().GetRow(), s.liveAccount
 	return target != nil && (live.GetUid() != target.GetUid() || live.GetDisabled() ||

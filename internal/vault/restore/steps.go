@@ -64,7 +64,7 @@ func (c *comparison) emitSteps(ctx context.Context, account *accountChanges, emi
 		if err != nil {
 			return err
 		}
-		hasTokensToRestore = hasTokensToRestore || c.isRestorableToken(account, change)
+		hasTokensToRestore = hasTokensToRestore || c.isRestorableToken(change)
 	}
 	if err := c.emitAccountStep(ctx, account, emit); err != nil || !hasTokensToRestore {
 		return err
@@ -76,9 +76,9 @@ func (a *accountChanges) newMessage() *nodepb.RestoreStep {
 	return &nodepb.RestoreStep{Account: a.name, TargetUid: a.target.GetUid()}
 }
 
-// isRestorableToken excludes the tokens of other UIDs, which were invalid at the target time.
-func (c *comparison) isRestorableToken(account *accountChanges, change *rowChange) bool {
-	return change.target != nil && change.key.UID == account.target.GetUid() && change.key.TokenID.Expiry() > c.watermark
+// isRestorableToken includes the tokens of a UID that was already deleted at the target time.
+func (c *comparison) isRestorableToken(change *rowChange) bool {
+	return change.target != nil && change.key.TokenID.Expiry() > c.watermark
 }
 
 func (c *comparison) emitAccountStep(ctx context.Context, account *accountChanges, emit func(step) error) error {
@@ -128,7 +128,7 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 	for change, err := range c.scanKind(ctx, account, logentry.KindToken) {
 		if err != nil {
 			return err
-		} else if !c.isRestorableToken(account, change) {
+		} else if !c.isRestorableToken(change) {
 			continue
 		}
 		for hasDocument && documentErr == nil && compareOwnedKeys(&document.key, &change.key) < 0 {
@@ -150,7 +150,7 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 }
 
 func emitTokenStep(account *accountChanges, change, documentChange *rowChange, emit func(step) error) error {
-	restoration := &nodepb.TokenRestoration{TokenId: change.key.TokenID[:], Row: new(logentry.TokenRow)}
+	restoration := &nodepb.TokenRestoration{AccountUid: change.key.UID, TokenId: change.key.TokenID[:], Row: new(logentry.TokenRow)}
 	if err := restoration.Row.UnmarshalVT(change.target.Value); err != nil {
 		return fmt.Errorf("decode archived row of token_id=%s: %w", change.key.TokenID, err)
 	}
