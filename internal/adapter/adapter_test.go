@@ -41,8 +41,9 @@ func (mockConnection) RemoteAddr() net.Addr {
 type mockGateway struct {
 	tessalyv1.UnimplementedCheckServiceServer
 	tessalyv1.UnimplementedRegistryServiceServer
-	audiences []string
-	err       error
+	callerScopes []string
+	audiences    []string
+	err          error
 
 	lastCheck   *tessalyv1.CheckRequest
 	lastContext context.Context
@@ -60,7 +61,9 @@ func (m *mockGateway) RevokeToken(context.Context, *tessalyv1.RevokeTokenRequest
 func (m *mockGateway) buildServices() *Services {
 	return &Services{
 		Cluster: tessalyv1.UnimplementedClusterServiceServer{}, Restore: tessalyv1.UnimplementedRestoreServiceServer{}, Check: m, Registry: m,
-		Authenticate: func(context.Context) (*nodepb.Principal, error) { return &nodepb.Principal{}, m.err },
+		Authenticate: func(context.Context) (*nodepb.Principal, error) {
+			return &nodepb.Principal{Scopes: m.callerScopes}, m.err
+		},
 	}
 }
 
@@ -223,6 +226,19 @@ func TestBadRequestReachesNoService(t *testing.T) {
 	require.EqualValues(t, largeBody.Size(), largeBody.Len(), "the body was read")
 	require.Equal(t, http.StatusForbidden, gateway.serve(t, http.MethodPost, "/v1/check", strings.NewReader("{}"), "Sec-Fetch-Site", "cross-site").Code)
 	require.Nil(t, gateway.lastCheck)
+}
+
+func TestLargeBodyLimits(t *testing.T) {
+	buildBatch := func(count int) string { return `{"operations": [{}` + strings.Repeat(",{}", count) + `]}` }
+	for _, request := range []struct{ scope, body, expectedMessage string }{
+		{"tessaly:check", buildBatch(maxSmallBodyBytes), "the limit for this caller is 65536"},
+		{"tessaly:write", strings.Repeat(" ", maxJSONBodyBytes+1), "the limit for this caller is 16777216"},
+		{"tessaly:write", buildBatch(maxJSONCommas + 1), "more than 1000000 commas"},
+		{"tessaly:revoke", buildBatch(maxSmallBodyBytes), "method BatchWrite not implemented"},
+	} {
+		response := (&mockGateway{callerScopes: []string{request.scope}}).serve(t, http.MethodPost, "/v1/batch", strings.NewReader(request.body))
+		require.Contains(t, response.Body.String(), request.expectedMessage)
+	}
 }
 
 func TestEveryUnaryMethodHasARoute(t *testing.T) {

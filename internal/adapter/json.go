@@ -1,9 +1,11 @@
 package adapter
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -12,10 +14,16 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	handlers "github.com/tessaly/registry/internal/adapter/tessalyv1"
+	"github.com/tessaly/registry/internal/registry"
 )
 
-// maxJSONBodyBytes holds the largest batch with its documents in Base64.
-const maxJSONBodyBytes = 16 << 20
+const (
+	// maxJSONBodyBytes holds the largest batch with its documents in Base64.
+	maxJSONBodyBytes = 16 << 20
+	// maxJSONCommas bounds the number of values, each of which may take far more memory decoded than encoded.
+	// A full batch in which every operation has the most scopes and audiences stays below it.
+	maxJSONCommas = 1_000_000
+)
 
 // jsonMarshaler rejects unknown fields, because a misspelled "scopes" would issue a token with every scope.
 var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
@@ -54,21 +62,38 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 	}), nil
 }
 
-// limitBody authenticates the caller first if the body may be large, because the generated handlers decode
-// a request before its method authenticates it.
+// limitBody allows a large body only from a caller that may write or revoke, because the generated handlers
+// decode a request before its method authenticates it.
 func (s *Services) limitBody(response http.ResponseWriter, request *http.Request) error {
 	limit := int64(maxSmallBodyBytes)
 	if s.Authenticate != nil && (request.ContentLength < 0 || request.ContentLength > limit) {
-		if _, err := s.Authenticate(buildCallerContext(request, request.Header["Authorization"])); err != nil {
+		principal, err := s.Authenticate(buildCallerContext(request, request.Header["Authorization"]))
+		if err != nil {
 			return err
 		}
-		limit = maxJSONBodyBytes
+		if access := registry.NewAccess(principal); access.AllowsAny(registry.PermissionWrite) || access.AllowsAny(registry.PermissionRevoke) {
+			limit = maxJSONBodyBytes
+		}
 	}
 	if request.ContentLength > limit {
-		return newArgumentError("the request body has %d bytes, the limit is %d", request.ContentLength, limit)
+		return newArgumentError("the request body has %d bytes, the limit for this caller is %d", request.ContentLength, limit)
 	}
-	request.Body = http.MaxBytesReader(response, request.Body, limit)
+	request.Body = &commaLimitedBody{ReadCloser: http.MaxBytesReader(response, request.Body, limit)}
 	return nil
+}
+
+// commaLimitedBody fails after maxJSONCommas commas.
+type commaLimitedBody struct {
+	io.ReadCloser
+	commaCount int
+}
+
+func (b *commaLimitedBody) Read(buffer []byte) (int, error) {
+	size, err := b.ReadCloser.Read(buffer)
+	if b.commaCount += bytes.Count(buffer[:size], []byte{','}); b.commaCount > maxJSONCommas {
+		return 0, fmt.Errorf("the request body has more than %d commas", maxJSONCommas)
+	}
+	return size, err
 }
 
 func writeMethodError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, response http.ResponseWriter, _ *http.Request, err error) {
