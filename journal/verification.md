@@ -1,0 +1,53 @@
+# Verification
+
+## Problem
+
+The servers' own tests share their authors' reading of the promises. `tessaly verify` is a second reading: it was written
+from the promises, the user documentation and the public protos, without reading the servers. Where the documentation is
+silent, the model allows both outcomes (an update of a revoked account, a revocation of a name that never existed).
+
+## Decisions
+
+**One operation per request ID.** An unknown write stays concurrent with everything after it, and a fault produces
+hundreds. Writers therefore repeat the request ID on other gateways until it is decided, and the checker joins the attempts.
+One in ten undecided attempts on a hot account is abandoned, so real unknown outcomes still occur. Attempts are recorded
+singly, because the minority checker needs to know which gateway answered.
+
+**Sentinels besides hot accounts.** Hot accounts are replaced every 3 s to bound the search. A gateway that was paused
+for 4 s knows none of the current ones, so it could only be caught in a false "unknown". Sentinel tokens are older than
+the fault and are revoked during it. Readers use a 250 ms timeout, because a reader that waits for a paused gateway holds
+only a check from before the revocation.
+
+**The vault's content, not only its status.** The operator API returns no entries. A restore plan over accounts that are
+only ever created counts those after a time, so it shows a skipped or reordered entry on each copy separately. The full
+content is compared by restores.
+
+**Restored accounts are replayed, not searched.** A restore is not atomic, so one sequential client owns each range. This
+gives an exact expected state. The cost: writes that race with the job's batches are tested only for revocations.
+
+**No fault outside the documented assumptions.** An episode changes at most one disk or membership, and starts from a
+healthy cluster. Transient faults combine freely, and then only safety is expected.
+
+## The search
+
+The slowest partition of one 70 s run (seed 102) had 22 writes and 183 reads. Five writes were unknown, and about fifteen
+operations had waited for the same restart. Times are single runs on a busy machine, and each row includes the previous ones.
+
+| Search | That partition |
+|---|---|
+| Drop each read whose interval contains an equal read | 38 s |
+| Order committed writes by commit time, hash states, leave ineffective unknown writes to the end | 15 s |
+| Order an allowed operation that changes nothing at once; the first row's rule removed | under 0.1 s |
+
+The first guess was that duplicate reads caused the cost. That rule removed 14 of the 183. The cost was the subsets of
+distinct reads and rejected writes, multiplied by the orders of the unknown writes. A test compares the pruned search with
+plain Porcupine on 5,000 random histories. A search that times out is a failure.
+
+## Findings
+
+| Seed | Checker | What the history showed |
+|---|---|---|
+| 1, without faults; most later seeds | `restore_result` | A restore skipped every token whose account was already deleted at the target time. A token deleted later was not recreated, and a later document stayed. Such tokens are invalid either way, but the result was not the state at T. |
+| 101, 104 | `vault_completeness` | A copy that started on an empty disk reported sequence 0 and no gap, although it lacked every acknowledged write. |
+
+Both checkers stayed as they were, and the servers were changed.
