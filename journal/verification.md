@@ -50,4 +50,4 @@ plain Porcupine on 5,000 random histories. A search that times out is a failure.
 | 1, without faults; most later seeds | `restore_result` | A restore skipped every token whose account was already deleted at the target time. A token deleted later was not recreated, and a later document stayed. Such tokens are invalid either way, but the result was not the state at T. |
 | 101, 104 | `vault_completeness` | A copy that started on an empty disk reported sequence 0 and no gap, although it lacked every acknowledged write. |
 
-Both checkers stayed as they were, and the servers were changed.
+Both are defects of the servers, so both checkers stayed as they were.
