@@ -15,11 +15,6 @@ import (
 )
 
 const (
-	// referenceCoreCount is the machine size for which the proxy's and a vault node's counts are given.
-	// They grow in proportion on larger machines.
-	referenceCoreCount = 32
-	proxyCoreCount     = 3
-	vaultCoreCount     = 1
 	// minLiveNodeCoreCount is the smallest core set that a gateway or store gets by default. With
 	// fewer, the standard load would be limited by the partitioning.
 	minLiveNodeCoreCount = 4
@@ -31,23 +26,14 @@ const (
 // coreAssignment maps generatorName, proxyName and the nodes' names to ascending logical core numbers.
 type coreAssignment map[string][]int
 
-// coreCounts is the size of each kind of process's core set. The generator gets the remaining cores.
-type coreCounts struct{ liveNode, vaultNode, proxy int }
-
-// computeCoreCounts reserves a quarter of coreCount for the generator. It counts the vault nodes even
-// if the cluster has none, so that runs with and without a vault are comparable.
-func computeCoreCounts(coreCount int, cluster devcluster.Options) (counts coreCounts, isSufficient bool) {
-	scaledCount, zoneCount := max(coreCount, referenceCoreCount), len(devcluster.Zones)
-	counts.proxy = proxyCoreCount * scaledCount / referenceCoreCount
-	counts.vaultNode = vaultCoreCount * scaledCount / referenceCoreCount
-	liveNodeCount := zoneCount * max(cmp.Or(cluster.NodesPerZone, 1)+cluster.GatewaysPerZone, 1)
-	counts.liveNode = (coreCount - coreCount/4 - counts.proxy - zoneCount*counts.vaultNode) / liveNodeCount
-	return counts, counts.liveNode >= minLiveNodeCoreCount
+// computeLiveNodeCoreCount divides two thirds of coreCount among the gateways and stores.
+func computeLiveNodeCoreCount(coreCount int, cluster devcluster.Options) int {
+	return coreCount * 2 / 3 / (len(devcluster.Zones) * max(cmp.Or(cluster.NodesPerZone, 1)+cluster.GatewaysPerZone, 1))
 }
 
 // usesCoreSets reports whether the benchmark confines its processes on a machine with coreCount cores.
 func (o *Options) usesCoreSets(coreCount int) bool {
-	_, isSufficient := computeCoreCounts(coreCount, o.Cluster)
+	isSufficient := computeLiveNodeCoreCount(coreCount, o.Cluster) >= minLiveNodeCoreCount
 	return o.Profile == nil && (o.CoresPerGateway > 0 || (isSufficient && !o.DisableCoreSets))
 }
 
@@ -60,43 +46,40 @@ func (o *Options) buildNodeEnvironment() []string {
 	return append([]string{"GOMAXPROCS=" + os.Getenv("GOMAXPROCS")}, o.Cluster.Environment...)
 }
 
-// assignDisjointCores gives every process its own part of cores.
-func assignDisjointCores(cores []int, nodes []devcluster.Node, counts coreCounts) coreAssignment {
-	assignment := coreAssignment{}
-	var vaultNames []string
-	for _, node := range nodes {
-		if node.HasRole(devcluster.RoleVault) {
-			vaultNames = append(vaultNames, node.Name)
-		} else {
-			assignment[node.Name], cores = cores[:counts.liveNode], cores[counts.liveNode:]
-		}
-	}
-	for index, name := range vaultNames {
-		assignment[name] = cores[index*counts.vaultNode:][:counts.vaultNode]
-	}
-	cores = cores[len(devcluster.Zones)*counts.vaultNode:]
-	assignment[proxyName], assignment[generatorName] = cores[:counts.proxy], cores[counts.proxy:]
-	return assignment
-}
-
-// assignGatewayCores gives each of gateways coresPerGateway cores. The other processes share the rest.
-func assignGatewayCores(cores []int, nodes []devcluster.Node, gateways []*tessalyv1.Endpoint, coresPerGateway int) (coreAssignment, error) {
+// assignCores gives each of the dedicated nodes coresPerNode cores. The other processes share the rest.
+func assignCores(cores []int, nodes []devcluster.Node, dedicatedNames []string, coresPerNode int) (coreAssignment, error) {
 	if len(cores) == 0 {
 		return nil, fmt.Errorf("%w: gateway_cores requires CPU affinity, which is available only on Linux", ErrInvalidOptions)
 	}
-	if coresPerGateway > (len(cores)-1)/len(gateways) {
+	if coresPerNode > (len(cores)-1)/len(dedicatedNames) {
 		return nil, fmt.Errorf("%w: gateway_cores=%d for gateway_count=%d leaves none of core_count=%d for the generator",
-			ErrInvalidOptions, coresPerGateway, len(gateways), len(cores))
+			ErrInvalidOptions, coresPerNode, len(dedicatedNames), len(cores))
 	}
-	sharedCores := cores[coresPerGateway*len(gateways):]
+	sharedCores := cores[coresPerNode*len(dedicatedNames):]
 	assignment := coreAssignment{generatorName: sharedCores, proxyName: sharedCores}
 	for _, node := range nodes {
 		assignment[node.Name] = sharedCores
 	}
-	for index, gateway := range gateways {
-		assignment[gateway.Name] = cores[index*coresPerGateway:][:coresPerGateway]
+	for index, name := range dedicatedNames {
+		assignment[name] = cores[index*coresPerNode:][:coresPerNode]
 	}
 	return assignment, nil
+}
+
+// selectDedicatedNodes returns the nodes that get cores of their own, and how many each gets.
+func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, gateways []*tessalyv1.Endpoint) (names []string, coresPerNode int) {
+	if o.CoresPerGateway > 0 {
+		for _, gateway := range gateways {
+			names = append(names, gateway.Name)
+		}
+		return names, o.CoresPerGateway
+	}
+	for _, node := range nodes {
+		if !node.HasRole(devcluster.RoleVault) {
+			names = append(names, node.Name)
+		}
+	}
+	return names, computeLiveNodeCoreCount(coreCount, o.Cluster)
 }
 
 // confineProcesses sets t.coreSets as options select, and applies it. restore gives the current process
@@ -107,10 +90,8 @@ func (t *Target) confineProcesses(options *Options, gateways []*tessalyv1.Endpoi
 		return func() error { return nil }, nil
 	}
 	nodes := t.cluster.Manifest().Nodes
-	if options.CoresPerGateway == 0 {
-		counts, _ := computeCoreCounts(len(cores), options.Cluster)
-		t.coreSets = assignDisjointCores(cores, nodes, counts)
-	} else if t.coreSets, err = assignGatewayCores(cores, nodes, gateways, options.CoresPerGateway); err != nil {
+	dedicatedNames, coresPerNode := options.selectDedicatedNodes(len(cores), nodes, gateways)
+	if t.coreSets, err = assignCores(cores, nodes, dedicatedNames, coresPerNode); err != nil {
 		return nil, err
 	}
 	restore = func() error { return setOwnAffinity(cores) }

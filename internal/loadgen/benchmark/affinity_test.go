@@ -24,10 +24,14 @@ func buildMachine(coreCount int) (cores []int, nodes []devcluster.Node) {
 
 func TestDefaultCoreSetsAreDisjoint(t *testing.T) {
 	cores, nodes := buildMachine(32)
-	counts, _ := computeCoreCounts(len(cores), devcluster.Options{})
-	require.Equal(t, map[string]string{
-		"a1": "0-5", "b1": "6-11", "c1": "12-17", "vault-a": "18", "vault-b": "19", "vault-c": "20", "proxy": "21-23", "generator": "24-31",
-	}, assignDisjointCores(cores, nodes, counts).formatCoreSets())
+	names, coresPerNode := new(Options).selectDedicatedNodes(len(cores), nodes, nil)
+	assignment, err := assignCores(cores, nodes, names, coresPerNode)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a1", "b1", "c1"}, names)
+	require.Equal(t, cores[7:14], assignment["b1"])
+	for _, name := range []string{generatorName, proxyName, "vault-a"} {
+		require.Equal(t, cores[21:], assignment[name], name)
+	}
 }
 
 func TestCoreSetsNeedEnoughCoresAndAnOwnCluster(t *testing.T) {
@@ -50,10 +54,11 @@ func TestCoreSetsNeedEnoughCoresAndAnOwnCluster(t *testing.T) {
 func TestGatewayCoresLeaveTheRestShared(t *testing.T) {
 	_, nodes := buildMachine(0)
 	cores, gateways := []int{0, 2, 3, 4, 5, 8}, []*tessalyv1.Endpoint{{Name: "b1"}}
-	assignment, err := assignGatewayCores(cores, nodes, gateways, 2)
+	names, coresPerNode := (&Options{CoresPerGateway: 2}).selectDedicatedNodes(len(cores), nodes, gateways)
+	assignment, err := assignCores(cores, nodes, names, coresPerNode)
 	require.NoError(t, err)
 	require.Subset(t, assignment.formatCoreSets(), map[string]string{"b1": "0,2", "a1": "3-5,8", "proxy": "3-5,8", "generator": "3-5,8"})
 
-	_, err = assignGatewayCores(cores, nodes, gateways, len(cores))
+	_, err = assignCores(cores, nodes, names, len(cores))
 	require.ErrorIs(t, err, ErrInvalidOptions)
 }
