@@ -1,10 +1,15 @@
 package tests
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -92,6 +97,61 @@ func TestRevocationRateLimitSpansGateways(t *testing.T) {
 	}
 	require.Positive(t, revokedCount)
 	require.LessOrEqual(t, float64(revokedCount), revocationsPerMinute*(1+time.Since(start).Minutes()))
+}
+
+// At this rate each gateway reserves revocations in advance. Every batch fits into one reservation, and
+// revoking a token again is charged like the first time.
+func TestRevocationRateLimitCoversReservations(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	const revocationsPerMinute, batchSize, rejectionsPerGateway = 6000, 5, 100
+	scopes := []string{"tessaly:revoke"}
+	c.commitWrite(client.CreateAccount{Name: "admins/revoker", Scopes: scopes})
+	adminToken := c.commitWrite(client.IssueToken{Account: "admins/revoker", Scopes: scopes, RevocationsPerMinute: revocationsPerMinute})
+	revocation := client.Operation(client.RevokeToken{TokenID: c.createAccountWithToken(ledgerAccount).TokenID})
+
+	start := time.Now()
+	var revokedCount atomic.Int64
+	// revokeBatch returns whether the whole batch committed, and an error unless the rate limit prevented it.
+	revokeBatch := func(admin *client.Client, size int) (isCommitted bool, err error) {
+		results, err := admin.WriteBatch(c.ctx, slices.Repeat([]client.Operation{revocation}, size))
+		for _, result := range results {
+			if err = cmp.Or(err, result.Err); result.Err == nil {
+				revokedCount.Add(1)
+			}
+		}
+		if err != nil && client.ReasonOf(err) != tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
+			return false, err
+		}
+		if count, limit := revokedCount.Load(), revocationsPerMinute*(1+time.Since(start).Minutes()); float64(count) > limit {
+			return false, fmt.Errorf("revoked_count=%d, expected at most %.0f", count, limit)
+		}
+		return err == nil, nil
+	}
+	isCommitted, err := revokeBatch(c.openAdminClient("a1", adminToken.Token), revocationsPerMinute*9/10)
+	require.NoError(t, err)
+	require.True(t, isCommitted)
+
+	var group errgroup.Group
+	for _, name := range c.listGateways() {
+		admin := c.openAdminClient(name, adminToken.Token)
+		// The callers are concurrent so that they exceed the rate even if each write is slow.
+		const callerCount = 4
+		for range callerCount {
+			group.Go(func() error {
+				for rejectionCount := 0; rejectionCount < rejectionsPerGateway/callerCount; {
+					if isCommitted, err := revokeBatch(admin, batchSize); err != nil {
+						return err
+					} else if !isCommitted {
+						rejectionCount++
+						time.Sleep(pollInterval)
+					}
+				}
+				return nil
+			})
+		}
+	}
+	require.NoError(t, group.Wait())
+	require.Greater(t, revokedCount.Load(), int64(revocationsPerMinute*95/100))
 }
 
 func TestRevokedAdminTokenLosesItsOpenStream(t *testing.T) {

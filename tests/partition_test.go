@@ -149,3 +149,32 @@ func TestClientFailsOverFromItsOwnZone(t *testing.T) {
 		require.Equal(t, client.CheckResult{Reason: reasonRevoked}, result)
 	})
 }
+
+// The gateways of zone-a are cut off while they hold leases, so the revocation never reaches them. They
+// still call the token valid after the acknowledgement unless the leader waits for those leases to end.
+func TestRevocationDuringZoneCutWaitsForIsolatedLeases(t *testing.T) {
+	// The lease is long enough to outlast a release that does not wait, also on a slow machine.
+	c := startCluster(t, devcluster.Options{GatewaysPerZone: 1, ConfigOverrides: map[string]any{"lease.duration": "3s"}})
+	issued := c.createAccountWithToken(ledgerAccount)
+	c.pinLeader(ledgerAccount, "b1")
+	writer, requests := c.openGatewayClient("b1"), map[string]func(context.Context) error{}
+	_, err := writer.Write(c.ctx, client.IssueToken{Account: ledgerAccount})
+	require.NoError(t, err)
+	for _, name := range []string{"a1", "gateway-a1"} {
+		connection := c.dialGateway(name)
+		check := func(ctx context.Context) error {
+			_, err := sendCheck(ctx, connection, issued.Token)
+			return err
+		}
+		c.waitForLeasePath(name, check)
+		requests[name+" check of the revoked token"] = check
+	}
+
+	require.NoError(t, c.Isolate("zone-a"))
+	_, err = writer.Write(c.ctx, client.RevokeToken{TokenID: issued.TokenID})
+	require.NoError(t, err)
+	requireRefusals(c, requests)
+
+	require.NoError(t, c.Heal())
+	c.requireInvalid(issued.Token, reasonRevoked)
+}
