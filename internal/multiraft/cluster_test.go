@@ -61,6 +61,7 @@ type testStore struct {
 	listener   atomic.Pointer[bufconn.Listener]
 	isIsolated atomic.Bool
 	cannotLead atomic.Bool
+	isLagging  atomic.Bool
 
 	host        *Host
 	server      *grpc.Server
@@ -124,7 +125,7 @@ func (s *testStore) buildOptions() Options {
 		StoreID: s.id, Directory: "log", RuntimeDirectory: "run", BootID: strconv.Itoa(s.bootCount),
 		FS: mountedFS{FS: s.disk, runtime: s.runtimeDirectory}, SegmentSize: 64 << 10,
 		Dialer: s, ElectionTimeout: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
-		CanLead: func() bool { return !s.cannotLead.Load() },
+		CanLead: func() bool { return !s.cannotLead.Load() }, IsLagging: s.isLagging.Load,
 		AuthorizeStore: func(ctx context.Context, storeID uint64) error {
 			if identity := metadata.ValueFromIncomingContext(ctx, identityKey); !slices.Equal(identity, []string{formatStoreID(storeID)}) {
 				return fmt.Errorf("the caller is %s", identity)

@@ -190,6 +190,11 @@ func (r *Replica) chooseSuccessor(health *storeHealth) uint64 {
 	candidates := slices.DeleteFunc(followers, func(follower FollowerStatus) bool {
 		return !r.canSucceed(follower) || health.canLead && !r.host.isBetterLeader(follower.StoreID)
 	})
+	// A new leader serves no write until it has applied its log.
+	isLagging := func(follower FollowerStatus) bool { return r.host.isLagging(follower.StoreID) }
+	if current := slices.DeleteFunc(slices.Clone(candidates), isLagging); len(current) > 0 {
+		candidates = current
+	}
 	switch {
 	case len(candidates) == 0:
 		return 0

@@ -23,6 +23,7 @@ const (
 type storeHealth struct {
 	syncLatency time.Duration
 	canLead     bool
+	isLagging   bool
 	// receiveTime is set in a peer's report.
 	receiveTime time.Time
 }
@@ -37,7 +38,7 @@ func (h *Host) isStalled(health *storeHealth) bool {
 
 func (h *Host) measureHealth() {
 	latency := h.log.SyncLatency()
-	health := &storeHealth{syncLatency: latency.Latest, canLead: h.options.CanLead()}
+	health := &storeHealth{syncLatency: latency.Latest, canLead: h.options.CanLead(), isLagging: h.options.IsLagging()}
 	if !h.isStalled(health) {
 		health.syncLatency = latency.Median
 	}
@@ -49,7 +50,7 @@ func (h *Host) measureHealth() {
 // broadcastHealth reports to every store that votes in one of this store's groups.
 func (h *Host) broadcastHealth() {
 	health := h.health.Load()
-	report := &nodepb.StoreHealth{SyncLatency: int64(health.syncLatency), CanLead: health.canLead}
+	report := &nodepb.StoreHealth{SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging}
 	isReported := map[uint64]bool{h.options.StoreID: true}
 	for _, r := range h.getReplicaMap() {
 		view := r.view.Load()
@@ -75,6 +76,11 @@ func (h *Host) getHealth(storeID uint64) *storeHealth {
 		return nil
 	}
 	return health
+}
+
+func (h *Host) isLagging(storeID uint64) bool {
+	health := h.getHealth(storeID)
+	return health != nil && health.isLagging
 }
 
 // isBetterLeader reports whether the store can lead and has a much faster disk than this one.

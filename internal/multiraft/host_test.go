@@ -302,6 +302,32 @@ func TestUnfitLeaderHandsOverAndIsNotChosenAgain(t *testing.T) {
 	}
 }
 
+func TestHandoverAvoidsALaggingSuccessorIfItCan(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	// chooseSuccessors returns the choices of two consecutive handovers by a store that is shutting down.
+	chooseSuccessors := func() []uint64 {
+		c.moveLeader(testGroup, 1)
+		replica := c.stores[1].getReplica()
+		replica.mutex.Lock()
+		defer replica.mutex.Unlock()
+		if !replica.leadership.IsLeader {
+			return nil
+		}
+		return slices.Sorted(slices.Values([]uint64{replica.chooseSuccessor(&storeHealth{}), replica.chooseSuccessor(&storeHealth{})}))
+	}
+	for _, scenario := range []struct{ lagging, expected []uint64 }{
+		{[]uint64{2}, []uint64{3, 3}}, {[]uint64{3}, []uint64{2, 2}}, {[]uint64{2, 3}, []uint64{2, 3}},
+	} {
+		for _, storeID := range []uint64{2, 3} {
+			c.stores[storeID].isLagging.Store(slices.Contains(scenario.lagging, storeID))
+		}
+		waitUntil(t, fmt.Sprintf("lagging=%v gives successors=%v", scenario.lagging, scenario.expected), func() bool {
+			return slices.Equal(scenario.expected, chooseSuccessors())
+		})
+	}
+}
+
 func selectDelay(isActive bool, delay time.Duration) time.Duration {
 	if isActive {
 		return delay

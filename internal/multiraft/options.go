@@ -64,6 +64,9 @@ type Options struct {
 	// CanLead is polled several times per election timeout and must not block. While it returns
 	// false the store refuses proposals, hands over its leaderships and leaves elections to others.
 	CanLead func() bool
+	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
+	// leader that hands over chooses such a store only if it has no other successor.
+	IsLagging func() bool
 	// RetainedLogBytes is the amount of newest log, over all groups, that is kept even if the state
 	// machines allow truncation, so that a restarted follower needs no snapshot.
 	RetainedLogBytes int64
@@ -91,6 +94,9 @@ func (o *Options) normalize() error {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.IsLagging == nil {
+		o.IsLagging = func() bool { return false }
 	}
 	if o.CanLead == nil {
 		o.CanLead = func() bool { return true }

@@ -93,7 +93,9 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 		b.host.confirmer.receiveResponse(b.header.FromStoreId, response)
 	}
 	if health := batch.Health; health != nil {
-		b.peer.health.Store(&storeHealth{syncLatency: time.Duration(max(health.SyncLatency, 0)), canLead: health.CanLead, receiveTime: time.Now()})
+		b.peer.health.Store(&storeHealth{
+			syncLatency: time.Duration(max(health.SyncLatency, 0)), canLead: health.CanLead, isLagging: health.Lagging, receiveTime: time.Now(),
+		})
 	}
 	defer b.flushReplicas()
 	for _, encoded := range batch.Messages {

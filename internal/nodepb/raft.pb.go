@@ -544,8 +544,10 @@ func (x *ConfirmationResponse) GetConfirmed() []bool {
 type StoreHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nanoseconds that a log fsync currently takes.
-	SyncLatency   int64 `protobuf:"varint,1,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
-	CanLead       bool  `protobuf:"varint,2,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	SyncLatency int64 `protobuf:"varint,1,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	CanLead     bool  `protobuf:"varint,2,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	// The store's state machines have recently been behind their logs.
+	Lagging       bool `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,13 @@ func (x *StoreHealth) GetSyncLatency() int64 {
 func (x *StoreHealth) GetCanLead() bool {
 	if x != nil {
 		return x.CanLead
+	}
+	return false
+}
+
+func (x *StoreHealth) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
 	}
 	return false
 }
@@ -1149,10 +1158,11 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\x04R\x05terms\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"K\n" +
+	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"e\n" +
 	"\vStoreHealth\x12!\n" +
 	"\fsync_latency\x18\x01 \x01(\x03R\vsyncLatency\x12\x19\n" +
-	"\bcan_lead\x18\x02 \x01(\bR\acanLead\"\xc3\x01\n" +
+	"\bcan_lead\x18\x02 \x01(\bR\acanLead\x12\x18\n" +
+	"\alagging\x18\x03 \x01(\bR\alagging\"\xc3\x01\n" +
 	"\x11RaftSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

@@ -121,8 +121,11 @@ func (d *lagDetector) observe(replicas []multiraft.Status, shards map[uint32]Sha
 
 func (m *Manager) acceptsLeaders() bool {
 	member, found := m.options.Topology.NodeByStoreID(m.options.Self.StoreId)
-	return found && !member.Draining && m.options.CanLead() && !m.options.IsLowOnSpace() && !m.lagging.Load()
+	return found && !member.Draining && m.options.CanLead() && !m.options.IsLowOnSpace() && !m.IsLagging()
 }
+
+// IsLagging is the hook of the same name in multiraft.Options.
+func (m *Manager) IsLagging() bool { return m.lagging.Load() }
 
 // WaitForHandover returns once no follower can take over a group from this store, or ctx ends. The caller
 // has made CanLead false, upon which the Raft host hands its leaderships over.
