@@ -1,7 +1,9 @@
 package tests
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,6 +73,31 @@ func TestPublicListenerBoundsItsInput(t *testing.T) {
 		_, err := healthpb.NewHealthClient(anonymous).Check(ctx, new(healthpb.HealthCheckRequest))
 		require.Error(t, err)
 	})
+	t.Run("each method has its own size limit", func(t *testing.T) {
+		buildText := func(size int) string { return strings.Repeat("x", size) }
+		connection := c.dialGateway("a1")
+		_, err := sendCheck(c.ctx, connection, buildText(64<<10))
+		require.Equal(t, codes.InvalidArgument, status.Code(err))
+		require.ErrorContains(t, err, "expected at most 65536")
+		stream, err := tessalyv1.NewCheckServiceClient(connection).CheckStream(c.ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&tessalyv1.CheckStreamRequest{Tokens: []string{buildText(1 << 20)}}))
+		_, err = stream.Recv()
+		require.ErrorContains(t, err, "expected at most 1048576")
+		_, err = c.operator.GetAccount(c.ctx, buildText(2<<20))
+		require.ErrorContains(t, err, "expected at most 2097152")
+		_, err = c.operator.WriteBatch(c.ctx, []client.Operation{client.CreateAccount{Name: "large", Document: make([]byte, 9<<20)}})
+		require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err))
+		require.ErrorContains(t, err, "larger than max")
+	})
+	t.Run("the largest valid batch is accepted", func(t *testing.T) {
+		operations := make([]client.Operation, registry.MaxBatchSize/registry.MaxDocumentSize)
+		for index := range operations {
+			operations[index] = client.CreateAccount{Name: fmt.Sprint("large/", index), Document: make([]byte, registry.MaxDocumentSize-64)}
+		}
+		_, err := c.operator.WriteBatch(c.ctx, operations)
+		require.NoError(t, err)
+	})
 	t.Run("a request with too many fields is not decoded", func(t *testing.T) {
 		request := &tessalyv1.BatchWriteRequest{Operations: slices.Repeat([]*tessalyv1.Operation{{}}, 1<<20)}
 		_, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).BatchWrite(c.ctx, request)
@@ -79,15 +106,50 @@ func TestPublicListenerBoundsItsInput(t *testing.T) {
 	})
 }
 
+// These responses exceed what a gateway reserves for a read at first.
+func TestLargeReadsAreComplete(t *testing.T) {
+	const recordCount = 40
+	c := startCluster(t, devcluster.Options{})
+	document, scopes := make([]byte, registry.MaxDocumentSize), buildLargestScopes()
+	_, _ = rand.Read(document)
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount, Scopes: scopes, Document: document})
+	var operations []client.Operation
+	for index := range recordCount {
+		operations = append(operations, client.CreateAccount{Name: fmt.Sprint("large/", index), Scopes: scopes}, client.IssueToken{Account: ledgerAccount, Scopes: scopes})
+	}
+	_, err := c.operator.WriteBatch(c.ctx, operations)
+	require.NoError(t, err)
+
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	// In total the reads return more than the budget, so a reservation that is not released fails the test.
+	for range 300 {
+		account, err := callUntilAnswered(c, func() (*tessalyv1.Account, error) {
+			return service.GetAccount(c.ctx, &tessalyv1.GetAccountRequest{Name: ledgerAccount})
+		})
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(document, account.GetDocument()))
+	}
+	require.Len(t, c.listAccountNames(c.operator), recordCount+1)
+	tokens, err := callUntilAnswered(c, func() (*tessalyv1.ListTokensResponse, error) {
+		return service.ListTokens(c.ctx, &tessalyv1.ListTokensRequest{Account: ledgerAccount})
+	})
+	require.NoError(t, err)
+	require.Len(t, tokens.GetTokens(), recordCount)
+}
+
+func buildLargestScopes() []string {
+	scopes := make([]string, registry.MaxScopeCount)
+	for index := range scopes {
+		scopes[index] = fmt.Sprintf("%0*d", registry.MaxScopeLength, index)
+	}
+	return scopes
+}
+
 // A gRPC client with default settings accepts messages of up to 4 MiB.
 func TestCheckStreamDividesLargeResponses(t *testing.T) {
 	const checkCount = 4096
 	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
-		scopes := make([]string, registry.MaxScopeCount)
-		for index := range scopes {
-			scopes[index] = fmt.Sprintf("%0*d", registry.MaxScopeLength, index)
-		}
-		issued := c.createAccountWithToken(ledgerAccount, scopes...)
+		issued := c.createAccountWithToken(ledgerAccount, buildLargestScopes()...)
 		stream, err := tessalyv1.NewCheckServiceClient(c.dialGateway("a1")).CheckStream(c.ctx, grpc.MaxCallRecvMsgSize(4<<20))
 		require.NoError(t, err)
 		require.NoError(t, stream.Send(&tessalyv1.CheckStreamRequest{

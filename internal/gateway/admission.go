@@ -48,8 +48,8 @@ func newAdmission() admission {
 // admit reserves size bytes and a share of the CPUs until release is called. It waits only for the CPUs.
 func (g *Gateway) admit(ctx context.Context, class budget, size int) (release func(), err error) {
 	byteCount, weight := int64(size+requestOverhead), 1+size/bytesPerWeight
-	if !class.bytes.TryAcquire(byteCount) {
-		return nil, g.refuseRequest(class, "the memory budget is used up")
+	if err := g.reserveBytes(class, byteCount); err != nil {
+		return nil, err
 	}
 	if class.cpu == nil {
 		return func() { class.bytes.Release(byteCount) }, nil
@@ -62,6 +62,13 @@ func (g *Gateway) admit(ctx context.Context, class budget, size int) (release fu
 		class.cpu.Release(weight)
 		class.bytes.Release(byteCount)
 	}, nil
+}
+
+func (g *Gateway) reserveBytes(class budget, byteCount int64) error {
+	if !class.bytes.TryAcquire(byteCount) {
+		return g.refuseRequest(class, "the memory budget is used up")
+	}
+	return nil
 }
 
 func (g *Gateway) refuseRequest(class budget, cause string) error {

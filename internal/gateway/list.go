@@ -40,20 +40,19 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 		names.Start = max(names.Start, listing.after+"\x00")
 	}
 	shards := s.gateway.getShards()
-	principal, release, err := s.gateway.beginRead(ctx, readSize+len(shards)*requestOverhead)
+	read, err := s.gateway.beginRead(ctx, len(shards))
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer read.release()
 
 	limit := min(listing.pageSize, 2*listing.pageSize/uint32(len(shards))+shardLimitSlack)
 	lists := make([][]*tessalyv1.Account, len(shards))
 	group, ctx := errgroup.WithContext(ctx)
 	for number, target := range shards {
 		group.Go(func() error {
-			response, err := s.gateway.readShard(ctx, target, &nodepb.ReadRequest{
-				Principal: principal,
-				Stale:     request.GetAllowStale(),
+			response, err := read.readShard(ctx, target, &nodepb.ReadRequest{
+				Stale: request.GetAllowStale(),
 				Query: &nodepb.ReadRequest_ListAccounts{
 					ListAccounts: &nodepb.ListAccountsQuery{Start: []byte(names.Start), End: []byte(names.End), Limit: limit},
 				},

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -17,7 +18,8 @@ import (
 const (
 	// replicaTimeout is how long one replica may take before the next one is asked.
 	replicaTimeout = 2 * time.Second
-	// readSize is what a read is charged against the budget, since its size is not known in advance.
+	// readSize is what a read reserves at first for each shard's response. A larger response costs a
+	// second round trip to the replica.
 	readSize = 64 << 10
 )
 
@@ -39,10 +41,34 @@ func (q sequenceQuery) wait(ctx context.Context) (uint64, error) {
 	return 0, errNotFresh
 }
 
+// admittedRead is a read in progress. It may read several shards concurrently.
+type admittedRead struct {
+	gateway   *Gateway
+	principal *nodepb.Principal
+	// releaseAdmission returns the first reservation, and extraBytes counts those added since.
+	releaseAdmission func()
+	extraBytes       atomic.Int64
+}
+
+// reserveBytes adds to the read's share of the budget, or refuses the read.
+func (r *admittedRead) reserveBytes(byteCount int64) error {
+	if err := r.gateway.reserveBytes(r.gateway.admission.reads, byteCount); err != nil {
+		return err
+	}
+	r.extraBytes.Add(byteCount)
+	return nil
+}
+
+func (r *admittedRead) release() {
+	r.gateway.admission.reads.bytes.Release(r.extraBytes.Load())
+	r.releaseAdmission()
+}
+
 // readShard reads any replica. Unless the request is stale, the read is linearizable: the replica has
 // applied everything released before the call, and what it returned is released before the return.
-func (g *Gateway) readShard(ctx context.Context, target *shard, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
-	request.Shard = target.number
+func (r *admittedRead) readShard(ctx context.Context, target *shard, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
+	g := r.gateway
+	request.Shard, request.Principal = target.number, r.principal
 	if !request.GetStale() {
 		barrier := make(sequenceQuery, 1)
 		target.submit(g.readClocks(), 0, barrier)
@@ -52,7 +78,7 @@ func (g *Gateway) readShard(ctx context.Context, target *shard, request *nodepb.
 		}
 	}
 	request.Now = g.readExpiryTime().UnixNano()
-	response, err := g.readAnyReplica(ctx, target, request)
+	response, err := r.fetchWithinBudget(request, func() (*nodepb.ReadResponse, error) { return g.readAnyReplica(ctx, target, request) })
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +89,23 @@ func (g *Gateway) readShard(ctx context.Context, target *shard, request *nodepb.
 		return nil, err
 	}
 	return response, apierror.FromProto(response.GetError())
+}
+
+// fetchWithinBudget calls fetch, which sends request, until the reservation holds the response. A replica
+// answers with only the size of a larger one.
+func (r *admittedRead) fetchWithinBudget(request *nodepb.ReadRequest, fetch func() (*nodepb.ReadResponse, error)) (*nodepb.ReadResponse, error) {
+	for request.MaxResponseSize = readSize; ; {
+		response, err := fetch()
+		if err != nil || response.GetRequiredSize() == 0 {
+			return response, err
+		}
+		// The margin lets the records grow between two attempts.
+		size := response.GetRequiredSize() + readSize
+		if err := r.reserveBytes(int64(size - request.GetMaxResponseSize())); err != nil {
+			return nil, err
+		}
+		request.MaxResponseSize = size
+	}
 }
 
 func (g *Gateway) readAnyReplica(ctx context.Context, target *shard, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
@@ -88,32 +131,35 @@ func readReplica(ctx context.Context, replica *session, request *nodepb.ReadRequ
 	return client.Read(ctx, request)
 }
 
-// beginRead authenticates and admits a read of size bytes.
-func (g *Gateway) beginRead(ctx context.Context, size int) (principal *nodepb.Principal, release func(), err error) {
-	if principal, err = g.Authenticate(ctx); err != nil {
-		return nil, nil, err
+// beginRead authenticates and admits a read of shardCount shards. The caller releases it.
+func (g *Gateway) beginRead(ctx context.Context, shardCount int) (*admittedRead, error) {
+	principal, err := g.Authenticate(ctx)
+	if err != nil {
+		return nil, err
 	}
 	access := registry.NewAccess(principal)
 	if err := access.RequireAny(registry.PermissionRead); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	release, err = g.admit(ctx, g.admission.reads, size)
-	return principal, release, err
+	release, err := g.admit(ctx, g.admission.reads, shardCount*readSize)
+	if err != nil {
+		return nil, err
+	}
+	return &admittedRead{gateway: g, principal: principal, releaseAdmission: release}, nil
 }
 
 // readSlot authenticates the caller and runs a query on the shard of one slot.
 func (g *Gateway) readSlot(ctx context.Context, slot token.Slot, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
-	principal, release, err := g.beginRead(ctx, readSize)
+	read, err := g.beginRead(ctx, 1)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer read.release()
 	target, err := g.findShard(slot)
 	if err != nil {
 		return nil, err
 	}
-	request.Principal = principal
-	return g.readShard(ctx, target, request)
+	return read.readShard(ctx, target, request)
 }
 
 func (s registryService) GetAccount(ctx context.Context, request *tessalyv1.GetAccountRequest) (*tessalyv1.Account, error) {

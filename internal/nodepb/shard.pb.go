@@ -242,9 +242,11 @@ type ReadRequest struct {
 	//	*ReadRequest_GetToken
 	//	*ReadRequest_ListAccounts
 	//	*ReadRequest_ListTokens
-	Query         isReadRequest_Query `protobuf_oneof:"query"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Query isReadRequest_Query `protobuf_oneof:"query"`
+	// The bytes that the gateway has reserved for the response. Zero is unlimited.
+	MaxResponseSize uint64 `protobuf:"varint,10,opt,name=max_response_size,json=maxResponseSize,proto3" json:"max_response_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -353,6 +355,13 @@ func (x *ReadRequest) GetListTokens() *ListTokensQuery {
 		}
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetMaxResponseSize() uint64 {
+	if x != nil {
+		return x.MaxResponseSize
+	}
+	return 0
 }
 
 type isReadRequest_Query interface {
@@ -511,8 +520,10 @@ type ReadResponse struct {
 	Sequence uint64    `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Error    *v1.Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Documents are still compressed.
-	Accounts      []*v1.Account `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Tokens        []*v1.Token   `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Accounts []*v1.Account `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Tokens   []*v1.Token   `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The size of a response that exceeds max_response_size. No other field is then set.
+	RequiredSize  uint64 `protobuf:"varint,5,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +584,13 @@ func (x *ReadResponse) GetTokens() []*v1.Token {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetRequiredSize() uint64 {
+	if x != nil {
+		return x.RequiredSize
+	}
+	return 0
 }
 
 type ChargeRevocationsRequest struct {
@@ -1479,7 +1497,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"operations\x18\x06 \x03(\v2\x15.tessaly.v1.OperationR\n" +
 	"operations\"B\n" +
 	"\rWriteResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\"\x8b\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\"\xb7\x03\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12)\n" +
@@ -1491,7 +1509,9 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\tget_token\x18\a \x01(\tH\x00R\bgetToken\x12I\n" +
 	"\rlist_accounts\x18\b \x01(\v2\".tessaly.node.v1.ListAccountsQueryH\x00R\flistAccounts\x12C\n" +
 	"\vlist_tokens\x18\t \x01(\v2 .tessaly.node.v1.ListTokensQueryH\x00R\n" +
-	"listTokensB\a\n" +
+	"listTokens\x12*\n" +
+	"\x11max_response_size\x18\n" +
+	" \x01(\x04R\x0fmaxResponseSizeB\a\n" +
 	"\x05query\"Q\n" +
 	"\x11ListAccountsQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -1500,12 +1520,13 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x0fListTokensQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12$\n" +
 	"\x0eafter_token_id\x18\x02 \x01(\tR\fafterTokenId\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xaf\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xd4\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12/\n" +
 	"\baccounts\x18\x03 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12)\n" +
-	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\"\x80\x01\n" +
+	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12#\n" +
+	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\"\x80\x01\n" +
 	"\x18ChargeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x14\n" +

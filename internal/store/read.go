@@ -66,6 +66,9 @@ func (s *Store) readRecords(ctx context.Context, request *nodepb.ReadRequest) (r
 			return err
 		}
 		response.Sequence = state.GetPosition().GetSequence()
+		if size, limit := uint64(response.SizeVT()), request.GetMaxResponseSize(); limit > 0 && size > limit {
+			response = &nodepb.ReadResponse{RequiredSize: size}
+		}
 		return nil
 	})
 	return response, err

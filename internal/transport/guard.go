@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
 
@@ -18,7 +20,20 @@ const (
 	publicServicePrefix = "tessaly.v1."
 	// anonymousReceiveTimeout bounds how long an unrecognized caller can keep a partial message in memory.
 	anonymousReceiveTimeout = 2 * time.Second
+	// defaultMaxRequestBytes holds one write with the largest document.
+	defaultMaxRequestBytes = 2 << 20
 )
+
+// maxRequestBytesByMethod lists the methods whose limit is not defaultMaxRequestBytes.
+var maxRequestBytesByMethod = map[string]int{
+	tessalyv1.CheckService_Check_FullMethodName:         64 << 10,
+	tessalyv1.CheckService_CheckStream_FullMethodName:   1 << 20,
+	tessalyv1.RegistryService_BatchWrite_FullMethodName: maxPublicRequestBytes,
+}
+
+func getMaxRequestBytes(serviceName, methodName string) int {
+	return cmp.Or(maxRequestBytesByMethod["/"+serviceName+"/"+methodName], defaultMaxRequestBytes)
+}
 
 // Guard registers services on the public listener so that a request costs little memory until its caller
 // is known. An interceptor cannot do that, because gRPC reads and decodes a unary request first. A Guard
@@ -43,8 +58,9 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	guarded := *description
 	guarded.Methods, guarded.Streams = slices.Clone(guarded.Methods), slices.Clone(guarded.Streams)
 	for index, method := range description.Methods {
+		maxSize := getMaxRequestBytes(guarded.ServiceName, method.MethodName)
 		guarded.Methods[index].Handler = func(service any, ctx context.Context, receive receiveFunc, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			receive, err := g.admitCall(ctx, guarded.ServiceName, receive)
+			receive, err := g.admitCall(ctx, guarded.ServiceName, limitDecoding(receive, maxSize))
 			if err != nil {
 				return nil, err
 			}
@@ -52,8 +68,9 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 		}
 	}
 	for index, method := range description.Streams {
+		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
 		guarded.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
-			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, stream.RecvMsg)
+			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize))
 			if err != nil {
 				return err
 			}
@@ -67,17 +84,17 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiveFunc) (receiveFunc, error) {
 	switch {
 	case g.RecognizeCaller(ctx):
-		return limitDecoding(receive), nil
+		return receive, nil
 	case strings.HasPrefix(serviceName, publicServicePrefix):
-		return limitDecoding(receive), g.Authenticate(ctx)
+		return receive, g.Authenticate(ctx)
 	default:
-		return limitWait(limitDecoding(receive)), nil
+		return limitWait(receive), nil
 	}
 }
 
-func limitDecoding(receive receiveFunc) receiveFunc {
+func limitDecoding(receive receiveFunc, maxSize int) receiveFunc {
 	return func(message any) error {
-		limited := &codec.Limited{Message: message.(proto.Message)}
+		limited := &codec.Limited{Message: message.(proto.Message), MaxSize: maxSize}
 		if err := receive(limited); err != nil || limited.Err == nil {
 			return err
 		}

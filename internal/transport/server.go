@@ -24,6 +24,9 @@ const (
 	MaxMessageSize = 32 << 20
 	// MaxPublicStreams bounds the concurrent calls on one connection to the public listener.
 	MaxPublicStreams = 4096
+	// maxPublicRequestBytes is the most that gRPC buffers of one request before a Guard sees its size. It
+	// exceeds the largest batch, so that a batch just above its limit gets the service's own error.
+	maxPublicRequestBytes = 9 << 20
 	// maxPublicHeaderBytes bounds the metadata of a call, which is decompressed before any authentication.
 	maxPublicHeaderBytes = 64 << 10
 
@@ -78,6 +81,7 @@ func NewNodeServer(credentials *pki.Credentials) *grpc.Server {
 func NewPublicServer(credentials *pki.Credentials, options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(slices.Concat(newServerOptions(publicStreamWindow, publicBufferSize), []grpc.ServerOption{
 		grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())),
+		grpc.MaxRecvMsgSize(maxPublicRequestBytes),
 		grpc.MaxConcurrentStreams(MaxPublicStreams),
 		grpc.MaxHeaderListSize(maxPublicHeaderBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),

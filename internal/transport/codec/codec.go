@@ -66,12 +66,12 @@ func marshalVT(message vtMessage) (mem.BufferSlice, error) {
 
 // Unmarshal resets value and decodes data into it.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	buffer := data.MaterializeToBuffer(pool)
-	defer buffer.Free()
 	if limited, isLimited := value.(*Limited); isLimited {
-		limited.Err = limited.decode(buffer.ReadOnlyData())
+		limited.Err = limited.decode(data)
 		return nil
 	}
+	buffer := data.MaterializeToBuffer(pool)
+	defer buffer.Free()
 	return decodeMessage(buffer.ReadOnlyData(), value)
 }
 

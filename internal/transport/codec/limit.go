@@ -3,6 +3,7 @@ package codec
 import (
 	"fmt"
 
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -23,10 +24,18 @@ const (
 // A refusal is stored in Err, because gRPC would report a codec's error as INTERNAL.
 type Limited struct {
 	Message proto.Message
+	// MaxSize bounds the encoded message, in bytes. A larger one is neither copied nor decoded.
+	MaxSize int
 	Err     error
 }
 
-func (l *Limited) decode(data []byte) error {
+func (l *Limited) decode(encoded mem.BufferSlice) error {
+	if size := encoded.Len(); size > l.MaxSize {
+		return fmt.Errorf("%s: size=%d bytes, expected at most %d", l.Message.ProtoReflect().Descriptor().Name(), size, l.MaxSize)
+	}
+	buffer := encoded.MaterializeToBuffer(pool)
+	defer buffer.Free()
+	data := buffer.ReadOnlyData()
 	if len(data)/minFieldBytes*messageOverheadBytes > maxDecodingOverheadBytes {
 		if err := checkOverhead(l.Message.ProtoReflect().Descriptor(), data); err != nil {
 			return err

@@ -38,7 +38,7 @@ func TestLimitedRefusesOnlyExcessiveInput(t *testing.T) {
 		"overflowing field": {bytes.Repeat(overflowingField, 1<<18), 0},
 	} {
 		request := new(tessalyv1.BatchWriteRequest)
-		limited := &Limited{Message: request}
+		limited := &Limited{Message: request, MaxSize: len(test.encoded)}
 		require.NoError(t, Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(test.encoded)}, limited), name)
 		require.Equal(t, test.expectedCount == 0, limited.Err != nil, "%s: error=%v", name, limited.Err)
 		require.Len(t, request.GetOperations(), test.expectedCount, name)

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+func TestLargeResponsesAreChargedToTheReadBudget(t *testing.T) {
+	const responseSize = 20 << 20
+	g := &Gateway{options: Options{Metrics: prometheus.NewRegistry()}, admission: newAdmission()}
+	g.metrics = newMetrics(g)
+	var reads []*admittedRead
+	receivedCount := 0
+	for {
+		release, err := g.admit(t.Context(), g.admission.reads, readSize)
+		require.NoError(t, err)
+		read, request := &admittedRead{gateway: g, releaseAdmission: release}, new(nodepb.ReadRequest)
+		reads = append(reads, read)
+		_, err = read.fetchWithinBudget(request, func() (*nodepb.ReadResponse, error) {
+			if request.GetMaxResponseSize() < responseSize {
+				return &nodepb.ReadResponse{RequiredSize: responseSize}, nil
+			}
+			receivedCount++
+			return new(nodepb.ReadResponse), nil
+		})
+		if err != nil {
+			require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, apierror.ReasonOf(err))
+			break
+		}
+		require.LessOrEqual(t, receivedCount*responseSize, readBudgetBytes)
+	}
+	require.Equal(t, readBudgetBytes/responseSize, receivedCount)
+	for _, read := range reads {
+		read.release()
+	}
+	require.True(t, g.admission.reads.bytes.TryAcquire(readBudgetBytes), "a reservation was not released")
+}
