@@ -20,8 +20,14 @@ Two bugs were put in by hand, one at a time.
 | A restarted voter skips the verification of its disk | old disk | old disk after a reboot, empty disk | The test took the refusal of a gateway that was still starting as proof, and went on at once. It now requires three seconds without a leader, and detects the bug after a reboot too. |
 
 The zone cut test still passes with the first bug, because the validity stream delivers the revocation within the
-500 ms before the cut. The empty disk test still passes with the second, because an empty directory has a new Raft ID
+500 ms before the cut. `TestRevocationDuringZoneCutWaitsForIsolatedLeases` therefore revokes during the cut and checks at
+the isolated gateways right after the acknowledgement; it fails with that bug. The empty disk test still passes with the second, because an empty directory has a new Raft ID
 and never reaches that code.
+
+Two later tests were verified in the same way. A gateway that accepts send times from its own host by default fails
+`TestTrustSettingsSelectTheCheckPath`. A gateway that keeps a reservation which the leader refused fails
+`TestRevocationRateLimitCoversReservations`, while the older rate limit test passes, because its rate is too low for
+reservations.
 
 The snapshot test had a similar weakness by construction: the proxy delivers withheld appends after a cut heals, so
 the revocation could have reached the follower in the log. The test now changes the leader during the cut, and the new

@@ -1,7 +1,8 @@
 # Review of the live path
 
 A reading of the path of a check and of a write, from the client to the log. It found no stale answer and no lost
-write. Each defect below has a test that failed before its fix.
+write. Each defect below has a test that failed before its fix, except the second: the test of `ListEndpoints` was run
+only after its fix.
 
 ## Requests were decoded before authentication
 
@@ -19,7 +20,12 @@ above 256 KiB is scanned before it is decoded; the same request is now refused i
 **Rejected.** A tap handle cannot wait for a barrier, so it would refuse a token that was just issued. A limit inside
 the codec reaches the caller as `INTERNAL`, which means an unknown outcome and is retried.
 
-**Remaining.** grpc-go has one receive limit per server, so a caller with only `tessaly:check` can send 32 MiB too.
+**Size limits.** grpc-go has one receive limit per server, so a caller with only `tessaly:check` could send 32 MiB too.
+The public listener's limit is now 9 MiB, and the guard refuses a message above its method's limit before it is copied
+or decoded.
+
+**Remaining.** gRPC still buffers up to 9 MiB per call before the guard sees the size, and any caller with a reserved
+scope can have a `BatchWrite` of that size decoded before it is denied.
 
 ## Any valid token could list the gateways
 
@@ -67,6 +73,19 @@ gateway reports such a failure as unknown on every attempt.
 
 **Fix.** One limit of 14 MiB covers everything that an entry writes, and later operations get a recorded rejection. It
 replaces the 8 MiB limit on copied documents, whose test now asserts the new boundary.
+
+## A read could exceed its share of the budget
+
+**Symptom.** Found by reading: a read was charged 64 KiB, but a document has up to 1 MiB and a page of tokens about 20 MB.
+
+**Fix.** The request states the gateway's reservation. A replica answers a larger response with its size alone, and the
+gateway reserves that much and asks again, or refuses the read. The tests were written with the fix.
+
+**Rejected.** Charging the worst case in advance would admit only 12 full-size token listings at once, although a page
+is usually small. Charging after receipt bounds nothing, because the response is already in memory.
+
+**Remaining.** The reservation ends when the handler returns. It covers neither a decompressed document nor a response
+that waits in gRPC for a caller that does not read.
 
 ## Changed tests
 
