@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -57,7 +58,7 @@ func (c *testCluster) getMetadataReplica(name string) (found *tessalyv1.ReplicaS
 		replicas := status.GetStore().GetReplicas()
 		index := slices.IndexFunc(replicas, func(replica *tessalyv1.ReplicaStatus) bool { return replica.GetGroup() == placement.MetadataGroup })
 		if index < 0 {
-			return fmt.Errorf("node=%s has no replica of the metadata group: error=%v", name, err)
+			return cmp.Or(err, fmt.Errorf("node=%s has no replica of the metadata group", name))
 		}
 		found = replicas[index]
 		return nil
