@@ -16,7 +16,7 @@ block. The target for a zone loss allows 0.1% of 10 s of checks to take over 100
 0.4% of checks blocked, which is still at the limit, and it adds flow control to the leader.
 
 **Option 3, chosen: the index holds released state, and pending changes wait in a queue.** Every check has a floor and waits only for pending
-changes at or below it. A check that meets a pending key under a lease also requests a grant. During a stall the grant's sequence is below the
+changes at or below it. A check that still waits for a pending key at the next 20 ms tick also requests a grant. During a stall the grant's sequence is below the
 pending change, which proves that the old value is still current, and the check is answered after one barrier. The lease path, the barrier
 path and record reads became one rule (`Holder.tryRead`). What still blocks is a key in a new leader's inherited log, since the grant must
 cover that.
@@ -47,7 +47,7 @@ A search with Porcupine was not needed.
 The first run failed in the recovery phase, on seed 11: a leader with a lower holder limit kept renewing all the members that it had inherited. Members
 beyond the limit now get no renewal. No run of the unmodified code gave a stale answer.
 
-Of 24 mutants, 21 were detected within 36 seeds at once. The others showed weaknesses of the simulation:
+Of the first 24 mutants, 21 were detected within 36 seeds at once. The others showed weaknesses of the simulation:
 
 | Mutant | Why it survived | Change |
 |---|---|---|
@@ -55,4 +55,4 @@ Of 24 mutants, 21 were detected within 36 seeds at once. The others showed weakn
 | Lease after a proposed removal | 3,000 seeds never ended a term while a roster change was in flight | A fault that stalls replication at a roster proposal and then cuts the zone |
 | Lease longer than the bound | Even then, the proposal was almost never lost, because a random prefix of many proposals survived | The surviving prefix is often empty or complete |
 
-All 24 are now detected, the last on seed 156.
+All are now detected, the last within 156 seeds.
