@@ -22,9 +22,6 @@ func TestAlertRules(t *testing.T) {
 }
 
 func TestSystemdUnits(t *testing.T) {
-	if _, err := exec.LookPath("systemd-analyze"); err != nil {
-		t.Skip("this system has no systemd")
-	}
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	directory := t.TempDir()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/freshness"
@@ -18,13 +19,20 @@ const (
 	// snapshotChunkTimeout abandons a replica that has stopped sending.
 	snapshotChunkTimeout  = 10 * time.Second
 	snapshotRetryInterval = 100 * time.Millisecond
+	// sameZoneAttemptCount attempts wait for a replica in the gateway's zone, which may be starting too. A
+	// snapshot from another zone can take several times as long.
+	sameZoneAttemptCount = 20
 )
 
 // keepLoaded loads the shard's snapshot, and loads a new one whenever the shard asks for it.
 func (g *Gateway) keepLoaded(ctx context.Context, target *shard) {
 	defer target.unload()
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		if replicas := g.listReplicas(target); len(replicas) > 0 {
+		replicas := g.listReplicas(target)
+		if attempt < sameZoneAttemptCount && g.hasReplicaInZone(target) {
+			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != g.options.Zone })
+		}
+		if len(replicas) > 0 {
 			source := replicas[attempt%len(replicas)]
 			if err := g.loadSnapshot(ctx, target, source); err != nil {
 				g.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
@@ -41,6 +49,13 @@ func (g *Gateway) keepLoaded(ctx context.Context, target *shard) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (g *Gateway) hasReplicaInZone(target *shard) bool {
+	return slices.ContainsFunc(g.options.Topology.Get().GetShards()[target.number].GetStoreIds(), func(storeID uint64) bool {
+		node, _ := g.options.Topology.NodeByStoreID(storeID)
+		return node.GetZone() == g.options.Zone
+	})
 }
 
 func (g *Gateway) loadSnapshot(ctx context.Context, target *shard, source *session) error {
