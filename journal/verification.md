@@ -50,4 +50,11 @@ plain Porcupine on 5,000 random histories. A search that times out is a failure.
 | 1, without faults; most later seeds | `restore_result` | A restore skipped every token whose account was already deleted at the target time. A token deleted later was not recreated, and a later document stayed. Such tokens are invalid either way, but the result was not the state at T. |
 | 101, 104 | `vault_completeness` | A copy that started on an empty disk reported sequence 0 and no gap, although it lacked every acknowledged write. |
 
-Both are defects of the servers, so both checkers stayed as they were.
+Both were fixed in the servers, and the checkers stayed as they were. Seeds 1 and 101 then passed, and so did a new seed with
+every fault.
+
+## Cost
+
+On two cores of a busy machine the short fault suite takes 85 s. With the race detector on those cores, one run alone took
+37 s, and 77 s with two nodes per zone. The two together did not finish within 240 s. The cause was not established;
+fifteen instrumented servers on two cores is the likely one.
