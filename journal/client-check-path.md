@@ -22,17 +22,18 @@ machine with other load. Times are wall time per check for client and mock toget
 400 ms. The second variant calls `runtime.Gosched` before the sender takes a batch, on the guess that the sender wakes
 too early and so keeps the batches of blocking callers small.
 
-| Load | As shipped | With the yield |
+| Load | Without the yield | With the yield |
 |---|---|---|
 | Asynchronous, 1 outstanding | 111 to 176 µs | 71 to 166 µs |
 | Asynchronous, 64 outstanding | 4.4 to 5.3 µs | 3.4 to 4.5 µs |
 | Asynchronous, 4,096 outstanding | 0.67 to 1.05 µs | 0.64 to 0.74 µs |
 | Blocking, 256 callers | 3.6 to 5.7 µs, 3.5 to 4.6 per batch | 3.9 to 4.3 µs, 5.0 to 5.3 per batch |
 
-The yield made batches slightly larger, but every time range overlaps, so it was left out. With large batches there is
-one allocation per check, and the mock allocates each token string. A batch of one costs 26 allocations on both sides
-together. Blocking callers form small batches because `SendMsg` only queues a message, so the sender is nearly always
-free; limiting the batches in flight is the next thing to try. Open-loop latency was not measured here.
+The yield made batches slightly larger, but every time range overlaps, so it was left out. With large batches there is one
+allocation per check, and the mock allocates each token string. A batch of one costs 26 allocations on both sides together.
+Blocking callers form small batches because `SendMsg` only queues a message, so the sender is nearly always free; batches
+were [later spaced by 150 µs](check-latency.md#changes-to-the-product) while one is unanswered. The figures above predate
+that. Open-loop latency was not measured here.
 
 ## Write outcomes
 

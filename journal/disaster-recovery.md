@@ -57,7 +57,8 @@ sentence; `token get` shows its state.
 - **That crash also showed seeded shards as awaiting the vault**, when they waited for the crashed voter. The status now
   asks the stores, and names the unreachable ones.
 
-The measured times are in docs/disaster-recovery.md. A rebuild of 270 MB took 10 to 14 s, of which 5 s is the fixed wait.
+The measured times are in the [manual](../docs/disaster-recovery.md). A rebuild of 270 MB took 10 to 14 s, of which 5 s is
+the fixed wait.
 
 ## The timeline's suggestion
 

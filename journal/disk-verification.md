@@ -48,10 +48,10 @@ The last three are too rare for a few hundred random seeds, hence the scripts.
 
 ## What the simulation found
 
-I expected recovery whenever only one disk at a time is older. Seed 129 of the first version showed otherwise: two
-followers reboot and take their floor from the leader's log, then the leader's disk goes back, and no log meets the
-floor. The followers cannot tell this from having lost those entries themselves, in which case they were committed. The
-group stays leaderless until an operator decides. That happened in 31 of the 6,000 seeds, half of which allow the overlap.
+Recovery was expected whenever only one disk at a time is older. Seed 129 of the first version showed otherwise: two
+followers reboot and take their floor from the leader's log, then the leader's disk goes back, and no log meets the floor.
+The followers cannot tell this from having lost those entries themselves, in which case they were committed. The group stays
+leaderless until an operator decides. That happened in 31 of the 6,000 seeds, half of which allow the overlap.
 
-I then let the simulation drop every floor, as an operator might. Committed entries were replaced in 9 of 5,000 seeds,
-so the override's documentation says to force only a majority that includes the newest log.
+The simulation then dropped every floor, as an operator might. Committed entries were replaced in 9 of 5,000 seeds, so the
+override's documentation says to force only a majority that includes the newest log.

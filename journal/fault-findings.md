@@ -58,7 +58,8 @@ them now end with the instruction to rejoin with an empty directory.
 A stopping store chose the follower with the highest match index for each group. Ties are the normal case, and went to
 the lowest store ID. It now rotates among the followers that have caught up, unless its disk is stalled.
 
-Still open: that choice ignores a follower's apply lag, which only the balancer sees.
+That choice at first ignored a follower's apply lag, which only the balancer saw. A follower that has recently lagged is now
+chosen only if no other voter can take over.
 
 ## A slow disk seemed to keep its leaders
 

@@ -8,12 +8,11 @@ emulation must work without root, which rules out `tc netem` and network namespa
 
 ## Design
 
-One process has a listener for each ordered pair of nodes, so it knows both ends of a connection without reading TLS.
-It is separate from the nodes and the load generator, so their goroutines cannot delay its timers, and its CPU time is
-not counted as theirs. Each direction of a connection queues chunks with a due time. One event loop per destination
-node reads and writes all directions that lead to that node. A cut stops the writes, and at 16 MiB the reads.
-Discarding bytes instead would break TLS, and
-turn a silent partition into a prompt error, which is the easier case for the system.
+One process has a listener for each ordered pair of nodes, so it knows both ends of a connection without reading TLS. It is
+separate from the nodes and the load generator, so their goroutines cannot delay its timers, and its CPU time is not counted
+as theirs. Each direction of a connection queues chunks with a due time. One event loop per destination node reads and
+writes all directions that lead to that node. A cut stops the writes, and at 16 MiB the reads. Discarding bytes instead
+would break TLS, and turn a silent partition into a prompt error, which is the easier case for the system.
 
 ## First version: goroutines
 

@@ -28,9 +28,9 @@ The queue holds one second of revocations. With a short one, a write stall would
 revocations from the percentiles. The senders then top the invalid and the recent share up with a credit counter, so
 that tokens that happen to be revoked, disabled or recently written count toward the share.
 
-**A wrong guess.** An estimate said that skewed writes alone would put 10% or more of the checks on a token written in
-the last 100 ms, against the specified 1%. The first version therefore had a minimum interval between two writes to
-one key. The measurement showed that it was not needed:
+**A wrong guess.** An estimate said that skewed writes alone would put 10% or more of the checks on a token written in the
+last 100 ms, against the standard load's 1%. The first version therefore had a minimum interval between two writes to one
+key. The measurement showed that it was not needed:
 
 | Interval | Invalid | Recently written |
 |---|---|---|
@@ -55,14 +55,14 @@ three senders, the sleeps are about half of the generator's CPU, so a minimum sl
 | 50 µs | 2.2, 2.3 | 47, 51 µs | 122, 421 µs | 0.29, 2.5 ms |
 | 100 µs | 1.9, 2.0 | 75, 77 µs | 173, 229 µs | 0.30, 1.0 ms |
 
-It saves at most one core, adds to every latency, and hands the client batches that real arrivals would not form. There
-is no minimum. The p99.9 varies with the machine's other work, not with the setting, which is why every report carries
-the lag. In a closed loop the generator alone produced and verified 3.1 million checks/s on 9.7 cores (one run).
+It saves at most one core, adds to every latency, and hands the client batches that real arrivals would not form. There is
+no minimum. The p99.9 varies with the machine's other load, not with the setting, which is why every report carries the lag.
+In a closed loop the generator alone produced and verified 3.1 million checks/s on 9.7 cores (one run).
 
 ## Documents
 
 A document is a slice of one 8 MB corpus of policy statements, so it costs no CPU. Two random 64-bit identifiers per
-statement compressed 4.7:1 with zstd's fastest level, 2.5 gave 4.3:1, and three are within 5% of the specified 4:1,
+statement compressed 4.7:1 with zstd's fastest level, 2.5 gave 4.3:1, and three are within 5% of the standard load's 4:1,
 which a test asserts.
 
 ## When the generator falls behind

@@ -34,5 +34,5 @@ The first deny list matched SHA-256 fingerprints of whole certificates. That is 
 valid as (r, -s), so a thief can derive a certificate with another fingerprint. The list now matches serial numbers and
 digests of the public key, which the signature covers.
 
-The CA replacement in docs/deployment.md was followed on four running processes. The cluster stayed healthy with no
-restart, and the old operator profile was refused afterwards. It was not run under load.
+The [CA replacement](../docs/deployment.md#certificates) was followed on four running processes. The cluster stayed healthy
+with no restart, and the old operator profile was refused afterwards. It was not run under load.

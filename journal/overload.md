@@ -1,9 +1,9 @@
 # Overload
 
-All figures are from a three-node local cluster with three shards, no vault and 12 KB documents, confined with
-`GOMAXPROCS`, over 6 s. Other work kept the 32-core machine at a load average of 30 to 140, which varied the peak by a
-factor of two between runs. Up to twelve idle clusters that the benchmark script had failed to stop were part of that load.
-Only large differences mean anything.
+All figures are from a three-node local cluster with three shards, no vault and 12 KB documents, confined with `GOMAXPROCS`,
+over 6 s. Other processes kept the 32-core machine at a load average of 30 to 140, which varied the peak by a factor of two
+between runs. Up to twelve idle clusters that the benchmark script had failed to stop were part of that load. Only large
+differences mean anything.
 
 ## The problem
 

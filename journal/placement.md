@@ -64,8 +64,8 @@ transfers. Now such a store only refuses new leaderships, and gives up its own w
 ## Measurements
 
 Real processes on one machine, no injected delay, 100,000 tokens, and
-`bench check --rate 10000 --write-rate 500 --document-bytes 2000 --failover`. Other work kept the load average between 16
-and 70 on 32 cores, so the latencies mean little. One run each.
+`bench check --rate 10000 --write-rate 500 --document-bytes 2000 --failover`. Other processes kept the load average between
+16 and 70 on 32 cores, so the latencies mean little. One run each.
 
 | Scenario | Wrong | Failed checks | Failed writes | Slowest check / write |
 |---|---|---|---|---|

@@ -23,8 +23,9 @@ waiting for another group's fsync, and startup raises the commit index to the ap
 ## Confirmation per node pair
 
 ReadIndex sends one heartbeat per group and follower for each round. One request per peer covers all groups instead.
-`BenchmarkHost` (three stores in one process, no TLS or network, a busy machine, one run): a round over 32 groups takes
-43 µs and 62 µs of CPU over all three stores. Idle, the three use 58 ms of CPU per second together.
+`BenchmarkHost` (three stores in one process, no TLS or network, a busy machine, one run): a round over 32 groups takes 43
+µs and 62 µs of CPU over all three stores. Idle, the three use 58 ms of CPU per second together, or 2% of a core each. The
+machine was a 32-core AMD EPYC virtual machine at a load average of about 30.
 
 ## Slow disks
 

@@ -10,8 +10,8 @@ A file for each group was not built: it needs one fsync per group where the othe
 
 `BenchmarkAppend`: 32 goroutines each append a 3 KiB incompressible entry with a hard state, wait for the fsync, and
 truncate to the last 500 entries every 500. 128,000 appends per run, the two designs alternating. Pebble had a 64 MiB
-memtable and otherwise its defaults; value separation was not tried. The 32-core machine had a load average of about
-30 from other work.
+memtable and otherwise its defaults; value separation was not tried. The 32-core machine had a load average of about 30 from
+other processes.
 
 | Run | Segments: appends/s | CPU per append | Pebble: appends/s | CPU per append | Pebble's bytes written per byte |
 |---|---|---|---|---|---|

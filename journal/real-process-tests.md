@@ -12,7 +12,7 @@ Building `cmd/tessaly` from `TestMain` was the first plan. The test cache would 
 
 ## Do the tests detect a bug?
 
-Two bugs were put in by hand, one at a time.
+Two bugs were injected, one at a time.
 
 | Injected bug | Detected at first | Missed at first | Correction |
 |---|---|---|---|

@@ -1,8 +1,8 @@
 # Restore and catch-up throughput
 
-Every figure here comes from a 32-core virtual machine whose load average was 50 to 145 from other work. Wall times
-of the same binary varied by a factor of two, and latencies were tens of milliseconds even without a restore. So changes
-were judged by CPU time, and no latency is reported.
+Every figure here comes from a 32-core virtual machine whose load average was 50 to 145 from other processes. Wall times of
+the same binary varied by a factor of two, and latencies were tens of milliseconds even without a restore. So changes were
+judged by CPU time, and no latency is reported.
 
 ## What the benchmark measures
 
@@ -14,9 +14,9 @@ were judged by CPU time, and no latency is reported.
 - **A byte counts nine times** against the disk limit: Raft log, state database and vault, in three zones. The limit
   measured 2.5 to 3.3 GB/s. It is taken before and after, and the higher value is kept, because a low one flatters the ratio.
 
-First results, at 20,000 checks/s and 600 writes/s with all cores shared: 300,000 accounts deleted at 49,872/s and
-restored in 4.5 s; 506 MB restored in 4.7 s, which is 0.39 of the disk limit. With each vault node confined to one core,
-as the default core sets do, the 506 MB took 11.0 s. A vault node archives every restored byte and sends a third of them.
+First results, at 20,000 checks/s and 600 writes/s with all cores shared: 300,000 accounts deleted at 49,872/s and restored
+in 4.5 s; 506 MB restored in 4.7 s, which is 0.39 of the disk limit. With each vault node confined to one core, as the
+default core sets then did, the 506 MB took 11.0 s. A vault node archives every restored byte and sends a third of them.
 
 ## Profile
 
@@ -42,7 +42,7 @@ Old and new ran alternately. The vault's figures are `BenchmarkAppend/frame_entr
 | Encrypt a frame through one 256 KiB chunk | 29.2, 28.7, 31.9 µs per write | 24.3, 26.0, 30.3 | Kept. In one pair of 500 MB restores the vault's CPU fell from 21.4 s to 18.0 s. |
 | Let the state database reuse batches of up to 4 MiB | 5.0, 6.2, 5.6 ms of CPU and 1.1 MB allocated per 1 MiB entry | 3.9, 3.7, 3.7 ms and 0.07 MB | Kept. |
 | Size the index batch in advance, and reuse it | 28.4, 28.0 µs per write | 26.9, 28.4 | Kept for the 5.6% of faults that it had in a catch-up's profile; the benchmark does not resolve it. |
-| Hash a segment while writing it, and `fadvise(DONTNEED)` after each fsync | 24.3, 26.0, 30.3 µs per write | 26.7, 23.5, 28.6 | Reverted. The vault's CPU in a restore was 18.0 s and 17.9 s. See the commit "Hash segments while writing, and drop their cached pages". |
+| Hash a segment while writing it, and `fadvise(DONTNEED)` after each fsync | 24.3, 26.0, 30.3 µs per write | 26.7, 23.5, 28.6 | Reverted. The vault's CPU in a restore was 18.0 s and 17.9 s. The attempt is commit 5aea3f0. |
 
 ## Catch-up
 

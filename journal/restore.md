@@ -30,15 +30,16 @@ new local cluster, and restored 8,000 incompressible documents of 64 KiB (525 MB
 | 1 MiB | 3.01, 2.98, 2.57 |
 | 3 MiB | 2.59, 2.75, 3.38 |
 
-The difference is within the noise; the machine had a load average of 33 to 56 on 32 cores, mostly from other work.
-`dd` with fsync wrote 1.3 to 1.6 GB/s between the runs. Each restored byte goes to three Raft logs, three state
-databases and three vault copies, so 174 to 204 MB/s amounts to 1.6 to 1.8 GB/s, part of it after the job has closed.
-That points to the one shared disk as the limit, so the batch stays at 1 MiB, which delays other writes least. Two
-earlier runs on a cluster that already held data took 2.5 and 3.5 s. With a disk per node the window may become the
-limit, at 1 MiB per commit per shard. That was not measured.
+The difference is within the noise; the machine had a load average of 33 to 56 on 32 cores, mostly from other processes.
+`dd` with fsync wrote 1.3 to 1.6 GB/s between the runs. Each restored byte goes to three Raft logs, three state databases
+and three vault copies, so 174 to 204 MB/s amounts to 1.6 to 1.8 GB/s, part of it after the job has closed. That points to
+the one shared disk as the limit, so the batch stays at 1 MiB, which delays other writes least. Two earlier runs on a
+cluster that already held data took 2.5 and 3.5 s. With a disk per node the window may become the limit, at 1 MiB per commit
+per shard. That was not measured.
 
-300,000 deleted accounts took 2.30, 2.37 and 2.78 s, of which 0.95 to 1.30 s were between the fence and the last
-shard's finish; the rest is mostly the plan. None of these runs had client load.
+300,000 deleted accounts took 2.30, 2.37 and 2.78 s, of which 0.95 to 1.30 s were between the fence and the last shard's
+finish; the rest is mostly the plan. That is 108,000 to 130,000 accounts/s. All runs timed `restore run` from start to exit
+on the default local cluster (3 stores, 3 vault copies, 12 shards, 2 ms between zones), without client load.
 
 ## Memory
 

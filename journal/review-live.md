@@ -1,8 +1,8 @@
 # Review of the live path
 
-A reading of the path of a check and of a write, from the client to the log. It found no stale answer and no lost
-write. Each defect below has a test that failed before its fix, except the second: the test of `ListEndpoints` was run
-only after its fix.
+A language model read the path of a check and of a write, from the client to the log. It found no stale answer and no lost
+write. Each defect below has a test that failed before its fix, except the second: the test of `ListEndpoints` was run only
+after its fix.
 
 ## Requests were decoded before authentication
 

@@ -1,7 +1,7 @@
 # Review of the vault and of restores
 
-The code was read from the store's feed to the object store, and from the restore command to the shard. Each defect below
-has a test that failed before its fix.
+A language model read the code from the store's feed to the object store, and from the restore command to the shard. Each
+defect below has a test that failed before its fix.
 
 ## Defects
 

@@ -2,10 +2,10 @@
 
 ## Problem
 
-A revocation should be acknowledged in 15 ms at p99 while documents, bulk loads and restores go through the same
-Pebble database. The Pebble probes made before the design showed single commits that blocked for 260 to 560 ms
-under sustained writes. A state machine that writes Pebble and then answers would pass each such stall on to
-revocations, to the validity stream and, through overdue acknowledgements, to leases.
+A revocation should be acknowledged in 15 ms at p99 while documents, bulk loads and restores go through the same Pebble
+database. Early experiments with Pebble showed single commits that blocked for 260 to 560 ms under sustained writes. A state
+machine that writes Pebble and then answers would pass each such stall on to revocations, to the validity stream and,
+through overdue acknowledgements, to leases.
 
 ## Decision: two stages per replica
 

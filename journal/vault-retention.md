@@ -36,6 +36,6 @@ states, so a store could have planted rows by claiming a truncation, with no gap
 
 ## Forks
 
-A contradicted chain stops the shard, and the node stops acknowledging it. The stores eventually truncate, which would
-look like an ordinary gap and admit the forked history through an image, so the fork is remembered until an operator opens
-an epoch. It was first remembered in memory only, and is now signed (review-vault.md).
+A contradicted chain stops the shard, and the node stops acknowledging it. The stores eventually truncate, which would look
+like an ordinary gap and admit the forked history through an image, so the fork is remembered until an operator opens an
+epoch. It was first remembered in memory only, and is signed since the [review](review-vault.md).
