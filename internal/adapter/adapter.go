@@ -40,7 +40,7 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	}
 	// A browser attaches an installed client certificate to the requests of any site.
 	crossOrigin := http.NewCrossOriginProtection()
-	mux.Handle("/v1/", crossOrigin.Handler(jsonAPI))
+	mux.Handle("/v1/", crossOrigin.Handler(refuseIgnoredInput(jsonAPI)))
 	if s.Check == nil {
 		return nil
 	}

@@ -1,0 +1,88 @@
+package adapter
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// queryParameters holds the names that a route accepts, in both spellings of protobuf JSON.
+type queryParameters struct{ names, jsonNames []string }
+
+// parametersByRoute covers the routes of api/http.yaml that take query parameters. A final slash stands for a path parameter.
+var parametersByRoute = map[string]queryParameters{
+	"GET /v1/accounts":     listParameters(new(tessalyv1.ListAccountsRequest), ""),
+	"GET /v1/accounts/":    listParameters(new(tessalyv1.GetAccountRequest), "name"),
+	"DELETE /v1/accounts/": listParameters(new(tessalyv1.DeleteAccountRequest), "name"),
+	"GET /v1/tokens":       listParameters(new(tessalyv1.ListTokensRequest), ""),
+	"GET /v1/tokens/":      listParameters(new(tessalyv1.GetTokenRequest), "token_id"),
+	"DELETE /v1/tokens/":   listParameters(new(tessalyv1.DeleteTokenRequest), "token_id"),
+}
+
+// listParameters returns the paths of the request's scalar fields, except for pathField.
+func listParameters(request proto.Message, pathField protoreflect.Name) (parameters queryParameters) {
+	var addFields func(fields protoreflect.FieldDescriptors, prefix, jsonPrefix string)
+	addFields = func(fields protoreflect.FieldDescriptors, prefix, jsonPrefix string) {
+		for index := range fields.Len() {
+			field := fields.Get(index)
+			name, jsonName := prefix+field.TextName(), jsonPrefix+field.JSONName()
+			if field.Message() != nil {
+				addFields(field.Message().Fields(), name+".", jsonName+".")
+			} else if name != string(pathField) {
+				parameters.names, parameters.jsonNames = append(parameters.names, name), append(parameters.jsonNames, jsonName)
+			}
+		}
+	}
+	addFields(request.ProtoReflect().Descriptor().Fields(), "", "")
+	return parameters
+}
+
+// refuseIgnoredInput refuses the input that the generated handlers would ignore: an unknown query parameter, and the
+// body of a GET or a DELETE. An ignored expected_revision would make a conditional write unconditional.
+func refuseIgnoredInput(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		err := validateQuery(request)
+		if err == nil && (request.Method == http.MethodGet || request.Method == http.MethodDelete) {
+			if size, _ := io.ReadFull(request.Body, make([]byte, 1)); size > 0 {
+				err = newArgumentError("method=%s takes no body: send the fields as query parameters", request.Method)
+			}
+		}
+		if err != nil {
+			writeStatus(response, err)
+			return
+		}
+		next.ServeHTTP(response, request)
+	})
+}
+
+func validateQuery(request *http.Request) error {
+	if request.URL.RawQuery == "" {
+		return nil
+	}
+	values, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newArgumentError("parse the query: %v", err)
+	}
+	collection, _, hasPathParameter := strings.Cut(strings.TrimPrefix(request.URL.Path, "/v1/"), "/")
+	route := request.Method + " /v1/" + collection
+	if hasPathParameter {
+		route += "/"
+	}
+	accepted, found := parametersByRoute[route]
+	for name := range values {
+		if !found {
+			return newArgumentError("method=%s takes no query parameter on this path, but the request has %.40q", request.Method, name)
+		}
+		if !slices.Contains(accepted.names, name) && !slices.Contains(accepted.jsonNames, name) {
+			return newArgumentError("unknown query parameter %.40q, expected one of %v", name, accepted.names)
+		}
+	}
+	return nil
+}
