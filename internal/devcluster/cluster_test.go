@@ -106,3 +106,22 @@ func TestOverridesAreAppliedAndValidated(t *testing.T) {
 		require.ErrorContains(t, err, key)
 	}
 }
+
+// A program that closes a listener on port 0 and later listens on that port again would succeed despite a reservation.
+func TestReservedPortWasNotAssignedToAnotherProgram(t *testing.T) {
+	const portCount = 400
+	assigned := map[string]bool{}
+	for range portCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		assigned[listener.Addr().String()] = true
+		require.NoError(t, listener.Close())
+	}
+	reservations := &portReservations{}
+	defer reservations.close()
+	for range portCount {
+		var address string
+		require.NoError(t, reservations.reserveAddress(&address))
+		require.False(t, assigned[address], "address=%s", address)
+	}
+}

@@ -3,9 +3,18 @@ package devcluster
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"syscall"
+)
+
+// Node ports lie below the kernel's default ephemeral range. A reservation does not stop a program that names the port,
+// and an ephemeral port may be one that another program was assigned, has closed, and is about to listen on again.
+const (
+	firstNodePort   = 28000
+	nodePortCount   = 32768 - firstNodePort
+	maxPortAttempts = 1000
 )
 
 var loopbackAddress = [4]byte{127, 0, 0, 1}
@@ -27,21 +36,21 @@ func (r *portReservations) reserveNodeAddresses(node *Node) error {
 }
 
 // reserveAddress sets *address to a reserved loopback address. It keeps the previous port if it is free.
-func (r *portReservations) reserveAddress(address *string) error {
-	if previous, err := netip.ParseAddrPort(*address); err == nil {
-		if _, err := r.reservePort(int(previous.Port())); err == nil {
+func (r *portReservations) reserveAddress(address *string) (err error) {
+	if previous, err := netip.ParseAddrPort(*address); err == nil && r.reservePort(int(previous.Port())) == nil {
+		return nil
+	}
+	for range maxPortAttempts {
+		port := firstNodePort + rand.IntN(nodePortCount)
+		if err = r.reservePort(port); err == nil {
+			*address = netip.AddrPortFrom(netip.AddrFrom4(loopbackAddress), uint16(port)).String()
 			return nil
 		}
 	}
-	port, err := r.reservePort(0)
-	if err != nil {
-		return fmt.Errorf("reserve a loopback port: %w", err)
-	}
-	*address = netip.AddrPortFrom(netip.AddrFrom4(loopbackAddress), uint16(port)).String()
-	return nil
+	return fmt.Errorf("reserve a loopback port from %d to %d: %w", firstNodePort, firstNodePort+nodePortCount-1, err)
 }
 
-func (r *portReservations) reservePort(port int) (int, error) {
+func (r *portReservations) reservePort(port int) error {
 	syscall.ForkLock.RLock()
 	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err == nil {
@@ -49,30 +58,23 @@ func (r *portReservations) reservePort(port int) (int, error) {
 	}
 	syscall.ForkLock.RUnlock()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	socket := os.NewFile(uintptr(descriptor), "port reservation")
-	if port, err = bindPort(descriptor, port); err != nil {
+	if err := bindPort(descriptor, port); err != nil {
 		_ = socket.Close()
-		return 0, err
+		return err
 	}
 	r.sockets = append(r.sockets, socket)
-	return port, nil
+	return nil
 }
 
 // bindPort sets SO_REUSEADDR only after binding, so that it fails on another cluster's reservation.
-func bindPort(descriptor, port int) (int, error) {
+func bindPort(descriptor, port int) error {
 	if err := syscall.Bind(descriptor, &syscall.SockaddrInet4{Port: port, Addr: loopbackAddress}); err != nil {
-		return 0, err
+		return err
 	}
-	if err := syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
-		return 0, err
-	}
-	address, err := syscall.Getsockname(descriptor)
-	if err != nil {
-		return 0, err
-	}
-	return address.(*syscall.SockaddrInet4).Port, nil
+	return syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
 }
 
 func (r *portReservations) close() {
