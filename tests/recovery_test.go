@@ -5,13 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -19,6 +22,7 @@ import (
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/provision"
+	"github.com/tessaly/registry/internal/store/statedb"
 )
 
 // recoveryOutput holds the JSON fields of every recovery command.
@@ -288,6 +292,10 @@ func TestForcedRecoveryUsesTheNewestCopy(t *testing.T) {
 			c.vaultRunner.runRecoveryCommand(exitSuccess, "approve")
 			status := c.waitForQuarantine("", lostRevocation)
 			require.True(t, strings.HasPrefix(status.Shards[c.GetShard(ledgerAccount)].Source, source), "status=%+v", status)
+			if source == "vault:" {
+				// The vault's state has replaced the seed's. How much of the history c1 had depends on timing.
+				c.requireAbandonedSequence("c1", c.GetShard(ledgerAccount), 1)
+			}
 			c.requireQuarantined(ledgerAccount, kept.Token, subject.Token)
 			for id, expectedState := range map[string]client.RecordState{kept.TokenID: client.StateRevoked, subject.TokenID: client.StateQuarantined} {
 				token, err := c.operator.GetToken(c.ctx, id)
@@ -345,6 +353,24 @@ func TestOldDisksCannotServeAfterAForcedRecovery(t *testing.T) {
 	c.acceptLoss(c.waitForQuarantine("store:c1", lostToken))
 	c.requireInvalid(subject.Token, reasonRevoked)
 	c.requireInvalid(lostToken.Token, tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN)
+
+	// Only the old disks have the acknowledged issuance.
+	for _, name := range []string{"a1", "b1"} {
+		c.requireAbandonedSequence(name, c.GetShard(ledgerAccount), lostToken.Revision)
+	}
+}
+
+// requireAbandonedSequence requires that the store has kept one abandoned replica of the shard, which includes sequence.
+func (c *restoreCluster) requireAbandonedSequence(name string, shard uint32, sequence uint64) {
+	paths, err := filepath.Glob(filepath.Join(c.getNode(name).DataDirectory, "abandoned", fmt.Sprintf("shard-%04d-sequence-*", shard)))
+	require.NoError(c.t, err)
+	require.Len(c.t, paths, 1, "store=%s", name)
+	db, err := statedb.Open(statedb.Options{Directory: paths[0], FS: vfs.Default, CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(c.t, err)
+	defer func() { require.NoError(c.t, db.Close()) }()
+	state, err := db.ReadAppliedState(shard)
+	require.NoError(c.t, err)
+	require.GreaterOrEqual(c.t, state.GetPosition().GetSequence(), sequence, "store=%s", name)
 }
 
 // Two paused stores resume with a leader, a quorum and leases of the abandoned history in memory.

@@ -27,9 +27,6 @@ const (
 	probeTimeout           = time.Second
 )
 
-// MaxTopologyAge is how long, beyond two probe intervals, IsTopologyRecent stays true without a probe.
-const MaxTopologyAge = 4 * probeTimeout
-
 // Dialer is implemented by transport.Pool.
 type Dialer interface {
 	DialNode(name string, lane transport.Lane) (grpc.ClientConnInterface, error)
@@ -197,7 +194,13 @@ func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.Pr
 // not. It is false after a start or a long pause, during which a recovery may have replaced this node's replicas.
 func (m *Monitor) IsTopologyRecent() bool {
 	checkedThrough := time.Duration(m.checkedThrough.Load())
-	return checkedThrough != 0 && m.options.Clock.Monotonic()-checkedThrough < MaxTopologyAge+2*time.Duration(m.interval.Load())
+	return checkedThrough != 0 && m.options.Clock.Monotonic()-checkedThrough < m.GetMaxTopologyAge()
+}
+
+// GetMaxTopologyAge returns how long IsTopologyRecent stays true without a probe. While every probe of a store times
+// out, the age reaches three timeouts and two intervals, which leaves one timeout for scheduling delays.
+func (m *Monitor) GetMaxTopologyAge() time.Duration {
+	return 4*probeTimeout + 2*time.Duration(m.interval.Load())
 }
 
 // updateCheckedThrough requires m.mutex. A store that has just joined does not lower the result.

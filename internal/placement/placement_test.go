@@ -207,6 +207,9 @@ func TestReplicaIsRemovedOnlyOnProof(t *testing.T) {
 	replica := multiraft.Status{Group: 1, LastIndex: 100}
 	require.True(t, hasMoved(view, 102, replica))
 	require.False(t, hasMoved(view, 101, replica), "still placed")
+	view.groups[1].Epoch = 90
+	require.False(t, hasMoved(view, 102, multiraft.Status{Group: 1, LastIndex: 80, AppliedIndex: 80}), "the replica is of an abandoned history")
+	view.groups[1].Epoch = 0
 	require.False(t, hasMoved(view, 999, replica), "not in the topology")
 	require.False(t, hasMoved(view, 102, multiraft.Status{Group: 1, LastIndex: 101}), "the leader's report may be older than the replica")
 	view.leaders[1].Settled = false

@@ -90,8 +90,12 @@ func (m *Manager) reconfigureGroup(ctx context.Context, group uint32, step *reco
 
 // hasMoved reports whether a replica's data is no longer needed by its group. The leader must have applied
 // at least the replica's whole log: that proves that its configuration is later than any that made this
-// store a member, which the report of a deposed leader would not.
+// store a member, which the report of a deposed leader would not. A replica of an earlier epoch is left to package
+// recovery, which saves it first.
 func hasMoved(view *clusterView, storeID uint64, status multiraft.Status) bool {
+	if status.AppliedIndex > 0 && int(status.Group) < len(view.groups) && status.AppliedIndex < view.groups[status.Group].GetEpoch() {
+		return false
+	}
 	led := view.leaders[status.Group]
 	_, isMember := view.stores[storeID]
 	return isMember && led.GetSettled() && !slices.Contains(led.MemberIds, storeID) && led.AppliedIndex >= status.LastIndex

@@ -6,9 +6,10 @@
 //  2. Every store retires its replicas of earlier epochs, and every gateway drops its index of those shards.
 //  3. The first voter, the seed, installs the newer of its own replica and the vault's state, with a quarantine.
 //  4. The other voters replace their retired replicas with empty ones, elect the seed and receive its snapshot.
-//  5. The metadata group marks the group as recovered, and the remaining retired replicas are deleted.
+//  5. The metadata group marks the group as recovered, and the remaining retired replicas are removed.
 //
-// The topology and the replicas hold all progress, so every step resumes after a crash.
+// A shard's replica is saved before it is removed. The topology and the replicas hold all progress, so every step
+// resumes after a crash.
 package recovery
 
 import (

@@ -11,7 +11,6 @@ import (
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/peers"
 	"github.com/tessaly/registry/internal/placement"
 	"github.com/tessaly/registry/internal/store"
 )
@@ -105,6 +104,11 @@ func (m *Manager) reformGroup(group uint32, placed *nodepb.GroupPlacement, answe
 	host := m.options.Store.Host()
 	joinsEpoch := m.isPendingVoter(placed) && answers.isSeeded(group, placed.Epoch)
 	if (placed.Recovery == nil || joinsEpoch) && m.retireReplica(group, placed) {
+		if group != placement.MetadataGroup {
+			if err := m.options.Store.SaveAbandonedReplica(group - store.GetGroup(0)); err != nil {
+				return err
+			}
+		}
 		if err := host.RemoveReplica(group); err != nil {
 			return err
 		}
@@ -139,7 +143,7 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, archive
 	shard := group - store.GetGroup(0)
 	row, err := m.options.Store.StartEpoch(store.EpochStart{
 		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds,
-		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: peers.MaxTopologyAge, Archived: archived,
+		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
 	})
 	if err == nil {
 		m.options.Logger.Warn("started a quarantined epoch", "shard", shard, "epoch", row.Epoch, "source", row.Source,

@@ -264,6 +264,10 @@ func (b *epochBuilder) installArchivedState() (err error) {
 	if err := b.mergeArchivedRows(staged.Add); err != nil {
 		return err
 	}
+	// The vault's state may be of a later epoch, which lacks the end of this replica's history.
+	if err := b.retired.saveAbandonedState(b.own); err != nil {
+		return err
+	}
 	return b.replaceState(staged.Install)
 }
 

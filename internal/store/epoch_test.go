@@ -2,16 +2,19 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store/statedb"
 )
 
 func TestSurvivingLogIncludesOnlyItsOwnHistory(t *testing.T) {
@@ -62,6 +65,27 @@ func TestArchivedRowsGetAQuarantineAndARoster(t *testing.T) {
 	}
 }
 
+// requireSavedAccounts saves the retired replica of shard 0 twice, and requires one copy with the named accounts.
+func requireSavedAccounts(t *testing.T, store *Store, names ...string) {
+	require.NoError(t, errors.Join(store.SaveAbandonedReplica(0), store.SaveAbandonedReplica(0)))
+	disk := store.options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	parent := disk.PathJoin(store.options.DataDirectory, abandonedDirectoryName)
+	copies, err := disk.List(parent)
+	require.NoError(t, err)
+	require.Len(t, copies, 1)
+	saved, err := statedb.Open(statedb.Options{Directory: disk.PathJoin(parent, copies[0]), FS: disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: store.options.Logger})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, saved.Close()) }()
+	view, err := saved.NewView(0)
+	require.NoError(t, err)
+	defer view.Close()
+	for _, name := range names {
+		_, found, err := view.Get(logentry.NameKey(logentry.KindAccount, name))
+		require.NoError(t, err)
+		require.True(t, found, "account=%s", name)
+	}
+}
+
 // A survivor that has lost power holds its last entries only in its log, and cannot know whether they committed.
 func TestEpochStartsFromTheWholeSurvivingLog(t *testing.T) {
 	t.Parallel()
@@ -83,6 +107,7 @@ func TestEpochStartsFromTheWholeSurvivingLog(t *testing.T) {
 	}}
 	_, err := survivor.store.StartEpoch(start)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	requireSavedAccounts(t, survivor.store, "committed", "uncommitted")
 	start.Archived = nil
 	recovery, err := survivor.store.StartEpoch(start)
 	require.NoError(t, err)

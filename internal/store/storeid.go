@@ -18,6 +18,8 @@ const (
 	storeIDFileName    = "store_id"
 	raftDirectoryName  = "raft"
 	stateDirectoryName = "state"
+	// abandonedDirectoryName holds the replicas that a recovery has replaced.
+	abandonedDirectoryName = "abandoned"
 
 	storeIDFormat = "v1 %016x\n"
 )
@@ -65,7 +67,11 @@ func writeFileDurably(fileSystem vfs.FS, path string, content []byte) error {
 	if err := fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))
+	return syncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
