@@ -106,8 +106,11 @@ func (n *node) authorizeStore(ctx context.Context, storeID uint64) error {
 	return nil
 }
 
-// canLead is false on a store with a wrong clock, because a leader's clock sets commit times and expiry.
-func (n *node) canLead() bool { return !n.stopping.Load() && n.monitor.IsClockSynchronized() }
+// canLead is false on a store with a wrong clock, because a leader's clock sets commit times and expiry. It is also
+// false without a recent topology, because such a leader refuses every call that another voter could serve.
+func (n *node) canLead() bool {
+	return !n.stopping.Load() && n.monitor.IsClockSynchronized() && n.monitor.IsTopologyRecent()
+}
 
 // describeShards returns the state of the store's shard replicas by Raft group.
 func (n *node) describeShards() map[uint32]placement.ShardState {
