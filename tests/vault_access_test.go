@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"crypto/tls"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -38,6 +39,20 @@ func listVaultMethods() (methods []string) {
 	return methods
 }
 
+// requireRefusedHandshake requires an alert from the named vault node, which a listener that is down cannot send. In
+// TLS 1.3 the client completes its handshake before the server has verified it, so the alert ends the first read.
+func requireRefusedHandshake(c *restoreCluster, credentials *pki.Credentials, name, address string) {
+	dialer := tls.Dialer{Config: credentials.ClientConfig(pki.RoleVaultNode, name)}
+	dialer.Config.NextProtos = []string{"h2"}
+	connection, err := dialer.DialContext(c.ctx, "tcp", address)
+	require.NoError(c.t, err)
+	defer connection.Close()
+	deadline, _ := c.ctx.Deadline()
+	require.NoError(c.t, connection.SetReadDeadline(deadline))
+	_, err = connection.Read(make([]byte, 1))
+	require.Regexp(c.t, "^remote error: tls: (bad certificate|certificate required)$", fmt.Sprint(err), "node=%s address=%s", name, address)
+}
+
 // The credentials are those that the running cluster uses and accepts. Each caller trusts the vault's CA, so that
 // the refusal is the vault's.
 func TestVaultRefusesTheCredentialsOfItsCluster(t *testing.T) {
@@ -62,6 +77,11 @@ func TestVaultRefusesTheCredentialsOfItsCluster(t *testing.T) {
 		credentials, err := pki.Load(files)
 		require.NoError(t, err)
 		for _, node := range c.ListNodes(devcluster.RoleVault) {
+			requireRefusedHandshake(c, credentials, node.Name, node.GRPCAddress)
+			// Probes and metrics are served without a certificate, but not with one of the live CA.
+			if files.CertificateFile != "" {
+				requireRefusedHandshake(c, credentials, node.Name, node.HTTPAddress)
+			}
 			connection, err := vault.Dial(credentials, node.Name, node.GRPCAddress)
 			require.NoError(t, err)
 			for _, method := range methods {

@@ -109,13 +109,20 @@ func (c *restoreCluster) verifyOffline(expectedExitCode int, name string) copyRe
 }
 
 // damageCopy applies each of segmentDamages to its period, and requires that exactly the damaged segments are
-// detected, offline and by the node. It leaves the node running.
-func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) {
+// detected, offline and by the node. It leaves the node running, and returns the first sequence of the newest segment.
+func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) (newestFirstSequence uint64) {
 	var expectedNames []string
-	for index, damage := range segmentDamages {
-		for _, path := range periods[2*index+1].segmentPaths[name] {
+	objectsPrefix := filepath.Join(c.getNode(name).DataDirectory, "objects") + "/"
+	for index, damage := range slices.Backward(segmentDamages) {
+		period := periods[2*index+1]
+		for _, path := range slices.Backward(period.segmentPaths[name]) {
 			damage(c.t, path)
-			expectedNames = append(expectedNames, strings.TrimPrefix(path, filepath.Join(c.getNode(name).DataDirectory, "objects")+"/"))
+			if expectedNames = append(expectedNames, strings.TrimPrefix(path, objectsPrefix)); len(expectedNames) == 1 {
+				gaps := c.verifyOffline(exitFailure, name).Gaps
+				require.Len(c.t, gaps, 1, "node=%s", name)
+				require.Equal(c.t, period.lastSequence, gaps[0].LastSequence, "node=%s", name)
+				newestFirstSequence = gaps[0].FirstSequence
+			}
 		}
 	}
 	requireDamage := func(expectedNames []string, report copyReport) {
@@ -130,9 +137,9 @@ func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) {
 	// A node reads its newest segment when it starts, and a verification lists only damage that is not yet recorded.
 	log, err := os.ReadFile(c.getNode(name).LogFile)
 	require.NoError(c.t, err)
-	newest := len(expectedNames) - 1
-	require.Contains(c.t, string(log), `msg="damaged object" shard=0 object=`+expectedNames[newest])
-	requireDamage(expectedNames[:newest], c.runVaultCommand(exitFailure, "verify", "--copy", c.getNode(name).Zone)[0])
+	require.Contains(c.t, string(log), `msg="damaged object" shard=0 object=`+expectedNames[0])
+	requireDamage(expectedNames[1:], c.runVaultCommand(exitFailure, "verify", "--copy", c.getNode(name).Zone)[0])
+	return newestFirstSequence
 }
 
 func TestDamageOfOneCopyIsRepairedFromTheOthers(t *testing.T) {
@@ -154,8 +161,9 @@ func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
 	// Each node records all of its damage alone. Otherwise another copy's index could supply the end of a period, and
 	// the correct gap would depend on timing.
 	require.NoError(t, c.Isolate("vault"))
+	newestFirstSequences := map[string]uint64{}
 	for _, name := range c.listVaultNodes() {
-		c.damageCopy(name, periods)
+		newestFirstSequences[c.getNode(name).Zone] = c.damageCopy(name, periods)
 		require.NoError(t, c.StopNodes(name))
 	}
 	require.NoError(t, c.Heal())
@@ -170,13 +178,20 @@ func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
 		for _, gap := range status.Gaps {
 			if !gap.Permanent {
 				return fmt.Errorf("gap=%+v, expected only permanent ones", gap)
-			} else if gap.Reason == "entries_missing" && (gap.FirstSequence <= tail.firstSequence || gap.LastSequence > tail.lastSequence) {
+			}
+			switch last := len(actualRanges) - 1; {
+			case gap.Reason == "image_missing":
+			case gap.Reason != "entries_missing":
+				return fmt.Errorf("gap=%+v, expected reason=entries_missing or image_missing", gap)
+			case last >= 0 && actualRanges[last][1]+1 == gap.FirstSequence:
+				actualRanges[last][1] = gap.LastSequence
+			default:
 				actualRanges = append(actualRanges, [2]uint64{gap.FirstSequence, gap.LastSequence})
 			}
 		}
-		// If the tail has several segments, the newest is a gap of its own, which the stores may be able to fill.
-		if last := len(actualRanges) - 1; last >= 0 && len(tail.segmentPaths["vault-"+strings.TrimPrefix(status.Copy, "zone-")]) > 1 && actualRanges[last][1] >= tail.write.Revision {
-			actualRanges[last][1] = max(actualRanges[last][1], tail.lastSequence)
+		// If the tail has several segments, the stores may have been able to refill exactly the newest one.
+		if last := len(actualRanges) - 1; last >= 0 && actualRanges[last][1] >= tail.write.Revision && actualRanges[last][1]+1 == newestFirstSequences[status.Copy] {
+			actualRanges[last][1] = tail.lastSequence
 		}
 		if !slices.Equal(actualRanges, expectedRanges) {
 			return fmt.Errorf("missing sequences=%v, expected %v", actualRanges, expectedRanges)
