@@ -92,6 +92,7 @@ No message of any run arrived in less than 1.013 ms. The effect of each part, as
 - **Ports.** Closing a probe socket and passing its port to a node races with other clusters and with outgoing
   connections, at the start and whenever the node is killed. Instead the proxy inherits a bound socket that does not
   listen, for each port. Linux assigns that port to nobody else, and `SO_REUSEADDR` lets the node listen on it.
+  The ports lie below the ephemeral range; review-live.md says why.
 - **PIDs.** `cluster.json` can outlive a reboot. Each process inherits a locked file, and its PID is signalled only
   while that lock is held. Unlike a comparison with `/proc`, this is portable and treats a zombie as dead.
 - **Orphans.** The parent-death signal fires when the forking thread exits, so each child is started and awaited on a

@@ -95,3 +95,72 @@ that waits in gRPC for a caller that does not read.
   checks are refused. It now has both.
 - The store's full-queue test pins the leader and keeps every assertion, limit and size. The pin only stops a handover
   between in-memory disks, and ends when the leader is isolated or stopped.
+
+## Forced recovery and rebuild
+
+A second reading covered package `recovery` and its hooks. It found no stale answer and no leak of authority.
+
+### A returning disk lost the only copy of acknowledged writes
+
+**Symptom.** After a forced recovery, the old disks' replicas were deleted as soon as their stores saw the new topology.
+The test with old disks, which have an acknowledged token that the survivor lacks, found no trace of it.
+
+**Cause.** Three paths discarded such a replica: the recovery's own step, the seed's installation of the vault's state,
+and the placement controller, to which it looked like a replica that had moved.
+
+**Fix.** The first two save a Pebble checkpoint with the log's tail applied, and the third leaves it alone. The first and
+the third had a failing test; the assertion for the seed's path was written after its fix.
+
+**Rejected.** Refusing to start would also stop the store's healthy shards, and cannot apply to a paused process that
+resumes. Saving only a replica that is ahead needs the seed's last position, which the topology does not have.
+
+**Remaining.** No command reads a saved replica. An old disk whose store ID is a voter of the new epoch could, by reading,
+receive a snapshot before its first probe returns; that needs the survivor's disk to have been an older copy of it.
+
+### A store could take a leadership that it could not use
+
+A leader acts only while its node has lately probed every store. A dead or partitioned store does not break that, because
+two failed probes count: the age peaks at 3.4 s against a limit of 4.4 s. These times are computed from the constants.
+
+**Symptom.** Found by reading. After a start or a long pause, with one store that drops packets, the condition is false for
+up to 2.4 s. The store still campaigned, accepted transfers and kept its leaderships, and refused every call meanwhile.
+
+**Fix.** `canLead` includes the condition, so such a store hands over to a voter that can serve. The test covers the hook,
+not a cluster.
+
+**Remaining.** If no voter of a shard meets the condition, as after a restart of both reachable ones during a partition,
+the shard waits those 2.4 s. That is the price of fencing paused stores.
+
+### The wait for old leases ignored the probe interval
+
+Found by reading, and not tested. An old leader may grant for 4 s plus two probe intervals, but the first leader of an
+epoch waited for 4 s. The survey's 1 s timeout covered the difference up to about 50 stores. Both now use one function.
+
+## HTTP/JSON ignored input
+
+**Symptom.** `DELETE` with a misspelled `expected_revision` deleted unconditionally. So did one with the field in a body,
+and a `PATCH` with it in the query updated unconditionally.
+
+**Fix.** All three are refused with `INVALID_ARGUMENT`. grpc-gateway's query parser hook was rejected: it is a global
+variable, and routes without query fields never call it.
+
+## A local cluster's node found its port in use
+
+**Symptom.** One start failed with "address already in use". Its log was not kept, so the cause is inferred.
+
+**Wrong guess.** That the kernel assigns a reserved port to others. With 500 reservations, 6,000 listeners on port 0 and
+3,000 outgoing connections got none of them.
+
+**Cause.** A reservation admits any listener that names the port. Some test helpers close a listener on port 0 and use
+its port later, and a cluster could reserve that port in between. A test showed such an overlap.
+
+**Fix.** Nodes get ports from 28000 to 32767, which the kernel does not assign by default.
+
+## The vault's damage and access tests
+
+- **Access was too weak.** `UNAVAILABLE` without metadata is also the result for a listener that is down. Each credential
+  must now get a TLS alert from the verified node, on the gRPC listener and, for certificates, on the HTTPS one.
+- **The gap's end was too weak.** Any end between the tail's first write and its last sequence passed, and gaps inside the
+  tail or with other reasons were ignored. Only the exact end, or the exact start of a refilled newest segment, passes now.
+- **Detection at start-up is as strict.** The offline verification must list every damaged segment, and the node must
+  name each one in its log or its verification. The newest segment's damage must now also be found alone.
