@@ -2,7 +2,7 @@
 
 ## Problem
 
-The servers' own tests share their authors' reading of the promises. `tessaly verify` is a second reading: it was written
+The servers' own tests share the servers' reading of the promises. `tessaly verify` is a second reading: it was written
 from the promises, the user documentation and the public protos, without reading the servers. Where the documentation is
 silent, the model allows both outcomes (an update of a revoked account, a revocation of a name that never existed).
 
