@@ -75,3 +75,15 @@ cannot give a revocation p99 of 15 ms.
 ## A port near the largest integer was accepted
 
 `port+2` overflowed in `--node ...,port=9223372036854775807`. A seed of `FuzzParseNodeDescription` showed it.
+
+## A leader behind slow links
+
+**Symptom.** `tessaly verify --seed 7003 --nodes-per-zone 2` added 175 ms to each direction of one zone's links. No gateway of any zone was
+ready until the fault ended, two minutes later. No answer was wrong.
+
+**Cause.** Heartbeats are pipelined, so followers heard from the slow zone's leaders on time and started no election. But a leadership
+confirmation was abandoned after one election timeout, 200 ms, and the round trip was 354 ms. Those shards had leaders that could grant nothing.
+
+**Fix.** A confirmation round now lasts ten election timeouts, since a late answer is as valid as a prompt one. That alone fails from about 210 ms each
+way, where a grant takes longer than a gateway waits. So health reports now measure the round trip to the nearest peer, and a store whose round trip
+exceeds 100 ms and four times another voter's hands over, by the mechanism for slow disks. The comparison is relative so that some store can always lead.

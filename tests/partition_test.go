@@ -178,3 +178,15 @@ func TestRevocationDuringZoneCutWaitsForIsolatedLeases(t *testing.T) {
 	require.NoError(t, c.Heal())
 	c.requireInvalid(issued.Token, reasonRevoked)
 }
+
+// TestLeadersLeaveAZoneWithSlowLinks covers links that still carry every heartbeat, but whose round trip
+// exceeds the election timeout.
+func TestLeadersLeaveAZoneWithSlowLinks(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	monitor, token := c.startMonitor(ledgerAccount)
+	c.pinLeader(ledgerAccount, "a1")
+	require.NoError(t, c.SetNetworkDelay("zone-a", 400*time.Millisecond))
+	c.waitForNoLeaders("a1")
+	monitor.revokeToken(token, "b1")
+	monitor.waitForAnswers("b1", "c1")
+}

@@ -15,6 +15,9 @@ const (
 	MaxPendingClaims = 1 << 16
 	// maxQueuedResponses bounds the responses that wait while a report callback runs.
 	maxQueuedResponses = 1 << 16
+	// roundTimeoutFactor election timeouts end a round. A late confirmation is as valid as a prompt one, and a
+	// leader can outlast a round trip of several election timeouts.
+	roundTimeoutFactor = 10
 )
 
 // Claim states that this store leads Group in Term.
@@ -29,7 +32,7 @@ type Confirmation struct {
 	// Index is the claim's index in the call.
 	Index int
 	// Confirmed means that no later term had a leader when the call started. Otherwise the store does
-	// not lead that term, or no quorum answered within Options.ElectionTimeout.
+	// not lead that term, or no quorum answered within ten election timeouts.
 	Confirmed bool
 }
 
@@ -176,7 +179,7 @@ func (c *confirmer) startRound(claims []pendingClaim) {
 	h, number := c.host, c.nextNumber
 	c.nextNumber++
 	round := &confirmationRound{
-		deadline: time.Now().Add(h.options.ElectionTimeout), claims: claims,
+		deadline: time.Now().Add(roundTimeoutFactor * h.options.ElectionTimeout), claims: claims,
 		unreportedCount: len(claims), claimsByPeer: map[uint64][]*pendingClaim{},
 	}
 	c.rounds[number] = round

@@ -146,14 +146,14 @@ func (r *Replica) mayCampaign() bool {
 
 func (r *Replica) isFitToLead() bool {
 	health := r.host.health.Load()
-	return health.canLead && (health.syncLatency <= minSlowLatency || !slices.ContainsFunc(r.configuration.Voters, r.host.isBetterLeader))
+	return health.canLead && (!health.hasSlowDisk() && !health.hasSlowLinks() || !slices.ContainsFunc(r.configuration.Voters, r.host.isBetterLeader))
 }
 
 func (r *Replica) canSucceed(follower FollowerStatus) bool {
 	return slices.Contains(r.configuration.Voters, follower.StoreID) && follower.CaughtUp && follower.CanLead
 }
 
-// considerHandover moves the leadership away from a store with a slow disk or a CanLead objection.
+// considerHandover moves the leadership away from a store with a slow disk, slow links or a CanLead objection.
 func (r *Replica) considerHandover() {
 	e, health := &r.election, r.host.health.Load()
 	if r.isFitToLead() {
@@ -170,9 +170,10 @@ func (r *Replica) considerHandover() {
 		return
 	}
 	r.host.metrics.handovers.Inc()
-	r.logger.Warn("handing over leadership", "successor", formatStoreID(successorID), "sync_latency", health.syncLatency, "can_lead", health.canLead)
-	if isStalled && e.handoverTick != 0 {
-		// The transfer failed, perhaps because the successor needs entries from the stalled disk.
+	r.logger.Warn("handing over leadership", "successor", formatStoreID(successorID), "sync_latency", health.syncLatency,
+		"round_trip", health.roundTrip, "can_lead", health.canLead)
+	if (isStalled || health.hasSlowLinks()) && e.handoverTick != 0 {
+		// The transfer failed: the successor needs entries from the stalled disk, or they arrive too late.
 		stepDown(r.node, successorID)
 		return
 	}

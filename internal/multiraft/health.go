@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/nodepb"
@@ -17,6 +19,9 @@ const (
 	// times the other's. The comparison is relative so that the fastest voter can always lead.
 	minSlowLatency = 10 * time.Millisecond
 	slowFactor     = 4
+	// minSlowRoundTrip is to a store's links what minSlowLatency is to its disk. Heartbeats are pipelined,
+	// so Raft alone would keep a leader whose every grant and commit takes too long.
+	minSlowRoundTrip = 100 * time.Millisecond
 )
 
 // storeHealth says how well a store could lead. It is immutable.
@@ -24,12 +29,43 @@ type storeHealth struct {
 	syncLatency time.Duration
 	canLead     bool
 	isLagging   bool
-	// receiveTime is set in a peer's report.
-	receiveTime time.Time
+	// roundTrip is the round trip from the store to its nearest peer, or zero.
+	roundTrip time.Duration
+
+	// The remaining fields are set in a peer's report. linkRoundTrip is zero until it has been measured.
+	receiveTime   time.Time
+	sendTime      time.Duration
+	linkRoundTrip time.Duration
 }
 
+// clockOrigin is the origin of the times in this process's health reports.
+var clockOrigin = time.Now()
+
+func decodeHealth(report *nodepb.StoreHealth) *storeHealth {
+	health := &storeHealth{
+		syncLatency: time.Duration(max(report.SyncLatency, 0)), canLead: report.CanLead, isLagging: report.Lagging,
+		roundTrip: time.Duration(max(report.RoundTrip, 0)), receiveTime: time.Now(), sendTime: time.Duration(report.SendTime),
+	}
+	if report.EchoTime != 0 {
+		health.linkRoundTrip = max(time.Since(clockOrigin)-time.Duration(report.EchoTime), 0)
+	}
+	return health
+}
+
+func (s *storeHealth) hasSlowDisk() bool { return s.syncLatency > minSlowLatency }
+
+func (s *storeHealth) hasSlowLinks() bool { return s.roundTrip > minSlowRoundTrip }
+
+// isSlowerThan compares links first and disks second, so that two stores never both count as slower.
 func (s *storeHealth) isSlowerThan(other *storeHealth) bool {
-	return s.syncLatency > minSlowLatency && s.syncLatency > slowFactor*other.syncLatency
+	if s.hasSlowerLinksThan(other) || other.hasSlowerLinksThan(s) {
+		return s.roundTrip > other.roundTrip
+	}
+	return s.hasSlowDisk() && s.syncLatency > slowFactor*other.syncLatency
+}
+
+func (s *storeHealth) hasSlowerLinksThan(other *storeHealth) bool {
+	return s.hasSlowLinks() && other.roundTrip > 0 && s.roundTrip > slowFactor*other.roundTrip
 }
 
 func (h *Host) isStalled(health *storeHealth) bool {
@@ -42,27 +78,39 @@ func (h *Host) measureHealth() {
 	if !h.isStalled(health) {
 		health.syncLatency = latency.Median
 	}
+	for _, storeID := range h.listFellowVoters() {
+		if report := h.getHealth(storeID); report != nil && report.linkRoundTrip > 0 {
+			health.roundTrip = min(cmp.Or(health.roundTrip, report.linkRoundTrip), report.linkRoundTrip)
+		}
+	}
 	if previous := h.health.Swap(health); h.isStalled(previous) != h.isStalled(health) {
 		h.logger.Warn("raft log disk state changed", "stalled", h.isStalled(health), "sync_latency", health.syncLatency)
 	}
 }
 
-// broadcastHealth reports to every store that votes in one of this store's groups.
+// listFellowVoters returns the other stores that vote in one of this store's groups.
+func (h *Host) listFellowVoters() []uint64 {
+	var storeIDs []uint64
+	for _, r := range h.getReplicaMap() {
+		if view := r.view.Load(); view != nil {
+			storeIDs = append(storeIDs, view.voters...)
+		}
+	}
+	slices.Sort(storeIDs)
+	return slices.DeleteFunc(slices.Compact(storeIDs), func(storeID uint64) bool { return storeID == h.options.StoreID })
+}
+
 func (h *Host) broadcastHealth() {
 	health := h.health.Load()
-	report := &nodepb.StoreHealth{SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging}
-	isReported := map[uint64]bool{h.options.StoreID: true}
-	for _, r := range h.getReplicaMap() {
-		view := r.view.Load()
-		if view == nil {
-			continue
+	for _, storeID := range h.listFellowVoters() {
+		report := &nodepb.StoreHealth{
+			SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging,
+			RoundTrip: int64(health.roundTrip), SendTime: int64(time.Since(clockOrigin)),
 		}
-		for _, storeID := range view.voters {
-			if !isReported[storeID] {
-				isReported[storeID] = true
-				h.getPeer(storeID).controlLink.enqueue(outgoing{health: report})
-			}
+		if received := h.getHealth(storeID); received != nil {
+			report.EchoTime = int64(received.sendTime + time.Since(received.receiveTime))
 		}
+		h.getPeer(storeID).controlLink.enqueue(outgoing{health: report})
 	}
 }
 
@@ -83,7 +131,7 @@ func (h *Host) isLagging(storeID uint64) bool {
 	return health != nil && health.isLagging
 }
 
-// isBetterLeader reports whether the store can lead and has a much faster disk than this one.
+// isBetterLeader reports whether the store can lead and has a much faster disk or links than this one.
 func (h *Host) isBetterLeader(storeID uint64) bool {
 	health := h.getHealth(storeID)
 	return health != nil && health.canLead && h.health.Load().isSlowerThan(health)

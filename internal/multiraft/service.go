@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
@@ -93,9 +92,7 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 		b.host.confirmer.receiveResponse(b.header.FromStoreId, response)
 	}
 	if health := batch.Health; health != nil {
-		b.peer.health.Store(&storeHealth{
-			syncLatency: time.Duration(max(health.SyncLatency, 0)), canLead: health.CanLead, isLagging: health.Lagging, receiveTime: time.Now(),
-		})
+		b.peer.health.Store(decodeHealth(health))
 	}
 	defer b.flushReplicas()
 	for _, encoded := range batch.Messages {

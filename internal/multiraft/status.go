@@ -61,8 +61,8 @@ type HostStatus struct {
 	QueuedBytes int64
 	SyncLatency time.Duration
 	DiskStalled bool
-	// DiskSlow means that another voter has a much faster disk.
-	DiskSlow bool
+	// Slow means that another voter has a much faster disk or much faster links.
+	Slow bool
 }
 
 // Status returns the state of the shared log.
@@ -71,7 +71,7 @@ func (h *Host) Status() HostStatus {
 	status := HostStatus{LogBytes: h.log.DiskBytes(), QueuedBytes: h.log.QueuedBytes(), SyncLatency: health.syncLatency, DiskStalled: h.isStalled(health)}
 	for _, r := range h.getReplicaMap() {
 		if view := r.view.Load(); view != nil && slices.ContainsFunc(view.voters, h.isBetterLeader) {
-			status.DiskSlow = true
+			status.Slow = true
 		}
 	}
 	return status

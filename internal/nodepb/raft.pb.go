@@ -547,7 +547,13 @@ type StoreHealth struct {
 	SyncLatency int64 `protobuf:"varint,1,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
 	CanLead     bool  `protobuf:"varint,2,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// The store's state machines have recently been behind their logs.
-	Lagging       bool `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging bool `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// Nanoseconds that a round trip to the sender's nearest peer currently takes.
+	RoundTrip int64 `protobuf:"varint,4,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// The sender's monotonic clock, in nanoseconds.
+	SendTime int64 `protobuf:"varint,5,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The receiver's last send_time plus the time that the sender has held it, or zero.
+	EchoTime      int64 `protobuf:"varint,6,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +607,27 @@ func (x *StoreHealth) GetLagging() bool {
 		return x.Lagging
 	}
 	return false
+}
+
+func (x *StoreHealth) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *StoreHealth) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *StoreHealth) GetEchoTime() int64 {
+	if x != nil {
+		return x.EchoTime
+	}
+	return 0
 }
 
 type RaftSnapshotChunk struct {
@@ -1158,11 +1185,15 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\x04R\x05terms\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"e\n" +
+	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xbe\x01\n" +
 	"\vStoreHealth\x12!\n" +
 	"\fsync_latency\x18\x01 \x01(\x03R\vsyncLatency\x12\x19\n" +
 	"\bcan_lead\x18\x02 \x01(\bR\acanLead\x12\x18\n" +
-	"\alagging\x18\x03 \x01(\bR\alagging\"\xc3\x01\n" +
+	"\alagging\x18\x03 \x01(\bR\alagging\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x04 \x01(\x03R\troundTrip\x12\x1b\n" +
+	"\tsend_time\x18\x05 \x01(\x03R\bsendTime\x12\x1b\n" +
+	"\techo_time\x18\x06 \x01(\x03R\bechoTime\"\xc3\x01\n" +
 	"\x11RaftSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

@@ -66,7 +66,7 @@ func canTakeOver(follower multiraft.FollowerStatus) bool {
 
 func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 	options := &m.options
-	if options.Host.Status().DiskSlow {
+	if options.Host.Status().Slow {
 		m.lagDetector.laggingUntil = options.Clock.Monotonic() + recoveryDuration
 	}
 	isLagging, isLeaderBlocked := m.lagDetector.observe(m.listReplicas(), options.DescribeShards(), options.Clock.Monotonic())
