@@ -21,10 +21,12 @@ test-race:
 simulate:
 	TESSALY_SEED=$(SEED) $(GO) test -count=1 ./internal/freshness/...
 
-# Runs the packages that have tests with the build tag `integration`. These need other programs.
+# Runs the tests with the build tag `integration`, which need other programs.
+INTEGRATION_FILES = $(shell grep -rl --include='*_test.go' '^//go:build.*integration' .)
 integration:
-	@packages=$$(grep -rl --include='*_test.go' '^//go:build.*integration' . | sed 's|/[^/]*$$||' | sort -u); \
-	if [ -n "$$packages" ]; then set -x; $(GO) test -tags integration -timeout 30m $$packages; fi
+	$(GO) test -tags integration -timeout 30m \
+		-run "^($$(sed -n 's/^func \(Test[A-Za-z0-9_]*\)(t .*/\1/p' $(INTEGRATION_FILES) | paste -sd '|' -))$$" \
+		$(sort $(dir $(INTEGRATION_FILES)))
 
 lint:
 	$(GO) vet -tags integration ./...
