@@ -14,8 +14,10 @@ build:
 test:
 	$(GO) test -timeout 1h ./...
 
+# The race detector multiplies CPU time, so few packages run at once: in-process clusters that are starved for a
+# second lose their leaders. The freshness simulation has one goroutine, so a few seeds are enough here.
 test-race:
-	$(GO) test -race -timeout 1h ./...
+	TESSALY_SEED_COUNT=10 $(GO) test -race -timeout 1h -p 4 ./tests ./...
 
 # Runs the freshness simulation. `make simulate SEED=n` replays one seed.
 simulate:

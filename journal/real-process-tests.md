@@ -37,3 +37,9 @@ leader sends that follower only probes.
 
 The first demo run stopped after healing, which looked like a gateway that never recovers. It had recovered: a client
 with one endpoint returns a refusal instead of retrying it, and the demo asked in the first milliseconds.
+
+## Starvation under the race detector
+
+One run of `make test-race` shared the machine with five fault runs, at a load average above 100. Four in-process tests failed: three store tests whose pinned leader lost
+its term, and the replication of the largest proposal, which timed out. All four have a 1 s election timeout, and the likely cause is that the process
+stalled for longer. The tests are unchanged. The race run now starts four packages at a time instead of one per core.
