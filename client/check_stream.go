@@ -1,6 +1,7 @@
 package client
 
 import (
+	"github.com/tessaly/registry/internal/clock"
 	"context"
 	"errors"
 	"io"
@@ -95,7 +96,7 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	if isFull {
 		s.closeOpenBatch()
 	}
-	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= batchSpacing {
+	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= time.Duration(clock.Batch)*time.Microsecond {
 		s.markBatchesDue(now)
 	} else if batch.id >= s.dueEndID && !s.isHoldTimerRunning {
 		s.isHoldTimerRunning = true

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"github.com/tessaly/registry/internal/clock"
 	"context"
 	"errors"
 	"io"
@@ -202,6 +203,7 @@ func (l *link) runStream() error {
 	if err != nil {
 		return err
 	}
+	var pacer clock.Pacer
 	header := l.host.newHeader(l.storeID)
 	latestAppends := map[uint32]*nodepb.RaftMessage{}
 	for items := l.swapQueue(nil); ; items = l.swapQueue(items) {
@@ -216,6 +218,9 @@ func (l *link) runStream() error {
 		clear(items) // Releases the entries while the link is idle.
 		if !l.waitForItems() {
 			return nil
+		}
+		if l.lane == transport.LaneAppend {
+			pacer.Wait(clock.Link)
 		}
 	}
 }

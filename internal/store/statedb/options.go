@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"github.com/tessaly/registry/internal/clock"
 	"context"
 	"fmt"
 	"log/slog"
@@ -34,6 +35,8 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange: func() (lower, upper int) {
+			if clock.Compactions > 0 {
+ return 1, clock.Compactions }
 			return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
 		},
 	}
