@@ -1,7 +1,6 @@
 package client
 
 import (
-	"github.com/tessaly/registry/internal/clock"
 	"context"
 	"errors"
 	"io"
@@ -96,7 +95,7 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	if isFull {
 		s.closeOpenBatch()
 	}
-	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= time.Duration(clock.Batch)*time.Microsecond {
+	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= batchSpacing {
 		s.markBatchesDue(now)
 	} else if batch.id >= s.dueEndID && !s.isHoldTimerRunning {
 		s.isHoldTimerRunning = true

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"github.com/tessaly/registry/internal/clock"
 	"context"
 	"errors"
 	"io"
@@ -203,7 +202,6 @@ func (l *link) runStream() error {
 	if err != nil {
 		return err
 	}
-	var pacer clock.Pacer
 	header := l.host.newHeader(l.storeID)
 	latestAppends := map[uint32]*nodepb.RaftMessage{}
 	for items := l.swapQueue(nil); ; items = l.swapQueue(items) {
@@ -218,9 +216,6 @@ func (l *link) runStream() error {
 		clear(items) // Releases the entries while the link is idle.
 		if !l.waitForItems() {
 			return nil
-		}
-		if l.lane == transport.LaneAppend {
-			pacer.Wait(clock.Link)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"github.com/tessaly/registry/internal/clock"
 	"fmt"
 	"slices"
 	"time"
@@ -29,10 +28,8 @@ func (w *writer) run() {
 	l := w.log
 	defer close(l.stopped)
 	var batch []*request
-	var pacer clock.Pacer
 	for {
 		var queueErr error
-		pacer.Wait(clock.Log)
 		batch, queueErr = l.queue.takeBatch(batch[:0])
 		err := queueErr
 		if err == nil {

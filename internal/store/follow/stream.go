@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"github.com/tessaly/registry/internal/clock"
 	"errors"
 	"io"
 	"maps"
@@ -90,11 +89,9 @@ func (s *stream) queueGrants(grants []*nodepb.Grant) {
 }
 
 func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error) error {
-	var pacer clock.Pacer
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	for isHeartbeatDue, isSilent := true, true; ; {
-		pacer.Wait(clock.Follow)
 		response := s.buildResponse()
 		if isHeartbeatDue || len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants()) > 0 {
 			response.WallTime = s.hub.options.Clock.UnixNano()

@@ -1,7 +1,6 @@
 package statedb
 
 import (
-	"github.com/tessaly/registry/internal/clock"
 	"context"
 	"fmt"
 	"log/slog"
@@ -35,8 +34,6 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange: func() (lower, upper int) {
-			if clock.Compactions > 0 {
- return 1, clock.Compactions }
 			return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
 		},
 	}
