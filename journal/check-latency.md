@@ -43,6 +43,7 @@ These changed the figures without making the product faster.
 ## What did not help
 
 One run each, on six cores per server, where the unchanged code gave a check p99 of 3.5 to 7.5 ms.
+The commit "Try pacing Raft appends, validity updates and fsyncs" has the code of the first four.
 
 | Attempt | Check p99 | Servers' cores |
 |---|---|---|

@@ -53,6 +53,20 @@ plain Porcupine on 5,000 random histories. A search that times out is a failure.
 Both were fixed in the servers, and the checkers stayed as they were. Seeds 1 and 101 then passed, and so did a new seed with
 every fault.
 
+Seed 7003 with two nodes per zone later found [leaders that stayed behind slow links](fault-findings.md#a-leader-behind-slow-links).
+
+## Long runs
+
+Each passed all 15 checkers. Up to five ran at once on one 32-core machine. [Separate machines](separate-machines.md) has the runs with power loss.
+
+| Commit | Seed and options | Duration | Operations | Faults | Restores |
+|---|---|---|---|---|---|
+| `4f0933a` | 7001 | 10.5 min | 836,283 | 194 | 150 |
+| `4f0933a` | 7002, `--faults all` | 10.5 min | 858,555 | 199 | 142 |
+| `49ff873` | 7003, `--nodes-per-zone 2` | 10.25 min | 1,766,835 | 205 | 156 |
+| `49ff873` | 7004, `--faults all` | 10.25 min | 892,990 | 138 | 122 |
+| `49ff873` | 7005 | 10.25 min | 916,297 | 154 | 125 |
+
 ## Cost
 
 On two cores of a busy machine the short fault suite takes 85 s. With the race detector on those cores, one run alone took
