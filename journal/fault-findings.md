@@ -87,3 +87,12 @@ confirmation was abandoned after one election timeout, 200 ms, and the round tri
 **Fix.** A confirmation round now lasts ten election timeouts, since a late answer is as valid as a prompt one. That alone fails from about 210 ms each
 way, where a grant takes longer than a gateway waits. So health reports now measure the round trip to the nearest peer, and a store whose round trip
 exceeds 100 ms and four times another voter's hands over, by the mechanism for slow disks. The comparison is relative so that some store can always lead.
+
+## A fork alarm that returned after a new epoch
+
+**Symptom.** `TestForkInsideAGapRaisesAnAlarmUntilAnOperatorOpensAnEpoch` failed once in CI, and in 4 of 16 repeated runs of three.
+
+**Cause.** Permanent gaps are retried. A store still contradicted the old gap after the operator had opened an epoch, so the retry signed the fork
+again. The test passed whenever it read the status between the two.
+
+**Fix.** A gap before the newest epoch is no longer marked.

@@ -62,8 +62,8 @@ Each passed all 15 checkers. Up to five ran at once on one 32-core machine. [Sep
 | Commit | Seed and options | Duration | Operations | Faults | Restores |
 |---|---|---|---|---|---|
 | `4f0933a` | 7001 | 10.5 min | 836,283 | 194 | 150 |
-| `4f0933a` | 7002, `--faults all` | 10.5 min | 858,555 | 199 | 142 |
-| `49ff873` | 7003, `--nodes-per-zone 2` | 10.25 min | 1,766,835 | 205 | 156 |
+| `4f0933a` | 7002, `--faults all` | 10.5 min | 858,555 | 200 | 142 |
+| `49ff873` | 7003, `--nodes-per-zone 2` | 10.25 min | 1,766,835 | 207 | 156 |
 | `49ff873` | 7004, `--faults all` | 10.25 min | 892,990 | 138 | 122 |
 | `49ff873` | 7005 | 10.25 min | 916,297 | 154 | 125 |
 

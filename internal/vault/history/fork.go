@@ -24,14 +24,22 @@ func (s *Shard) SetHeadForked(ctx context.Context, isForked bool) error {
 // MarkGapForked signs that a store's entries do not connect the ends of gap, so the history after it may not
 // descend from the history before it. The mark lasts until the gap is filled or expires, or an epoch starts.
 func (s *Shard) MarkGapForked(ctx context.Context, gap Gap) error {
-	if hasForkedGap(s.GetState()) {
+	if state := s.GetState(); hasForkedGap(state) || precedesEpoch(state, gap) {
 		return nil
 	}
 	s.logger.Error("a store contradicts a gap", "first_sequence", gap.After.GetSequence()+1, "last_sequence", gap.Last.GetSequence())
 	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
-		state.ForkedGapSequence = gap.After.GetSequence() + 1
+		if !precedesEpoch(state, gap) {
+			state.ForkedGapSequence = gap.After.GetSequence() + 1
+		}
 		return nil
 	})
+}
+
+// precedesEpoch reports whether an operator has opened an epoch after gap. The stores' history need not
+// connect the ends of such a gap.
+func precedesEpoch(state *vaultpb.ShardState, gap Gap) bool {
+	return slices.ContainsFunc(state.GetEpochs(), func(epoch *vaultpb.Epoch) bool { return epoch.GetSequence() > gap.After.GetSequence() })
 }
 
 // CheckFork returns ErrFork while the state has a mark of SetHeadForked or MarkGapForked.
