@@ -1,0 +1,44 @@
+# Baselines
+
+Two tagged commits are the references for later changes. [Performance](../docs/performance.md) has the comparisons.
+
+| Tag | Commit | Reference for |
+|---|---|---|
+| `baseline` | `4f47467aa966447930d25ade77e4b2edd322acf0` | Checks and writes |
+| `baseline-vault` | `e4aa2811c9711c4c27549e8031c0aa1a29e87b19` | Restores |
+
+`baseline` is not a naive implementation: it already had the lease path and the pointer-free index, so a ratio to it shows
+the gain of neither. Its local cluster had a less precise [delay proxy](link-proxy.md) and no core sets. Part of the difference
+to later commits is therefore the harness, not the product; [check latency](check-latency.md) lists the two kinds of change.
+
+All processes ran on one AMD EPYC virtual machine with 32 vCPUs, built with `go build -o bin/tessaly ./cmd/tessaly`.
+Latencies are in milliseconds. CPU wait is the time that the vCPUs waited for the shared host, during the run and any others
+in its group. No answer was wrong, no request failed, and no restore had a mismatch.
+
+## `baseline`
+
+```sh
+tessaly bench check --no-vault --tokens 1500000 --duration 10s   # runs 1 to 3
+tessaly bench check --no-vault                                   # 30 million tokens, 60 s
+```
+
+| Run | Check p50 | p99 | p99.9 | Revocation p50 | p99 | CPU per check | CPU per write | Index per token | CPU wait |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 1.50 | 9.79 | 19.2 | 32.6 | 52.2 | 33.9 µs | 1,435 µs | 55.1 B | 17 s |
+| 2 | 0.90 | 6.75 | 12.9 | 26.9 | 39.7 | 22.0 µs | 1,846 µs | 55.1 B | 0.3 s |
+| 3 | 0.93 | 6.24 | 10.0 | 27.0 | 38.9 | 24.7 µs | 1,769 µs | 55.1 B | 2 s |
+| Full size | 1.33 | 27.3 | 46.8 | 30.8 | 62.5 | 23.6 µs | 2,063 µs | 52.7 B | 2 s |
+
+## `baseline-vault`
+
+```sh
+tessaly bench restore --tokens 1000000   # 300,000 deleted accounts
+```
+
+| Run | Restore | Of which planning | Deletes per second | Check p99 during the restore | Vault lag p99 | CPU wait |
+|---|---|---|---|---|---|---|
+| 1 | 8.84 s | 4.08 s | 49,119 | 178 | 0.74 s | 716 s |
+| 2 | 6.20 s | 2.95 s | 49,742 | 123 | 0.66 s | 106 s |
+| 3 | 4.59 s | 2.03 s | 49,738 | 64 | 0.61 s | 1 s |
+
+The restore time rises with the host's noise by more than it differs from the later commit's.
