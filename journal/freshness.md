@@ -21,6 +21,24 @@ pending change, which proves that the old value is still current, and the check 
 path and record reads became one rule (`Holder.tryRead`). What still blocks is a key in a new leader's inherited log, since the grant must
 cover that.
 
+## Lease path against barrier path
+
+Both ran on the same traffic: 180,000 checks/s and 6,000 writes/s over 600,000 tokens, one run each, in milliseconds. The fault runs cover the
+surviving gateways, where no request failed, and had a noisy host.
+
+| Condition | Lease: check p50 / p99 / p99.9 | Barrier | Lease: longest write | Barrier |
+|---|---|---|---|---|
+| Healthy | 0.52 / 2.7 / 5.7 | 5.9 / 14.3 / 22.4 | p99 of revocations 14.9 | 20.7 |
+| A gateway is killed | p99 21 / p99.9 31 | 37 / 49 | 1,008 | 88 |
+| A zone is killed | p99 23 / p99.9 32 | 46 / 291 | 1,360 | 381 |
+
+Leases make a check eleven times as fast, use a third of the CPU per check, and carry checks through an election. They cost writes a second
+whenever a holder dies, and an assumption about clocks. Checks outnumber writes thirty to one, so leases are the default. Revocations are slower on
+the barrier path only because their admin token needs a barrier too.
+
+With a zone isolated instead of killed, p99.9 on the lease path was 942 ms. The cause was not isolated. The likely one is a popular account in a
+new leader's inherited log, which option 3 above still blocks on.
+
 ## Rejections and record reads
 
 A rejection needs a quorum round after its arrival and the release of what it read. Proposing an entry, if need be an empty one, and answering
