@@ -96,3 +96,14 @@ exceeds 100 ms and four times another voter's hands over, by the mechanism for s
 again. The test passed whenever it read the status between the two.
 
 **Fix.** A gap before the newest epoch is no longer marked.
+
+## A reboot right after a lost disk was replaced
+
+**Symptom.** In one run of the seeded fault suite (seed 3), a shard stayed without a leader. All three replicas waited for a store that no longer existed to confirm
+their disks. No answer was wrong.
+
+**Cause.** The replicas learned the voters to ask from their state machines. The state database has no write-ahead log, so a kill took it back to before the
+replacement, when the lost store was still a voter. The change was in the Raft log, but nothing durable said that it had committed.
+
+**Fix.** A replica writes each applied voter set to its record in the Raft log, and reports the newer of the two. `TestClusterRebootsRightAfterADiskWasReplaced`
+hangs without it.

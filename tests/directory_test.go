@@ -130,3 +130,25 @@ func TestCorruptDirectoryNamesTheRemedy(t *testing.T) {
 		})
 	}
 }
+
+// TestClusterRebootsRightAfterADiskWasReplaced kills the stores before their state databases are flushed, so
+// they restart with a configuration that still has the lost store as a voter.
+func TestClusterRebootsRightAfterADiskWasReplaced(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	monitor, token := c.startMonitor(ledgerAccount)
+	require.NoError(t, c.KillNodes("a1"))
+	require.NoError(t, c.WipeData("a1"))
+	c.startNodes("a1")
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	c.waitUntilHealthy()
+	monitor.revokeToken(token, "b1")
+
+	names := []string{"a1", "b1", "c1"}
+	require.NoError(t, c.KillNodes(names...))
+	for _, name := range names {
+		require.NoError(t, c.ClearRuntimeDirectory(name))
+	}
+	c.startNodes(names...)
+	c.waitUntilHealthy()
+	monitor.waitForAnswers(names...)
+}

@@ -124,6 +124,7 @@ func (r *Replica) applyConfigurationChanges(stored []*raftpb.Entry) ([]Entry, Ap
 		}
 		r.configuration = convertConfState(r.node.ApplyConfChange(change))
 		applied.Configuration, entries[i].Configuration = r.configuration, new(r.configuration)
+		r.recordVoters(entry.GetIndex())
 		r.election.observeConfiguration(r.configuration)
 		r.publishView()
 		r.flush()

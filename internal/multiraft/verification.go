@@ -72,6 +72,26 @@ func (r *Replica) storeVerification(hardState *raftlog.HardState, floor raftlog.
 	}
 }
 
+// recordVoters stores the configuration that was applied at index. A restart can take the state machine back
+// to an earlier one, and an inquiry would then wait forever for a voter that has been replaced. It requires r.mutex.
+func (r *Replica) recordVoters(index uint64) {
+	if index <= r.record.AppliedVoters.GetIndex() {
+		return
+	}
+	r.record.AppliedVoters = &nodepb.VoterSet{Index: index, StoreIds: r.configuration.listVoters(), Joint: r.configuration.IsJoint()}
+	metadata, err := r.record.MarshalVT()
+	if err == nil {
+		err = r.log.Enqueue(raftlog.Write{Metadata: metadata}, func(err error) {
+			if err != nil {
+				r.host.fail(err)
+			}
+		})
+	}
+	if err != nil {
+		r.host.fail(err)
+	}
+}
+
 // question asks a peer about one replica in one round of its inquiry.
 type question struct {
 	replica *Replica
@@ -232,8 +252,10 @@ func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaRepor
 		Applied: &nodepb.VoterSet{Index: applied.Index, StoreIds: applied.Configuration.listVoters(), Joint: applied.Configuration.IsJoint()},
 	}
 	final := record.FinalReport
-	if final.GetApplied().GetIndex() > applied.Index {
-		report.Applied = final.Applied
+	for _, recorded := range []*nodepb.VoterSet{final.GetApplied(), record.AppliedVoters} {
+		if recorded.GetIndex() > report.Applied.Index {
+			report.Applied = recorded
+		}
 	}
 	if log.LastPosition().IsOlderThan(getReportedPosition(final)) {
 		report.Pending = slices.Concat(report.Pending, final.Pending)

@@ -1061,7 +1061,9 @@ type ReplicaRecord struct {
 	FloorTerm  uint64 `protobuf:"varint,5,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex uint64 `protobuf:"varint,6,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	// What the store's previous replica of the group reported when it was removed.
-	FinalReport   *ReplicaReport `protobuf:"bytes,7,opt,name=final_report,json=finalReport,proto3" json:"final_report,omitempty"`
+	FinalReport *ReplicaReport `protobuf:"bytes,7,opt,name=final_report,json=finalReport,proto3" json:"final_report,omitempty"`
+	// The voters after the newest applied configuration change.
+	AppliedVoters *VoterSet `protobuf:"bytes,8,opt,name=applied_voters,json=appliedVoters,proto3" json:"applied_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1147,13 @@ func (x *ReplicaRecord) GetFinalReport() *ReplicaReport {
 	return nil
 }
 
+func (x *ReplicaRecord) GetAppliedVoters() *VoterSet {
+	if x != nil {
+		return x.AppliedVoters
+	}
+	return nil
+}
+
 var File_internal_nodepb_raft_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_raft_proto_rawDesc = "" +
@@ -1223,7 +1232,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
-	"\x05joint\x18\x03 \x01(\bR\x05joint\"\xcc\x02\n" +
+	"\x05joint\x18\x03 \x01(\bR\x05joint\"\x8e\x03\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +
@@ -1233,7 +1242,8 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"floor_term\x18\x05 \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18\x06 \x01(\x04R\n" +
 	"floorIndex\x12A\n" +
-	"\ffinal_report\x18\a \x01(\v2\x1e.tessaly.node.v1.ReplicaReportR\vfinalReport*\x92\x01\n" +
+	"\ffinal_report\x18\a \x01(\v2\x1e.tessaly.node.v1.ReplicaReportR\vfinalReport\x12@\n" +
+	"\x0eapplied_voters\x18\b \x01(\v2\x19.tessaly.node.v1.VoterSetR\rappliedVoters*\x92\x01\n" +
 	"\x10ReplicaLifecycle\x12!\n" +
 	"\x1dREPLICA_LIFECYCLE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_LIFECYCLE_ACTIVE\x10\x01\x12\x1e\n" +
@@ -1291,17 +1301,18 @@ var file_internal_nodepb_raft_proto_depIdxs = []int32{
 	14, // 11: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
 	0,  // 12: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
 	13, // 13: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
-	3,  // 14: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
-	9,  // 15: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
-	11, // 16: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
-	2,  // 17: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
-	2,  // 18: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
-	12, // 19: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 14: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
+	3,  // 15: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
+	9,  // 16: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
+	11, // 17: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
+	2,  // 18: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
+	2,  // 19: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
+	12, // 20: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_raft_proto_init() }
