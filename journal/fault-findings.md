@@ -107,3 +107,8 @@ replacement, when the lost store was still a voter. The change was in the Raft l
 
 **Fix.** A replica writes each applied voter set to its record in the Raft log, and reports the newer of the two. `TestClusterRebootsRightAfterADiskWasReplaced`
 hangs without it.
+
+## A removal refused right after its drain
+
+`cluster remove-node` was once refused directly after `drain-node` had finished. The drain waits on a fresh status, but the removal is decided on the controller's
+periodic view, which can be older. For a draining node that refusal is now retryable, and the command waits.

@@ -104,6 +104,10 @@ func requireNoReplicas(view *clusterView, node *nodepb.Node) error {
 	for group, placed := range view.groups {
 		led := view.leaders[uint32(group)]
 		if slices.Contains(placed.StoreIds, node.StoreId) || slices.Contains(led.GetMemberIds(), node.StoreId) {
+			if node.Draining {
+				// The view can be older than the status that ended the caller's wait, so the caller retries.
+				return apierror.New(reasonUnavailable, "node %q is draining, and still has a replica of group=%d", node.Name, group)
+			}
 			return apierror.New(reasonPrecondition, "node %q still has a replica of group=%d: run 'tessaly cluster drain-node %s' first", node.Name, group, node.Name)
 		}
 		if led == nil {
