@@ -43,3 +43,7 @@ with one endpoint returns a refusal instead of retrying it, and the demo asked i
 One run of `make test-race` shared the machine with five fault runs, at a load average above 100. Four in-process tests failed: three store tests whose pinned leader lost
 its term, and the replication of the largest proposal, which timed out. All four have a 1 s election timeout, and the likely cause is that the process
 stalled for longer. The tests are unchanged. The race run now starts four packages at a time instead of one per core.
+
+A later race run failed three tests of the Raft host with "no leader". They injected a fault as soon as the group had a leader, which two voters can elect while the third
+still waits for both to confirm its disk; losing one of the two then correctly leaves no quorum. Their set-up now waits until every voter is verified. Three of six runs hung
+before and none of six after. No assertion or timeout changed, but nobody else has reviewed the change.

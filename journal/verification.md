@@ -66,6 +66,7 @@ Each passed all 15 checkers. Up to five ran at once on one 32-core machine. [Sep
 | `49ff873` | 7003, `--nodes-per-zone 2` | 10.25 min | 1,766,835 | 207 | 156 |
 | `49ff873` | 7004, `--faults all` | 10.25 min | 892,990 | 138 | 122 |
 | `49ff873` | 7005 | 10.25 min | 916,297 | 154 | 125 |
+| `5d587fc` | 7006, `--faults all` | 6 min | 523,041 | 84 | 77 |
 
 ## Cost
 

@@ -97,6 +97,10 @@ func (c *testCluster) bootstrap(group uint32, voters ...uint64) {
 	for _, id := range voters {
 		require.NoError(c.t, c.stores[id].host.Bootstrap(group, voters))
 	}
+	// Two voters can elect a leader while the third still needs replies from both, so a fault must wait for it.
+	for _, id := range voters {
+		waitUntil(c.t, "the voter is verified", c.stores[id].host.Replica(group).IsVerified)
+	}
 }
 
 // mountedFS places the runtime directory on another file system than the data.
