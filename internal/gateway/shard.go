@@ -135,7 +135,11 @@ func decodeUpdate(message *nodepb.ShardUpdate) (freshness.Update[*index.Change],
 		Through:  message.GetThroughSequence(),
 		Released: message.GetReleasedSequence(),
 	}
-	for _, entry := range message.GetChanges() {
+	var entries nodepb.ValidityChanges
+	if err := entries.UnmarshalVTUnsafe(message.GetChanges()); err != nil {
+		return update, fmt.Errorf("decode validity changes: shard=%d after_sequence=%d: %w", message.GetShard(), update.After, err)
+	}
+	for _, entry := range entries.GetChanges() {
 		changes := make([]index.Change, len(entry.GetMutations()))
 		for position, mutation := range entry.GetMutations() {
 			if err := changes[position].DecodeMutation(mutation); err != nil {

@@ -1249,9 +1249,9 @@ type ShardUpdate struct {
 	ThroughSequence uint64                 `protobuf:"varint,3,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
 	// The commit time of through_sequence, if the interval is not empty.
 	CommitTime int64 `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	// Only entries that have validity changes are listed.
-	Changes          []*ValidityChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
-	ReleasedSequence uint64            `protobuf:"varint,6,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
+	// An encoded ValidityChanges, which the store encodes once for all gateways.
+	Changes          []byte `protobuf:"bytes,5,opt,name=changes,proto3" json:"changes,omitempty"`
+	ReleasedSequence uint64 `protobuf:"varint,6,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
 	// The store no longer has the entry that follows after_sequence. The subscription has ended, and
 	// the gateway must load a snapshot.
 	SnapshotRequired bool `protobuf:"varint,7,opt,name=snapshot_required,json=snapshotRequired,proto3" json:"snapshot_required,omitempty"`
@@ -1317,7 +1317,7 @@ func (x *ShardUpdate) GetCommitTime() int64 {
 	return 0
 }
 
-func (x *ShardUpdate) GetChanges() []*ValidityChange {
+func (x *ShardUpdate) GetChanges() []byte {
 	if x != nil {
 		return x.Changes
 	}
@@ -1338,6 +1338,51 @@ func (x *ShardUpdate) GetSnapshotRequired() bool {
 	return false
 }
 
+// ValidityChanges lists only the entries that have validity changes.
+type ValidityChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*ValidityChange      `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidityChanges) Reset() {
+	*x = ValidityChanges{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidityChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidityChanges) ProtoMessage() {}
+
+func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
+func (*ValidityChanges) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ValidityChanges) GetChanges() []*ValidityChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 type ValidityChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1348,7 +1393,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1405,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1418,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -1406,7 +1451,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1463,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1476,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -1568,16 +1613,18 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\"\xab\x02\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\"\x8a\x02\n" +
 	"\vShardUpdate\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12\x1f\n" +
 	"\vcommit_time\x18\x04 \x01(\x03R\n" +
-	"commitTime\x129\n" +
-	"\achanges\x18\x05 \x03(\v2\x1f.tessaly.node.v1.ValidityChangeR\achanges\x12+\n" +
+	"commitTime\x12\x18\n" +
+	"\achanges\x18\x05 \x01(\fR\achanges\x12+\n" +
 	"\x11released_sequence\x18\x06 \x01(\x04R\x10releasedSequence\x12+\n" +
-	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\"i\n" +
+	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\"L\n" +
+	"\x0fValidityChanges\x129\n" +
+	"\achanges\x18\x01 \x03(\v2\x1f.tessaly.node.v1.ValidityChangeR\achanges\"i\n" +
 	"\x0eValidityChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12;\n" +
 	"\tmutations\x18\x02 \x03(\v2\x1d.tessaly.logentry.v1.MutationR\tmutations\"\xc5\x01\n" +
@@ -1608,7 +1655,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
@@ -1629,40 +1676,41 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*FollowResponse)(nil),            // 16: tessaly.node.v1.FollowResponse
 	(*Leadership)(nil),                // 17: tessaly.node.v1.Leadership
 	(*ShardUpdate)(nil),               // 18: tessaly.node.v1.ShardUpdate
-	(*ValidityChange)(nil),            // 19: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 20: tessaly.node.v1.Grant
-	(*v1.Operation)(nil),              // 21: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 22: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 23: tessaly.v1.Error
-	(*v1.Account)(nil),                // 24: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 25: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 26: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 27: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 28: tessaly.logentry.v1.Mutation
+	(*ValidityChanges)(nil),           // 19: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),            // 20: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                     // 21: tessaly.node.v1.Grant
+	(*v1.Operation)(nil),              // 22: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 23: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 24: tessaly.v1.Error
+	(*v1.Account)(nil),                // 25: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 26: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 27: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 28: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 29: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	21, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
-	22, // 2: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	22, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	23, // 2: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	0,  // 3: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	4,  // 4: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	5,  // 5: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	23, // 6: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	24, // 7: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	25, // 8: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	24, // 6: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	25, // 7: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	26, // 8: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	0,  // 9: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	23, // 10: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	26, // 11: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	27, // 12: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	24, // 10: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	27, // 11: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	28, // 12: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
 	15, // 13: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
 	12, // 14: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
 	13, // 15: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
 	14, // 16: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
 	17, // 17: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
 	18, // 18: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	20, // 19: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	19, // 20: tessaly.node.v1.ShardUpdate.changes:type_name -> tessaly.node.v1.ValidityChange
-	28, // 21: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	21, // 19: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	20, // 20: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	29, // 21: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
 	1,  // 22: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
 	3,  // 23: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
 	7,  // 24: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
@@ -1697,7 +1745,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

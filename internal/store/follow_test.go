@@ -50,7 +50,9 @@ func (g *testGateway) receiveUntil(condition func() bool) {
 		for _, update := range response.GetUpdates() {
 			require.Equal(g.t, g.received, update.GetAfterSequence())
 			g.received, g.released, g.isSnapshotRequired = update.GetThroughSequence(), update.GetReleasedSequence(), update.GetSnapshotRequired()
-			g.changes = append(g.changes, update.GetChanges()...)
+			var entries nodepb.ValidityChanges
+			require.NoError(g.t, entries.UnmarshalVT(update.GetChanges()))
+			g.changes = append(g.changes, entries.GetChanges()...)
 		}
 		for _, grant := range response.GetGrants() {
 			g.grant = grant

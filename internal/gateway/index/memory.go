@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tessaly/registry/internal/memory"
 )
 
 // regionSize is how much address space a blockPool maps at a time. Only its used part is resident.
@@ -36,7 +38,7 @@ func (p *blockPool[Block]) allocate() *Block {
 		if err != nil {
 			panic(fmt.Sprintf("map index memory: size=%d: %v", regionSize, err))
 		}
-		adviseHugePages(region)
+		memory.AdviseHugePages(region)
 		p.unused = unsafe.Slice((*Block)(unsafe.Pointer(unsafe.SliceData(region))), regionSize/unsafe.Sizeof(*new(Block)))
 	}
 	block := &p.unused[0]

@@ -125,7 +125,9 @@ func TestSubscriptionAheadOfCommitsSkipsWhatItHas(t *testing.T) {
 		commitEntry(publisher, sequence, nil)
 		update := call.receiveUpdate(t)
 		require.Equal(t, []uint64{2, max(sequence, 2), sequence}, []uint64{update.GetAfterSequence(), update.GetThroughSequence(), update.GetReleasedSequence()})
-		require.Len(t, update.GetChanges(), int(sequence/3))
+		var entries nodepb.ValidityChanges
+		require.NoError(t, entries.UnmarshalVT(update.GetChanges()))
+		require.Len(t, entries.GetChanges(), int(sequence/3))
 	}
 }
 
@@ -146,4 +148,28 @@ func TestWaiterIsMatchedByHash(t *testing.T) {
 	publisher.Stop()
 	watch(4, "")
 	require.Equal(t, []error{refused, nil, ErrNotReleased, ErrNotReleased, ErrNotReleased}, results)
+}
+
+func TestUpdatesCarryEveryChangeOnceAcrossChunks(t *testing.T) {
+	const entryCount = 2000
+	hub := newHub()
+	publisher := startPublisher(t, hub, Term{})
+	for sequence := uint64(1); sequence <= entryCount; sequence++ {
+		commitEntry(publisher, sequence, make([]byte, sequence%700))
+	}
+	require.Greater(t, len(publisher.tail.chunks), 2)
+
+	received := uint64(7)
+	for call := subscribe(t, hub, &nodepb.Subscription{ReceivedSequence: received}); received < entryCount; {
+		update := call.receiveUpdate(t)
+		require.Equal(t, received, update.GetAfterSequence())
+		var entries nodepb.ValidityChanges
+		require.NoError(t, entries.UnmarshalVT(update.GetChanges()))
+		for _, change := range entries.GetChanges() {
+			received++
+			require.Equal(t, received, change.GetSequence())
+			require.Len(t, change.GetMutations()[0].GetValue(), int(received%700))
+		}
+		require.Equal(t, received, update.GetThroughSequence())
+	}
 }

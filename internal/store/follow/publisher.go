@@ -87,7 +87,6 @@ func (p *Publisher) failWaitersFrom(index int, cause error) {
 
 // Commit publishes the next committed entries of this term, which end at position.
 func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Position) {
-	records := buildRecords(entries)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isStopped {
@@ -95,9 +94,9 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 	}
 	now := p.hub.options.Clock.Monotonic()
 	p.committed = position.GetSequence()
-	p.tail.append(records)
 	p.leader.Commit(now, p.committed)
 	for _, entry := range entries {
+		p.tail.append(entry)
 		if isRosterEntry(entry) {
 			p.leader.CommitRoster()
 		}

@@ -133,9 +133,9 @@ func (s *stream) buildResponse() *nodepb.FollowResponse {
 	for _, subscriber := range dirty {
 		if remainingBytes <= 0 {
 			subscriber.notify()
-		} else if update, byteCount := subscriber.buildUpdate(remainingBytes); update != nil {
+		} else if update := subscriber.buildUpdate(remainingBytes); update != nil {
 			response.Updates = append(response.Updates, update)
-			remainingBytes -= byteCount
+			remainingBytes -= len(update.GetChanges())
 		}
 	}
 	return response

@@ -19,8 +19,8 @@ type subscription struct {
 	// The publisher's mutex guards the remaining fields.
 	sent         uint64
 	sentReleased uint64
-	// backlog holds records that were read from the log because the tail starts after them.
-	backlog      []record
+	// backlog holds entries that were read from the log because the tail starts after them.
+	backlog      *chunk
 	readLog      LogReader
 	isReadingLog bool
 	isLogMissing bool
@@ -48,54 +48,51 @@ func (s *subscription) notify() {
 	}
 }
 
-// buildUpdate returns the next update and the size of its changes, or nil if there is nothing to send.
-// The size exceeds maxBytes by less than one entry.
-func (s *subscription) buildUpdate(maxBytes int) (update *nodepb.ShardUpdate, byteCount int) {
+// buildUpdate returns the next update, or nil if there is nothing to send. Its changes exceed maxBytes by
+// less than one entry.
+func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 	publisher := s.publisher
 	publisher.mutex.Lock()
 	defer publisher.mutex.Unlock()
 	if _, isActive := publisher.subscriptions[s]; !isActive {
-		return nil, 0
+		return nil
 	}
-	update = &nodepb.ShardUpdate{Shard: publisher.term.Shard, AfterSequence: s.sent}
-	for _, next := range s.findUnsentRecords() {
-		if byteCount >= maxBytes {
-			break
-		}
-		s.sent, update.CommitTime = next.sequence, next.commitTime
-		if next.change != nil {
-			update.Changes = append(update.Changes, next.change)
-			byteCount += next.messageBytes
-		}
+	update := &nodepb.ShardUpdate{Shard: publisher.term.Shard, AfterSequence: s.sent, ThroughSequence: s.sent}
+	if unsent := s.findUnsentChunk(); unsent != nil {
+		unsent.fillUpdate(update, maxBytes)
 	}
-	update.ThroughSequence, update.ReleasedSequence = s.sent, min(publisher.released, s.sent)
+	s.sent = update.GetThroughSequence()
+	update.ReleasedSequence = min(publisher.released, s.sent)
 	switch {
 	case s.isLogMissing:
 		update.SnapshotRequired = true
 		delete(publisher.subscriptions, s)
 	case s.sent == update.GetAfterSequence() && update.GetReleasedSequence() == s.sentReleased:
-		return nil, 0
+		return nil
 	case s.sent < publisher.committed:
 		s.notify()
 	}
 	s.sentReleased = update.GetReleasedSequence()
-	return update, byteCount
+	return update
 }
 
-// findUnsentRecords returns the records after s.sent that are in memory. If they are only in the log, it
-// starts to read them in the background, so that the disk never delays the stream's other shards.
-func (s *subscription) findUnsentRecords() []record {
+// findUnsentChunk returns the chunk with the entry after s.sent, or nil. If that entry is only in the log, it
+// starts to read it in the background, so that the disk never delays the stream's other shards.
+func (s *subscription) findUnsentChunk() *chunk {
 	if s.isReadingLog || s.isLogMissing {
 		return nil
 	}
-	if records := findRecordsAfter(s.backlog, s.sent); records != nil {
-		return records
+	if s.backlog.contains(s.sent + 1) {
+		return s.backlog
 	}
 	s.backlog = nil
-	records := findRecordsAfter(s.publisher.tail.records, s.sent)
-	if records != nil || s.sent >= s.publisher.committed {
+	if s.sent >= s.publisher.committed {
 		s.readLog = nil
-		return records
+		return nil
+	}
+	if unsent := s.publisher.tail.findChunk(s.sent + 1); unsent != nil {
+		s.readLog = nil
+		return unsent
 	}
 	if s.readLog == nil {
 		s.readLog = s.publisher.term.NewLogReader(s.sent + 1)
@@ -110,9 +107,12 @@ func (s *subscription) loadBacklog(readLog LogReader) {
 	if err != nil {
 		s.publisher.hub.options.Logger.Info("gateway must load a snapshot", "shard", s.publisher.term.Shard, "error", err)
 	}
-	records := buildRecords(entries)
+	backlog := new(chunk)
+	for _, entry := range entries {
+		backlog.append(entry)
+	}
 	s.publisher.mutex.Lock()
 	defer s.publisher.mutex.Unlock()
-	s.backlog, s.isReadingLog, s.isLogMissing = records, false, err != nil
+	s.backlog, s.isReadingLog, s.isLogMissing = backlog, false, err != nil
 	s.notify()
 }

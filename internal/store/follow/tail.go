@@ -1,71 +1,106 @@
 package follow
 
 import (
+	"slices"
+	"sort"
+	"unsafe"
+
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/store/storepb"
 )
 
-// maxTailBytes bounds the memory that one shard's recent entries retain.
-const maxTailBytes = 32 << 20
+const (
+	// maxTailBytes bounds the memory of one shard's recent validity changes: about a minute of the standard load.
+	maxTailBytes = 4 << 20
+	// targetChunkBytes is the size at which the tail starts a new chunk.
+	targetChunkBytes = 64 << 10
+)
 
-// record is what the stream needs of one committed entry.
-type record struct {
-	sequence   uint64
-	commitTime int64
-	// change is nil if the entry has no validity changes. Streams share it, so it never changes.
-	change       *nodepb.ValidityChange
-	messageBytes int
-	// retainedBytes counts documents too, because the change aliases the encoded entry.
-	retainedBytes int
+// chunk holds the validity changes of consecutive committed entries, encoded once for all streams. Its
+// slices contain no pointers, so the garbage collector does not scan them.
+type chunk struct {
+	firstSequence uint64
+	records       []record
+	// changes is an encoded nodepb.ValidityChanges, as is any part of it between two records' ends. Bytes
+	// that were appended never change.
+	changes []byte
 }
 
-func buildRecord(entry *logentry.Entry) record {
-	result := record{sequence: entry.GetSequence(), commitTime: entry.GetCommitTime(), retainedBytes: storepb.EstimateMemoryBytes(entry)}
-	var mutations []*logentry.Mutation
+// record describes one entry of a chunk.
+type record struct {
+	commitTime int64
+	endOffset  int
+}
+
+// append adds the entry that follows the chunk's last one.
+func (c *chunk) append(entry *logentry.Entry) {
+	change := nodepb.ValidityChange{Sequence: entry.GetSequence(), Mutations: make([]*logentry.Mutation, 0, 8)}
 	for _, mutation := range entry.GetMutations() {
 		if mutation.AffectsValidity() {
-			mutations = append(mutations, mutation)
+			change.Mutations = append(change.Mutations, mutation)
 		}
 	}
-	if len(mutations) > 0 {
-		result.change = &nodepb.ValidityChange{Sequence: entry.GetSequence(), Mutations: mutations}
-		result.messageBytes = result.change.SizeVT()
+	if len(change.Mutations) > 0 {
+		message := nodepb.ValidityChanges{Changes: []*nodepb.ValidityChange{&change}}
+		size := message.SizeVT()
+		c.changes = slices.Grow(c.changes, size)[:len(c.changes)+size]
+		// A message without strings has no invalid value.
+		_, _ = message.MarshalToSizedBufferVT(c.changes)
 	}
-	return result
+	if len(c.records) == 0 {
+		c.firstSequence = entry.GetSequence()
+	}
+	c.records = append(c.records, record{commitTime: entry.GetCommitTime(), endOffset: len(c.changes)})
 }
 
-func buildRecords(entries []*logentry.Entry) []record {
-	records := make([]record, len(entries))
-	for index, entry := range entries {
-		records[index] = buildRecord(entry)
-	}
-	return records
+func (c *chunk) countBytes() int {
+	return len(c.changes) + len(c.records)*int(unsafe.Sizeof(record{}))
 }
 
-// tail holds the newest consecutive records, up to maxTailBytes but at least the last one.
+// contains reports whether the chunk, which may be nil, has the entry with this sequence.
+func (c *chunk) contains(sequence uint64) bool {
+	return c != nil && sequence >= c.firstSequence && sequence-c.firstSequence < uint64(len(c.records))
+}
+
+// fillUpdate sets the changes that follow update.AfterSequence, the first of which the chunk contains. They
+// exceed maxBytes by less than one entry.
+func (c *chunk) fillUpdate(update *nodepb.ShardUpdate, maxBytes int) {
+	firstIndex, startOffset := int(update.GetAfterSequence()+1-c.firstSequence), 0
+	if firstIndex > 0 {
+		startOffset = c.records[firstIndex-1].endOffset
+	}
+	unsent := c.records[firstIndex:]
+	lastIndex := sort.Search(len(unsent)-1, func(index int) bool { return unsent[index].endOffset-startOffset >= maxBytes })
+	update.ThroughSequence = update.GetAfterSequence() + 1 + uint64(lastIndex)
+	update.CommitTime, update.Changes = unsent[lastIndex].commitTime, c.changes[startOffset:unsent[lastIndex].endOffset]
+}
+
+// tail holds the newest consecutive entries, up to maxTailBytes but at least the last chunk.
 type tail struct {
-	records   []record
+	chunks    []*chunk
 	byteCount int
 }
 
-func (t *tail) append(records []record) {
-	for _, added := range records {
-		t.byteCount += added.retainedBytes
+func (t *tail) append(entry *logentry.Entry) {
+	if len(t.chunks) == 0 || t.chunks[len(t.chunks)-1].countBytes() >= targetChunkBytes {
+		t.chunks = append(t.chunks, new(chunk))
 	}
-	t.records = append(t.records, records...)
-	for t.byteCount > maxTailBytes && len(t.records) > 1 {
-		t.byteCount -= t.records[0].retainedBytes
-		t.records[0] = record{}
-		t.records = t.records[1:]
+	last := t.chunks[len(t.chunks)-1]
+	t.byteCount -= last.countBytes()
+	last.append(entry)
+	t.byteCount += last.countBytes()
+	for t.byteCount > maxTailBytes && len(t.chunks) > 1 {
+		t.byteCount -= t.chunks[0].countBytes()
+		t.chunks = slices.Delete(t.chunks, 0, 1)
 	}
 }
 
-// findRecordsAfter returns the consecutive records that follow sequence, or none if the record directly
-// after it is not among them.
-func findRecordsAfter(records []record, sequence uint64) []record {
-	if len(records) == 0 || sequence+1 < records[0].sequence || sequence >= records[len(records)-1].sequence {
-		return nil
+// findChunk returns the chunk that contains sequence, or nil.
+func (t *tail) findChunk(sequence uint64) *chunk {
+	for _, candidate := range slices.Backward(t.chunks) {
+		if candidate.contains(sequence) {
+			return candidate
+		}
 	}
-	return records[sequence+1-records[0].sequence:]
+	return nil
 }

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package index
-
-func adviseHugePages([]byte) {}

@@ -1,0 +1,8 @@
+// Package memory adapts a process's memory to low latency.
+package memory
+
+import "golang.org/x/sys/unix"
+
+// AdviseHugePages asks for huge pages on region, which starts at a page boundary. It ignores a kernel
+// without transparent huge pages, where accesses are only slower.
+func AdviseHugePages(region []byte) { _ = unix.Madvise(region, unix.MADV_HUGEPAGE) }
