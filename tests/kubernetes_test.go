@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 )
 
 const kubernetesAudience = "https://kubernetes.default.svc"
@@ -41,7 +42,8 @@ func (c *testCluster) listWebhookFlags() (flags []string) {
 // startAPIServer returns a user of a kube-apiserver. It borrows c1's certificate and key, for TLS and for
 // service accounts.
 func (c *testCluster) startAPIServer() protocolCaller {
-	etcdURL, peerURL, address := "http://"+findFreeAddress(c.t), "http://"+findFreeAddress(c.t), findFreeAddress(c.t)
+	etcdURL, peerURL := "http://"+loopbacktest.ReserveAddress(c.t), "http://"+loopbacktest.ReserveAddress(c.t)
+	address := loopbacktest.ReserveAddress(c.t)
 	c.startServer("etcd", "--data-dir", c.t.TempDir(), "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
 	host, port, err := net.SplitHostPort(address)

@@ -32,8 +32,10 @@ func TestSystemdUnits(t *testing.T) {
 	}
 }
 
-// requireDemoPasses runs the demo in an empty directory.
+// requireDemoPasses runs the demo in an empty directory. The test becomes parallel only here, so that its build has
+// ended before any cluster starts, and cannot starve one.
 func requireDemoPasses(t *testing.T, binary string) {
+	acquireClusterSlot(t)
 	command := exec.CommandContext(t.Context(), binary, "demo", "--json")
 	command.Dir = t.TempDir()
 	output, err := command.Output()
@@ -44,7 +46,6 @@ func requireDemoPasses(t *testing.T, binary string) {
 }
 
 func TestReleaseArchiveRunsTheDemo(t *testing.T) {
-	acquireClusterSlot(t)
 	directory, name := t.TempDir(), "tessaly-"+runtime.GOOS+"-"+runtime.GOARCH
 	runProgram(t, "..", "make", "release", "RELEASE_DIRECTORY="+directory, "RELEASE_PLATFORMS="+runtime.GOOS+"/"+runtime.GOARCH)
 	runProgram(t, directory, "shasum", "-a", "256", "--check", "SHA256SUMS")
@@ -62,7 +63,6 @@ func TestReleaseArchiveRunsTheDemo(t *testing.T) {
 
 // TestBuildFromCloneRunsTheDemo builds the last commit, not the working tree.
 func TestBuildFromCloneRunsTheDemo(t *testing.T) {
-	acquireClusterSlot(t)
 	repository, err := filepath.Abs("..")
 	require.NoError(t, err)
 	clone, binary := filepath.Join(t.TempDir(), "clone"), filepath.Join(t.TempDir(), "tessaly")

@@ -5,7 +5,6 @@ package tests
 import (
 	"context"
 	"errors"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,13 +52,6 @@ func (c *testCluster) startServer(name string, args ...string) {
 			t.Logf("%s ended with %v:\n%s", name, exitErr, output[max(0, len(output)-8<<10):])
 		}
 	})
-}
-
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
 }
 
 func writeFile(t *testing.T, directory, name, content string) string {

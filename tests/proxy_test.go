@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 )
 
 // listCredentialReplacements maps the paths in the shipped files to a new certificate that may check.
@@ -54,7 +55,7 @@ func (c *testCluster) waitForProxy(address string) protocolCaller {
 
 // startNginx runs the shipped file with the named gateways as its three servers.
 func (c *testCluster) startNginx(first, second, third string) protocolCaller {
-	directory, address := c.t.TempDir(), findFreeAddress(c.t)
+	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
 	shipped := writeFile(c.t, directory, "tessaly.conf", readDeployFile(c.t, "nginx/tessaly.conf", append(c.listCredentialReplacements(),
 		"127.0.0.1:8000", address, "127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", c.getNode(first).HTTPAddress,
 		"10.0.2.1:7401", c.getNode(second).HTTPAddress, "10.0.3.1:7401", c.getNode(third).HTTPAddress)...))
@@ -69,7 +70,7 @@ func (c *testCluster) startNginx(first, second, third string) protocolCaller {
 }
 
 func (c *testCluster) startTraefik(gateway string) protocolCaller {
-	directory, address := c.t.TempDir(), findFreeAddress(c.t)
+	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
 	dynamic := writeFile(c.t, directory, "tessaly.yaml", readDeployFile(c.t, "traefik/tessaly.yaml", append(c.listCredentialReplacements(),
 		"127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", c.getNode(gateway).HTTPAddress)...))
 	static := writeFile(c.t, directory, "traefik.yaml", readDeployFile(c.t, "traefik/traefik.yaml", "127.0.0.1:8000", address, "/etc/traefik/tessaly.yaml", dynamic))
@@ -160,7 +161,12 @@ func TestGrpcurl(t *testing.T) {
 	checkRequest := fmt.Sprintf(`{"token": %q}`, issued.Token)
 	envoyRequest := fmt.Sprintf(`{"attributes": {"request": {"http": {"headers": {"authorization": "Bearer %s"}}}}}`, issued.Token)
 
-	require.Contains(t, call("grpc.health.v1.Health/Check", "{}"), "SERVING")
+	c.waitUntil(func() error {
+		if output := call("grpc.health.v1.Health/Check", "{}"); !strings.Contains(output, `"SERVING"`) {
+			return fmt.Errorf("health check: %s, expected SERVING", output)
+		}
+		return nil
+	})
 	require.Contains(t, callUntilAnswered(check, checkRequest), "CHECK_RESULT_VALID")
 	require.Contains(t, callUntilAnswered("envoy.service.auth.v3.Authorization/Check", envoyRequest), "okResponse")
 	require.Contains(t, callUntilAnswered("tessaly.v1.RegistryService/RevokeToken", fmt.Sprintf(`{"token_id": %q}`, issued.TokenID)), "commitTime")

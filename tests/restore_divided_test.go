@@ -3,7 +3,6 @@ package tests
 import (
 	"context"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"testing"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault"
 )
@@ -39,7 +39,10 @@ func (c *restoreCluster) startDividedCopy() (profilePath string) {
 	directory := vault.Directory(c.Directory())
 	authority, err := pki.LoadAuthority(directory.CAFile(), directory.CAKeyFile())
 	require.NoError(c.t, err)
-	members := []vault.Member{{Name: "first", Zone: dividedCopyName, Address: c.findFreeAddress()}, {Name: "second", Zone: dividedCopyName, Address: c.findFreeAddress()}}
+	members := []vault.Member{
+		{Name: "first", Zone: dividedCopyName, Address: loopbacktest.ReserveAddress(c.t)},
+		{Name: "second", Zone: dividedCopyName, Address: loopbacktest.ReserveAddress(c.t)},
+	}
 	for _, member := range members {
 		nodeConfig, err := vault.LoadConfig(directory.NodeConfigFile("vault-a"))
 		require.NoError(c.t, err)
@@ -69,11 +72,4 @@ func (c *restoreCluster) runVaultNode(nodeConfig *vault.Config) {
 		cancel()
 		require.NoError(c.t, <-result)
 	})
-}
-
-func (c *restoreCluster) findFreeAddress() string {
-	listener, err := new(net.ListenConfig).Listen(c.ctx, "tcp", "127.0.0.1:0")
-	require.NoError(c.t, err)
-	require.NoError(c.t, listener.Close())
-	return listener.Addr().String()
 }

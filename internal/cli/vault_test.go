@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
 	"github.com/tessaly/registry/internal/vault"
@@ -33,14 +34,8 @@ type vaultFixture struct {
 }
 
 func newVaultFixture(t *testing.T) *vaultFixture {
-	listen := func() net.Listener {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		return listener
-	}
-	storeListener, grpcListener, httpListener := listen(), listen(), listen()
-	defer grpcListener.Close()
-	defer httpListener.Close()
+	storeListener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
 	live, err := pki.NewAuthority(historytest.ClusterID, pki.DomainLive)
 	require.NoError(t, err)
 	liveCAFile := filepath.Join(t.TempDir(), "ca.crt")
@@ -49,10 +44,10 @@ func newVaultFixture(t *testing.T) *vaultFixture {
 	f := &vaultFixture{T: t, directory: vault.Directory(t.TempDir()), certificates: &pkitest.Cluster{ID: historytest.ClusterID, Live: live}}
 	initialize := fmt.Sprintf("init --dir %s --cluster-id %s --live-ca %s --store a=%s --node", f.directory, historytest.ClusterID, liveCAFile, storeListener.Addr())
 	f.run(exitUsage, "%s name=vault-a,zone=a", initialize)
-	f.run(exitSuccess, "%s name=vault-a,zone=a,host=127.0.0.1,port=%d", initialize, grpcListener.Addr().(*net.TCPAddr).Port)
+	f.run(exitSuccess, "%s name=vault-a,zone=a,host=127.0.0.1,port=%d", initialize, loopbacktest.ReservePorts(t, 2))
 	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
 	require.NoError(t, err)
-	node.Listen.HTTPAddress, node.FlushInterval.Duration, node.MinimumFreeSpace = httpListener.Addr().String(), 10*time.Millisecond, 0
+	node.FlushInterval.Duration, node.MinimumFreeSpace = 10*time.Millisecond, 0
 	require.NoError(t, config.Write(f.directory.NodeConfigFile("vault-a"), node))
 
 	f.certificates.Vault, err = pki.LoadAuthority(f.directory.CAFile(), f.directory.CAKeyFile())

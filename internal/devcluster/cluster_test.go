@@ -1,7 +1,6 @@
 package devcluster
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -60,26 +59,6 @@ func TestReusedPIDIsNotSignalled(t *testing.T) {
 	require.ErrorContains(t, unrelated.Wait(), syscall.SIGALRM.String())
 }
 
-func TestReservedAddressIsExclusiveAndStable(t *testing.T) {
-	first, second := &portReservations{}, &portReservations{}
-	defer second.close()
-	var address string
-	require.NoError(t, first.reserveAddress(&address))
-	contested := address
-	require.NoError(t, second.reserveAddress(&contested))
-	require.NotEqual(t, address, contested)
-	if canHoldPorts {
-		listener, err := net.Listen("tcp", address)
-		require.NoError(t, err)
-		require.NoError(t, listener.Close())
-	}
-
-	first.close()
-	reused := address
-	require.NoError(t, second.reserveAddress(&reused))
-	require.Equal(t, address, reused)
-}
-
 func TestRestoreDataBringsBackTheSavedCopy(t *testing.T) {
 	c := createStoppedCluster(t)
 	directory := c.Manifest().Nodes[0].DataDirectory
@@ -104,24 +83,5 @@ func TestOverridesAreAppliedAndValidated(t *testing.T) {
 		err := applyOverrides(&profile, map[string]any{key: value})
 		require.ErrorIs(t, err, ErrInvalidArgument)
 		require.ErrorContains(t, err, key)
-	}
-}
-
-// A program that closes a listener on port 0 and later listens on that port again would succeed despite a reservation.
-func TestReservedPortWasNotAssignedToAnotherProgram(t *testing.T) {
-	const portCount = 400
-	assigned := map[string]bool{}
-	for range portCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		assigned[listener.Addr().String()] = true
-		require.NoError(t, listener.Close())
-	}
-	reservations := &portReservations{}
-	defer reservations.close()
-	for range portCount {
-		var address string
-		require.NoError(t, reservations.reserveAddress(&address))
-		require.False(t, assigned[address], "address=%s", address)
 	}
 }

@@ -3,6 +3,7 @@ package devcluster
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/devcluster/linkproxy"
+	"github.com/tessaly/registry/internal/loopback"
 )
 
 // MaxDelay limits the zone round trip and a node's extra delay.
@@ -151,8 +153,19 @@ func (c *Cluster) getProxyDirectory() string { return filepath.Join(c.directory,
 // dialAddresses maps a node's name to the addresses at which it reaches the others, by their names.
 type dialAddresses map[string]map[string]string
 
+// reserveNodeAddresses sets the node's addresses. The link proxy inherits the reservations, so the ports also stay
+// reserved while the node is down.
+func reserveNodeAddresses(reservations *loopback.Reservations, node *Node) error {
+	err := errors.Join(reservations.ReserveAddress(&node.GRPCAddress), reservations.ReserveAddress(&node.HTTPAddress))
+	if node.HasRole(RoleVault) {
+		node.NodeAddress = node.GRPCAddress
+		return err
+	}
+	return errors.Join(err, reservations.ReserveAddress(&node.NodeAddress))
+}
+
 // startProxy starts the link proxy, which inherits the reservations, with no network fault in effect.
-func (c *Cluster) startProxy(manifest *Manifest, reservations *portReservations) (dialAddresses, error) {
+func (c *Cluster) startProxy(manifest *Manifest, reservations *loopback.Reservations) (dialAddresses, error) {
 	manifest.Network = NetworkFaults{}
 	settings := manifest.computeLinkSettings()
 	routes := make([]linkproxy.Route, len(settings))
@@ -178,7 +191,7 @@ func (c *Cluster) startProxy(manifest *Manifest, reservations *portReservations)
 	return result, linkproxy.SendSettings(manifest.ProxyAddress, settings)
 }
 
-func (c *Cluster) startProxyProcess(manifest *Manifest, routes []linkproxy.Route, reservations *portReservations) (*linkproxy.Addresses, error) {
+func (c *Cluster) startProxyProcess(manifest *Manifest, routes []linkproxy.Route, reservations *loopback.Reservations) (*linkproxy.Addresses, error) {
 	input, err := json.Marshal(routes)
 	if err != nil {
 		return nil, err
@@ -193,8 +206,8 @@ func (c *Cluster) startProxyProcess(manifest *Manifest, routes []linkproxy.Route
 	defer outputReader.Close()
 	command := exec.Command(manifest.Binary, "dev", "proxy")
 	command.Stdin, command.Stdout = bytes.NewReader(input), outputWriter
-	if canHoldPorts {
-		command.ExtraFiles = slices.Clone(reservations.sockets)
+	if loopback.CanListenWhileReserved {
+		command.ExtraFiles = reservations.Sockets()
 	}
 	manifest.ProxyPID, err = c.startProcess(command, c.getProxyDirectory())
 	_ = outputWriter.Close()

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/tessaly/registry/internal/loopback"
 	"github.com/tessaly/registry/internal/pki"
 )
 
@@ -121,10 +122,10 @@ func (c *Cluster) configure(manifest *Manifest, options *Options) (err error) {
 		return err
 	}
 	manifest.ZoneRTT, manifest.Environment = options.ZoneRTT, options.Environment
-	reservations := &portReservations{}
-	defer reservations.close()
+	reservations := new(loopback.Reservations)
+	defer reservations.Close()
 	for index := range manifest.Nodes {
-		if err := reservations.reserveNodeAddresses(&manifest.Nodes[index]); err != nil {
+		if err := reserveNodeAddresses(reservations, &manifest.Nodes[index]); err != nil {
 			return err
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +15,7 @@ import (
 
 	"github.com/tessaly/registry/internal/cli"
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 	"github.com/tessaly/registry/internal/provision"
 )
 
@@ -98,7 +97,7 @@ func startTestCluster(t *testing.T, furtherNodes ...string) *testCluster {
 func (c *testCluster) provisionNodes(command string, nodes ...string) {
 	args := []string{"cluster", command, "--dir", string(c.directory), "--data-root", filepath.Join(c.root, "data"), "--runtime-root", filepath.Join(c.root, "run")}
 	for _, node := range nodes {
-		args = append(args, "--node", fmt.Sprintf("name=%s,zone=%s,host=127.0.0.1,port=%d", node, node[:1], findFreePorts()))
+		args = append(args, "--node", fmt.Sprintf("name=%s,zone=%s,host=127.0.0.1,port=%d", node, node[:1], loopbacktest.ReservePorts(c.t, 3)))
 	}
 	c.runSuccessfully(args...)
 	for _, node := range nodes {
@@ -106,22 +105,6 @@ func (c *testCluster) provisionNodes(command string, nodes ...string) {
 			node.Testing.FaultInjection = true
 			node.Raft.SegmentSize, node.Store.BlockCacheSize, node.Store.MemtableSize = config.MiB, 8*config.MiB, config.MiB
 		})
-	}
-}
-
-// findFreePorts returns the first of three free ports below the ephemeral range, where no outgoing connection
-// takes them while a node is stopped.
-func findFreePorts() int {
-	for {
-		first, freeCount := 10000+3*rand.N(6000), 0
-		for port := first; port < first+3; port++ {
-			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && listener.Close() == nil {
-				freeCount++
-			}
-		}
-		if freeCount == 3 {
-			return first
-		}
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
 	"github.com/tessaly/registry/internal/vault"
@@ -82,14 +83,10 @@ func (h *harness) initialize(names []string) vault.Directory {
 	require.NoError(h, live.WriteCertificate(deployment.LiveCAFile))
 	members := make([]vault.Member, len(names))
 	for index, name := range names {
-		// The ports stay bound until all are chosen, so that they differ.
-		grpcListener, httpListener := listen(h), listen(h)
-		defer grpcListener.Close()
-		defer httpListener.Close()
-		members[index] = vault.Member{Name: name, Zone: name[:1], Address: grpcListener.Addr().String()}
+		members[index] = vault.Member{Name: name, Zone: name[:1], Address: loopbacktest.ReserveAddress(h)}
 		node := vault.DefaultConfig()
 		node.Name, node.Nodes, node.Stores = name, members, map[string]string{"a": h.cluster.Addresses["a"]}
-		node.Listen = vault.Listen{GRPCAddress: members[index].Address, HTTPAddress: httpListener.Addr().String()}
+		node.Listen = vault.Listen{GRPCAddress: members[index].Address, HTTPAddress: loopbacktest.ReserveAddress(h)}
 		node.FlushInterval.Duration, node.MinimumFreeSpace = 10*time.Millisecond, 0
 		deployment.Nodes = append(deployment.Nodes, node)
 	}

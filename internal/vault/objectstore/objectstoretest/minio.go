@@ -3,7 +3,6 @@ package objectstoretest
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +12,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 )
 
 // Region is the region of a MinIO server.
@@ -29,10 +30,7 @@ type MinIO struct {
 // StartMinIO runs $TESSALY_MINIO, or else minio from PATH, on a loopback port until the test ends.
 func StartMinIO(t *testing.T) *MinIO {
 	const user, password = "test-root", "test-root-password"
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address, directory := listener.Addr().String(), t.TempDir()
-	require.NoError(t, listener.Close())
+	address, directory := loopbacktest.ReserveAddress(t), t.TempDir()
 
 	process := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("TESSALY_MINIO"), "minio"), "server", "--address", address,
 		"--certs-dir", filepath.Join(directory, "certificates"), filepath.Join(directory, "data"))
@@ -44,6 +42,7 @@ func StartMinIO(t *testing.T) *MinIO {
 
 	server := &MinIO{Endpoint: "http://" + address, CredentialsFile: filepath.Join(directory, "credentials")}
 	require.NoError(t, os.WriteFile(server.CredentialsFile, fmt.Appendf(nil, "[default]\naws_access_key_id=%s\naws_secret_access_key=%s\n", user, password), 0o600))
+	var err error
 	server.Client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(user, password, ""), Region: Region})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
