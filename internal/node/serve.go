@@ -128,7 +128,7 @@ func waitForClose(closed <-chan struct{}, timeout time.Duration) {
 	}
 }
 
-func (n *node) newNodeServer() *grpc.Server {
+func (n *node) newNodeServer() *transport.NodeServer {
 	server := transport.NewNodeServer(n.credentials)
 	n.placement.RegisterServices(server)
 	n.recovery.RegisterNodeServices(server)

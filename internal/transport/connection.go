@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tessaly/registry/internal/pki"
@@ -33,19 +34,27 @@ var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multipli
 // itself. While the peer is unreachable, calls fail with UNAVAILABLE unless they wait for readiness.
 type Connection struct {
 	*grpc.ClientConn
-	socket      atomic.Pointer[observedSocket]
-	stopMonitor context.CancelFunc
+	// socket is that of ClientConn. Each direct stream has its own.
+	socket            atomic.Pointer[socket]
+	authority         string
+	resolveAddress    func() (string, error)
+	directCredentials credentials.TransportCredentials
+	// ctx ends on Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 // Dial returns a connection to the node with the given name; an empty name accepts any node of the
 // cluster. resolveAddress is called for each connection attempt.
-func Dial(credentials *pki.Credentials, name string, resolveAddress func() (string, error)) (*Connection, error) {
-	c := &Connection{}
+func Dial(identity *pki.Credentials, name string, resolveAddress func() (string, error)) (*Connection, error) {
+	directConfig := identity.ClientConfig(pki.RoleNode, name)
+	directConfig.NextProtos, directConfig.DynamicRecordSizingDisabled = []string{directProtocol}, true
+	c := &Connection{authority: "node." + name, resolveAddress: resolveAddress, directCredentials: identity.TransportCredentials(directConfig)}
 	var err error
-	c.ClientConn, err = grpc.NewClient("passthrough:///node."+name,
-		grpc.WithTransportCredentials(credentials.TransportCredentials(credentials.ClientConfig(pki.RoleNode, name))),
+	c.ClientConn, err = grpc.NewClient("passthrough:///"+c.authority,
+		grpc.WithTransportCredentials(identity.TransportCredentials(identity.ClientConfig(pki.RoleNode, name))),
 		grpc.WithPerRPCCredentials(wireVersionSender{}),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.openSocket(ctx, resolveAddress) }),
+		grpc.WithContextDialer(c.openSharedSocket),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),
 		grpc.WithIdleTimeout(0),
 		grpc.WithStaticStreamWindowSize(nodeStreamWindow),
@@ -57,25 +66,24 @@ func Dial(credentials *pki.Credentials, name string, resolveAddress func() (stri
 	if err != nil {
 		return nil, fmt.Errorf("dial node %q: %w", name, err)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	c.stopMonitor = cancel
-	go c.monitorSocket(ctx)
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	go c.monitorSocket(c.ctx)
 	return c, nil
 }
 
 // DialAddress is Dial with a fixed address.
-func DialAddress(credentials *pki.Credentials, name, address string) (*Connection, error) {
-	return Dial(credentials, name, func() (string, error) { return address, nil })
+func DialAddress(identity *pki.Credentials, name, address string) (*Connection, error) {
+	return Dial(identity, name, func() (string, error) { return address, nil })
 }
 
 // Close ends the connection and its calls.
 func (c *Connection) Close() error {
-	c.stopMonitor()
+	c.cancel()
 	return c.ClientConn.Close()
 }
 
-func (c *Connection) openSocket(ctx context.Context, resolveAddress func() (string, error)) (net.Conn, error) {
-	address, err := resolveAddress()
+func (c *Connection) openSocket(ctx context.Context) (*socket, error) {
+	address, err := c.resolveAddress()
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +91,14 @@ func (c *Connection) openSocket(ctx context.Context, resolveAddress func() (stri
 	if err != nil {
 		return nil, err
 	}
-	socket := &observedSocket{Conn: raw}
+	return newSocket(raw), nil
+}
+
+func (c *Connection) openSharedSocket(ctx context.Context, _ string) (net.Conn, error) {
+	socket, err := c.openSocket(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c.socket.Store(socket)
 	return socket, nil
 }
@@ -103,7 +118,7 @@ func (c *Connection) monitorSocket(ctx context.Context) {
 		if socket == nil || c.GetState() != connectivity.Ready {
 			continue
 		}
-		switch silentIntervals := socket.silentIntervals.Add(1) - 1; {
+		switch silentIntervals := socket.countSilentInterval(); {
 		case silentIntervals >= maxSilentIntervals:
 			_ = socket.Close()
 		case silentIntervals > 0:
@@ -117,20 +132,6 @@ func (c *Connection) sendProbe(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, probeInterval)
 	defer cancel()
 	_, _ = grpc_health_v1.NewHealthClient(c.ClientConn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-}
-
-// observedSocket resets silentIntervals whenever it receives data.
-type observedSocket struct {
-	net.Conn
-	silentIntervals atomic.Int32
-}
-
-func (s *observedSocket) Read(buffer []byte) (int, error) {
-	count, err := s.Conn.Read(buffer)
-	if count > 0 {
-		s.silentIntervals.Store(0)
-	}
-	return count, err
 }
 
 // wireVersionSender adds the wire version to every call.

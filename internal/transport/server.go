@@ -56,9 +56,13 @@ var vaultServices = []string{
 
 // NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing
 // services, and nodes only the other services of package tessaly.node.v1.
-func NewNodeServer(credentials *pki.Credentials) *grpc.Server {
+func NewNodeServer(credentials *pki.Credentials) *NodeServer {
+	server := &NodeServer{credentials: credentials, directHandlers: map[string]func(grpc.ServerStream) error{}}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	config := credentials.NodeServerConfig()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{directProtocol}, true // gRPC adds HTTP/2.
 	options := append(newServerOptions(nodeStreamWindow, nodeBufferSize),
-		grpc.Creds(credentials.TransportCredentials(credentials.NodeServerConfig())),
+		grpc.Creds(dispatchingCredentials{credentials.TransportCredentials(config), server}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Second, Timeout: 3 * time.Second}),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 			if err := authorizeNodeCall(ctx, credentials, info.FullMethod); err != nil {
@@ -72,7 +76,7 @@ func NewNodeServer(credentials *pki.Credentials) *grpc.Server {
 			}
 			return handler(service, stream)
 		}))
-	server := grpc.NewServer(options...)
+	server.server = grpc.NewServer(options...)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	return server
 }

@@ -88,7 +88,7 @@ func startServer(t *testing.T, credentials *pki.Credentials) *lossyListener {
 	return lossy
 }
 
-func dialServer(t *testing.T, credentials *pki.Credentials, listener net.Listener) *transport.Connection {
+func dialServer(t testing.TB, credentials *pki.Credentials, listener net.Listener) *transport.Connection {
 	t.Helper()
 	connection, err := transport.DialAddress(credentials, serverIdentity.Name, listener.Addr().String())
 	require.NoError(t, err)

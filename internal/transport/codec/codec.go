@@ -4,6 +4,7 @@ package codec
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -72,10 +73,26 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(pool)
 	defer buffer.Free()
-	return decodeMessage(buffer.ReadOnlyData(), value)
+	return DecodeMessage(buffer.ReadOnlyData(), value)
 }
 
-func decodeMessage(data []byte, value any) error {
+// AppendMessage appends the encoding of value to data.
+func AppendMessage(data []byte, value any) ([]byte, error) {
+	switch message := value.(type) {
+	case vtMessage:
+		start, size := len(data), message.SizeVT()
+		data = slices.Grow(data, size)[:start+size]
+		_, err := message.MarshalToSizedBufferVT(data[start:])
+		return data, err
+	case proto.Message:
+		return proto.MarshalOptions{}.MarshalAppend(data, message)
+	default:
+		return nil, fmt.Errorf("marshal: type=%T, expected a protobuf message", value)
+	}
+}
+
+// DecodeMessage resets value and decodes data into it. The result does not refer to data.
+func DecodeMessage(data []byte, value any) error {
 	switch message := value.(type) {
 	case vtMessage:
 		message.Reset()

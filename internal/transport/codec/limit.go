@@ -41,7 +41,7 @@ func (l *Limited) decode(encoded mem.BufferSlice) error {
 			return err
 		}
 	}
-	return decodeMessage(data, l.Message)
+	return DecodeMessage(data, l.Message)
 }
 
 // checkOverhead fails if data is malformed or would exceed maxDecodingOverheadBytes. It decodes nothing.

@@ -1,0 +1,224 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/pki/pkitest"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const echoMethod = "/tessaly.node.v1.TestService/Echo"
+
+var bidirectional = grpc.StreamDesc{StreamName: "Echo", ClientStreams: true, ServerStreams: true}
+
+func echoMessages(stream grpc.ServerStream) error {
+	for {
+		var message wrapperspb.BytesValue
+		if err := stream.RecvMsg(&message); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := stream.SendMsg(&message); err != nil {
+			return err
+		}
+	}
+}
+
+// serveHandler serves handler as echoMethod. results receives what each call of it returns.
+func serveHandler(t testing.TB, credentials *pki.Credentials, listener net.Listener, handler func(grpc.ServerStream) error) (server *transport.NodeServer, results <-chan error) {
+	t.Helper()
+	handlerResults, method := make(chan error, 16), bidirectional
+	method.Handler = func(_ any, stream grpc.ServerStream) error {
+		err := handler(stream)
+		handlerResults <- err
+		return err
+	}
+	server = transport.NewNodeServer(credentials)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "tessaly.node.v1.TestService", Streams: []grpc.StreamDesc{method}}, nil)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return server, handlerResults
+}
+
+func listenLocally(t testing.TB) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+func openDirectStream(ctx context.Context, t testing.TB, connection *transport.Connection) grpc.ClientStream {
+	t.Helper()
+	stream, err := connection.NewStream(ctx, &bidirectional, echoMethod, transport.DirectStream)
+	require.NoError(t, err)
+	return stream
+}
+
+func exchangeMessage(stream grpc.ClientStream) error {
+	if err := stream.SendMsg(wrapperspb.Bytes([]byte("a"))); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	return stream.RecvMsg(new(wrapperspb.BytesValue))
+}
+
+func TestDirectStreamKeepsOrderAndContents(t *testing.T) {
+	t.Parallel()
+	cluster := pkitest.NewCluster(t)
+	// The wrapped listener's connections have no file descriptor.
+	for _, listener := range []net.Listener{listenLocally(t), &lossyListener{Listener: listenLocally(t)}} {
+		_, results := serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, echoMessages)
+		stream := openDirectStream(t.Context(), t, dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener))
+		sizes := []int{0, 1, 16 << 10, 9 << 20, 3, 9 << 20, 300 << 10, 5}
+		go func() {
+			for index, size := range sizes {
+				_ = stream.SendMsg(wrapperspb.Bytes(bytes.Repeat([]byte{byte(index)}, size))) // RecvMsg reports a failure.
+			}
+			_ = stream.CloseSend()
+		}()
+		var message wrapperspb.BytesValue
+		for index, size := range sizes {
+			require.NoError(t, stream.RecvMsg(&message))
+			require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), message.GetValue()), "index=%d", index)
+		}
+		require.Equal(t, io.EOF, stream.RecvMsg(&message))
+		require.NoError(t, <-results)
+	}
+}
+
+func TestDirectStreamReportsStatus(t *testing.T) {
+	t.Parallel()
+	cluster, listener := pkitest.NewCluster(t), listenLocally(t)
+	server := cluster.IssueCredentials(t, serverIdentity)
+	serveHandler(t, server, listener, func(stream grpc.ServerStream) error {
+		identity, err := server.IdentifyCaller(stream.Context())
+		return status.Errorf(codes.Aborted, "caller=%s error=%v", identity.Name, err)
+	})
+	connection := dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener)
+	require.EqualError(t, exchangeMessage(openDirectStream(t.Context(), t, connection)), "rpc error: code = Aborted desc = caller=b1 error=<nil>")
+
+	stream, err := connection.NewStream(t.Context(), &bidirectional, "/tessaly.node.v1.TestService/Other", transport.DirectStream)
+	require.NoError(t, err)
+	require.Equal(t, codes.Unimplemented, status.Code(exchangeMessage(stream)))
+	_, err = connection.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, echoMethod, transport.DirectStream)
+	require.ErrorContains(t, err, "expected a bidirectional one")
+
+	stream = openDirectStream(t.Context(), t, connection)
+	require.Equal(t, io.EOF, stream.SendMsg(wrapperspb.Bytes(make([]byte, transport.MaxMessageSize))))
+	require.ErrorContains(t, stream.RecvMsg(new(wrapperspb.BytesValue)), "rpc error")
+
+	vault := dialServer(t, cluster.IssueCredentials(t, pki.Identity{Role: pki.RoleVaultNode, Name: "v1", Copy: "a"}), listener)
+	require.Equal(t, codes.PermissionDenied, status.Code(exchangeMessage(openDirectStream(t.Context(), t, vault))))
+}
+
+func TestDirectStreamEndsAtBothEnds(t *testing.T) {
+	t.Parallel()
+	for cause, expected := range map[string]codes.Code{
+		"cancellation": codes.Canceled, "closed connection": codes.Canceled,
+		"stopped server": codes.Unavailable, "partition": codes.Unavailable, "denied certificate": codes.Unavailable,
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			cluster, listener := pkitest.NewCluster(t), &lossyListener{Listener: listenLocally(t)}
+			files := cluster.IssueFiles(t, serverIdentity)
+			files.DenyListFile = filepath.Join(t.TempDir(), "deny-list.txt")
+			require.NoError(t, os.WriteFile(files.DenyListFile, nil, 0o600))
+			credentials, err := pki.Load(files)
+			require.NoError(t, err)
+			go credentials.Watch(t.Context(), slog.New(slog.DiscardHandler))
+			server, results := serveHandler(t, credentials, listener, echoMessages)
+			caller := cluster.IssueCredentials(t, callerIdentity)
+			connection, err := transport.DialAddress(caller, serverIdentity.Name, listener.Addr().String())
+			require.NoError(t, err)
+			defer connection.Close()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			stream := openDirectStream(ctx, t, connection)
+			require.NoError(t, exchangeMessage(stream))
+
+			switch cause {
+			case "cancellation":
+				cancel()
+			case "closed connection":
+				require.NoError(t, connection.Close())
+			case "stopped server":
+				server.Stop()
+			case "partition":
+				listener.isCut.Store(true)
+			case "denied certificate":
+				certificate, err := caller.ClientConfig(pki.RoleNode, "").GetClientCertificate(nil)
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(files.DenyListFile, []byte(pki.FormatSerial(certificate.Leaf)), 0o600))
+			}
+			require.Equal(t, expected, status.Code(stream.RecvMsg(new(wrapperspb.BytesValue))))
+			require.Error(t, <-results)
+		})
+	}
+}
+
+func TestIdleDirectStreamStaysOpen(t *testing.T) {
+	t.Parallel()
+	cluster, listener := pkitest.NewCluster(t), listenLocally(t)
+	serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, echoMessages)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	stream := openDirectStream(ctx, t, dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener))
+	require.Equal(t, codes.DeadlineExceeded, status.Code(stream.RecvMsg(new(wrapperspb.BytesValue))))
+}
+
+func TestWritableStreamNeverBlocks(t *testing.T) {
+	t.Parallel()
+	cluster, listener, resume := pkitest.NewCluster(t), listenLocally(t), make(chan struct{})
+	serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, func(stream grpc.ServerStream) error {
+		<-resume
+		return echoMessages(stream)
+	})
+	connection := dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener)
+	stream, sentCount := openDirectStream(t.Context(), t, connection), 0
+	require.True(t, transport.IsWritable(stream.Context()))
+	for ; transport.IsWritable(stream.Context()); sentCount++ {
+		require.NoError(t, stream.SendMsg(wrapperspb.Bytes(make([]byte, 512<<10))))
+	}
+	close(resume)
+	for range sentCount {
+		require.NoError(t, stream.RecvMsg(new(wrapperspb.BytesValue)))
+	}
+	require.Eventually(t, func() bool { return transport.IsWritable(stream.Context()) }, testTimeout, pollInterval)
+
+	multiplexed, err := connection.NewStream(t.Context(), &bidirectional, echoMethod)
+	require.NoError(t, err)
+	require.False(t, transport.IsWritable(multiplexed.Context()))
+}
+
+// BenchmarkRoundTrip exchanges one small message at a time on the loopback interface.
+func BenchmarkRoundTrip(b *testing.B) {
+	cluster, listener := pkitest.NewCluster(b), listenLocally(b)
+	serveHandler(b, cluster.IssueCredentials(b, serverIdentity), listener, echoMessages)
+	connection := dialServer(b, cluster.IssueCredentials(b, callerIdentity), listener)
+	for name, options := range map[string][]grpc.CallOption{"http2": nil, "direct": {transport.DirectStream}} {
+		b.Run(name, func(b *testing.B) {
+			stream, err := connection.NewStream(b.Context(), &bidirectional, echoMethod, options...)
+			require.NoError(b, err)
+			b.ReportAllocs()
+			for b.Loop() {
+				require.NoError(b, exchangeMessage(stream))
+			}
+		})
+	}
+}
