@@ -18,6 +18,8 @@ const (
 	backoffResetInterval = 10 * time.Second
 	// idleTimeout is the time without a lease request after which a holder leaves the roster.
 	idleTimeout = 2 * time.Second
+	// renewalTimeout is the time without a lease request after which a holder counts as unresponsive.
+	renewalTimeout = 3 * RenewalInterval
 )
 
 // Never is the deadline of an event that is not scheduled.
@@ -249,3 +251,13 @@ func (l *Leader) CommitRoster() {
 
 // AbandonRoster records that the proposed roster never entered the log.
 func (l *Leader) AbandonRoster() { l.proposedRoster = nil }
+
+// HasUnresponsiveHolder reports whether a roster member has stopped acknowledging or renewing. The next
+// leader would assume a new lease for it (rule 7), and release nothing until that ends.
+func (l *Leader) HasUnresponsiveHolder(now time.Duration) bool {
+	l.advanceDueSequence(now)
+	return slices.ContainsFunc(l.roster.Holders, func(id HolderID) bool {
+		holder := l.holders[id]
+		return holder == nil || holder.acknowledged < max(l.inherited, l.dueSequence) || now > holder.activeUntil-idleTimeout+renewalTimeout
+	})
+}

@@ -77,8 +77,9 @@ type Replica struct {
 	// configurationSignal is closed and replaced when the leadership or applied configuration changes.
 	configurationSignal chan struct{}
 
-	snapshot snapshotState
-	election electionState
+	snapshot    snapshotState
+	election    electionState
+	publication publicationState
 }
 
 func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Replica {

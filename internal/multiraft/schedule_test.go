@@ -227,3 +227,42 @@ func TestScriptedSchedulesNeedEachRule(t *testing.T) {
 		t.Logf("%s, without the rule %q: %v", scenario.name, scenario.omitted, err)
 	}
 }
+
+// Two histories end with equal disks, and only one has committed an entry that none of them holds. No rule can
+// tell them apart, so a group whose floor no log meets must wait for an operator in both.
+func TestUnreachableFloorMayHideACommittedEntry(t *testing.T) {
+	t.Parallel()
+	runHistory := func(isCommitted bool) (disks []string, committedCount int) {
+		m := newSimulation(0, 3, omitNothing)
+		leader := m.stores[0]
+		m.runStore(leader)
+		leaderDisk, followerDisk := leader.disk, m.stores[1].disk
+		m.setDelayed(true, 1, 3)
+		m.setDelayed(!isCommitted, 1, 2)
+		m.advanceStore(leader, false)
+		m.settle(nil)
+		m.stores[1].disk = followerDisk
+		for _, s := range m.stores {
+			m.restart(s)
+		}
+		clear(m.isDelayed)
+		for _, s := range m.stores[1:] {
+			m.runStore(s)
+		}
+		leader.disk = leaderDisk
+		m.restart(leader)
+		for _, s := range m.stores {
+			m.runStore(s)
+			require.False(t, s.isLeading())
+		}
+		for _, s := range m.stores {
+			require.True(t, m.hasUnreachableFloor(s))
+			disks = append(disks, fmt.Sprint(s.disk.hardState, s.disk.floor, s.getLastPosition()))
+		}
+		return disks, len(m.committed)
+	}
+	disks, committedCount := runHistory(false)
+	disksAfterCommit, countAfterCommit := runHistory(true)
+	require.Equal(t, disks, disksAfterCommit)
+	require.Equal(t, committedCount+1, countAfterCommit)
+}

@@ -277,6 +277,14 @@ func (m *simulation) flush(s *simulatedStore) {
 			}
 		}
 	}
+	// A leader publishes committed entries before it has synced them.
+	if status := s.node.BasicStatus(); status.RaftState == raft.StateLeader {
+		for _, write := range s.unsynced {
+			m.checkCommitted(slices.DeleteFunc(slices.Clone(write.GetEntries()), func(entry *raftpb.Entry) bool {
+				return entry.GetTerm() != status.GetTerm() || entry.GetIndex() > status.GetCommit()
+			}))
+		}
+	}
 }
 
 func (m *simulation) checkCommitted(entries []*raftpb.Entry) {

@@ -77,6 +77,7 @@ func (r *Replica) flush() {
 				r.routeMessage(message)
 			}
 		}
+		r.publishCommittedEntries()
 	}
 }
 
@@ -100,10 +101,11 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 	if next != r.leadership {
 		r.changeLeadership(next)
 	}
+	r.trackEntries(ready.Entries)
 }
 
 func (r *Replica) changeLeadership(next Leadership) {
-	r.leadership, r.changeIndex = next, r.lastIndex
+	r.leadership, r.changeIndex, r.publication = next, r.lastIndex, publicationState{}
 	r.publishView()
 	r.election.observeLeadership(next)
 	r.signalConfigurationWaiters()

@@ -116,7 +116,10 @@ func (n *node) canLead() bool {
 func (n *node) describeShards() map[uint32]placement.ShardState {
 	states := map[uint32]placement.ShardState{}
 	for _, shard := range n.store.Status().Shards {
-		states[store.GetGroup(shard.Shard)] = placement.ShardState{AppliedIndex: shard.AppliedIndex, HasUnarchivedLog: n.store.HasUnarchivedLog(shard.Shard)}
+		states[store.GetGroup(shard.Shard)] = placement.ShardState{
+			AppliedIndex: shard.AppliedIndex, HasUnarchivedLog: n.store.HasUnarchivedLog(shard.Shard),
+			IsTransferCheap: shard.Leading && !shard.HasUnresponsiveHolder,
+		}
 	}
 	return states
 }

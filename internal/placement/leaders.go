@@ -15,6 +15,13 @@ import (
 // current, and keeps leaders from returning to a disk that is slow only at times.
 const recoveryDuration = 5 * time.Second
 
+// A store that failed to take over is not asked again for a time that doubles within these bounds, because
+// each failed transfer refuses the shard's writes for an election timeout.
+const (
+	minTransferBackoff = 2 * time.Second
+	maxTransferBackoff = time.Minute
+)
+
 // transfer hands the leadership of a group to another store.
 type transfer struct {
 	group    uint32
@@ -23,8 +30,9 @@ type transfer struct {
 
 // planTransfers returns the leaderships that a store should give up now. If shedAll is set these are all
 // that another store accepts. Otherwise it is at most one, to a store that leads at least two fewer shards,
-// so that each transfer makes the counts more even and an even cluster has none.
-func planTransfers(view *clusterView, led []multiraft.Status, shedAll bool) []transfer {
+// so that each transfer makes the counts more even and an even cluster has none. That one is never of a
+// shard whose writes it would stall for a lease, as it would just after a zone has failed.
+func planTransfers(view *clusterView, led []multiraft.Status, shards map[uint32]ShardState, shedAll bool) []transfer {
 	counts := map[uint64]int{}
 	for storeID, store := range view.stores {
 		counts[storeID] = store.leaderCount
@@ -40,6 +48,7 @@ func planTransfers(view *clusterView, led []multiraft.Status, shedAll bool) []tr
 		case shedAll:
 			counts[targetID]++
 			transfers = append(transfers, transfer{status.Group, targetID})
+		case !shards[status.Group].IsTransferCheap:
 		case len(led)-counts[targetID] >= 2 && (transfers == nil || counts[targetID] < counts[transfers[0].targetID]):
 			transfers = []transfer{{status.Group, targetID}}
 		}
@@ -69,14 +78,17 @@ func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 	if options.Host.Status().Slow {
 		m.lagDetector.laggingUntil = options.Clock.Monotonic() + recoveryDuration
 	}
-	isLagging, isLeaderBlocked := m.lagDetector.observe(m.listReplicas(), options.DescribeShards(), options.Clock.Monotonic())
+	now, shards := options.Clock.Monotonic(), options.DescribeShards()
+	isLagging, isLeaderBlocked := m.lagDetector.observe(m.listReplicas(), shards, now)
 	m.lagging.Store(isLagging)
 	if m.balancingSuspended.Load() {
 		return nil
 	}
 	shedAll := isLeaderBlocked || options.IsLowOnSpace() || view.stores[options.Self.StoreId].node.GetDraining()
+	led := m.listLedReplicas()
+	m.transferBackoff.excludeFailedTargets(view, led, now)
 	var errs []error
-	for _, planned := range planTransfers(view, m.listLedReplicas(), shedAll) {
+	for _, planned := range planTransfers(view, led, shards, shedAll) {
 		replica := options.Host.Replica(planned.group)
 		if replica == nil {
 			continue
@@ -84,9 +96,51 @@ func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 		options.Logger.Info("transferring a leader", "group", planned.group, "to", NameStore(options.Topology, planned.targetID), "apply_blocked", isLeaderBlocked)
 		if err := replica.TransferLeadership(planned.targetID); err != nil {
 			errs = append(errs, fmt.Errorf("group=%d: %w", planned.group, err))
+		} else {
+			m.transferBackoff.started = append(m.transferBackoff.started, planned)
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// transferBackoff remembers the stores that failed to take over.
+type transferBackoff struct {
+	// started holds the transfers of the previous step.
+	started  []transfer
+	byTarget map[uint64]targetBackoff
+}
+
+type targetBackoff struct {
+	// end is on the monotonic clock.
+	delay, end time.Duration
+}
+
+// excludeFailedTargets makes the stores that are in backoff refuse leaders in view. A started transfer has
+// failed if this store leads the group one step later, whether it kept the leadership or got it back.
+func (b *transferBackoff) excludeFailedTargets(view *clusterView, led []multiraft.Status, now time.Duration) {
+	if b.byTarget == nil {
+		b.byTarget = map[uint64]targetBackoff{}
+	}
+	for _, started := range b.started {
+		previous := b.byTarget[started.targetID]
+		switch {
+		case now < previous.end: // Another transfer of the same step has failed.
+		case slices.ContainsFunc(led, func(status multiraft.Status) bool { return status.Group == started.group }):
+			delay := min(max(2*previous.delay, minTransferBackoff), maxTransferBackoff)
+			b.byTarget[started.targetID] = targetBackoff{delay: delay, end: now + delay}
+		default:
+			delete(b.byTarget, started.targetID)
+		}
+	}
+	b.started = nil
+	for storeID, backoff := range b.byTarget {
+		if store, isMember := view.stores[storeID]; !isMember {
+			delete(b.byTarget, storeID)
+		} else if now < backoff.end {
+			store.acceptsLeaders = false
+			view.stores[storeID] = store
+		}
+	}
 }
 
 // lagDetector compares each replica's progress with its commit index at the previous observation. Raft's

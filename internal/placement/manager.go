@@ -56,6 +56,8 @@ type ShardState struct {
 	AppliedIndex uint64
 	// HasUnarchivedLog delays the removal of a replica that has moved until the vault has its entries.
 	HasUnarchivedLog bool
+	// IsTransferCheap means that the store leads the shard, and that a successor would wait for no lease.
+	IsTransferCheap bool
 }
 
 // Manager performs one node's part of membership and placement.
@@ -63,7 +65,8 @@ type Manager struct {
 	options Options
 
 	balancingSuspended atomic.Bool
-	// Only the balancing task uses lagDetector. It publishes the result in lagging.
+	// Only the balancing task uses transferBackoff and lagDetector. It publishes the latter's result in lagging.
+	transferBackoff    transferBackoff
 	lagDetector        lagDetector
 	lagging            atomic.Bool
 	groupsShortOfSpace atomic.Pointer[[]uint32]

@@ -228,16 +228,44 @@ func TestPlanTransfers(t *testing.T) {
 		return led
 	}
 	view := buildSettledView(buildTopology(t, 12, 1, 1, 1), nil)
-	require.Empty(t, planTransfers(view, buildLed(5), false), "a difference of one")
-	require.Equal(t, []transfer{{1, 201}}, planTransfers(view, buildLed(6), false))
-	require.Equal(t, []transfer{{1, 201}, {2, 301}}, planTransfers(view, buildLed(2), true))
+	shards := map[uint32]ShardState{}
+	require.Empty(t, planTransfers(view, buildLed(6), shards, false), "every transfer would wait for a lease")
+	require.Len(t, planTransfers(view, buildLed(2), shards, true), 2, "a store that must give up its leaders does so all the same")
+	for group := range uint32(7) {
+		shards[group] = ShardState{IsTransferCheap: true}
+	}
+	require.Empty(t, planTransfers(view, buildLed(5), shards, false), "a difference of one")
+	require.Equal(t, []transfer{{1, 201}}, planTransfers(view, buildLed(6), shards, false))
+	require.Equal(t, []transfer{{1, 201}, {2, 301}}, planTransfers(view, buildLed(2), shards, true))
 
 	led := buildLed(6)
 	led[0].Followers[1].CaughtUp = false
 	view.stores[201] = storeView{stable: true}
-	require.Equal(t, []transfer{{2, 301}}, planTransfers(view, led, false))
+	require.Equal(t, []transfer{{2, 301}}, planTransfers(view, led, shards, false))
 	view.stores[301] = storeView{acceptsLeaders: true}
-	require.Empty(t, planTransfers(view, led, true), "one store refuses leaders, and the other has only just returned")
+	require.Empty(t, planTransfers(view, led, shards, true), "one store refuses leaders, and the other has only just returned")
+}
+
+func TestFailedTransfersBackOffUntilOneSucceeds(t *testing.T) {
+	var backoff transferBackoff
+	var now time.Duration
+	// measureBackoff starts two transfers to store 201, and returns how long it is excluded afterwards.
+	measureBackoff := func(led ...multiraft.Status) time.Duration {
+		backoff.started = []transfer{{1, 201}, {2, 201}}
+		for startTime := now; ; now += time.Second {
+			view := buildSettledView(buildTopology(t, 12, 1, 1, 1), nil)
+			backoff.excludeFailedTargets(view, led, now)
+			require.True(t, view.stores[301].acceptsLeaders)
+			if view.stores[201].acceptsLeaders {
+				return now - startTime
+			}
+		}
+	}
+	for _, expectedSeconds := range []time.Duration{2, 4, 8, 16, 32, 60, 60} {
+		require.Equal(t, expectedSeconds*time.Second, measureBackoff(multiraft.Status{Group: 1}, multiraft.Status{Group: 2}))
+	}
+	require.Zero(t, measureBackoff())
+	require.Equal(t, minTransferBackoff, measureBackoff(multiraft.Status{Group: 1}))
 }
 
 func TestLagDetector(t *testing.T) {

@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -54,9 +56,11 @@ type testCluster struct {
 }
 
 type testNode struct {
-	cluster    *testCluster
-	name       string
-	fs         vfs.FS
+	cluster *testCluster
+	name    string
+	fs      vfs.FS
+	// logSyncs is locked to stall the Raft log's disk.
+	logSyncs   sync.RWMutex
 	clock      clock.Clock
 	id         uint64
 	listener   *bufconn.Listener
@@ -96,6 +100,12 @@ func startShardedCluster(t testing.TB, shardCount uint32, configure func(*Option
 	for _, node := range cluster.nodes {
 		for shard := range shardCount {
 			require.NoError(t, node.store.Host().Bootstrap(GetGroup(shard), voters))
+		}
+	}
+	// Two voters can elect a leader while the third still needs replies from both, so a fault must wait for it.
+	for _, node := range cluster.nodes {
+		for _, replica := range node.store.Host().Replicas() {
+			waitUntil(t, "the voter is verified", replica.IsVerified)
 		}
 	}
 	return cluster
@@ -187,7 +197,7 @@ func (n *testNode) buildOptions() Options {
 		},
 		CacheBytes:    8 << 20,
 		MemTableBytes: 1 << 20,
-		FS:            n.fs,
+		FS:            errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.waitForLogDisk)),
 		Clock:         &n.clock,
 		Logger:        slog.New(slog.NewTextHandler(n.cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.name),
 		Metrics:       n.metrics,
@@ -196,6 +206,22 @@ func (n *testNode) buildOptions() Options {
 		n.cluster.configure(&options)
 	}
 	return options
+}
+
+func (n *testNode) waitForLogDisk(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, raftDirectoryName) {
+		n.logSyncs.RLock()
+		defer n.logSyncs.RUnlock()
+	}
+	return nil
+}
+
+// blockLogSyncs stalls the Raft log until resume is called or the test ends.
+func (n *testNode) blockLogSyncs() (resume func()) {
+	n.logSyncs.Lock()
+	resume = sync.OnceFunc(n.logSyncs.Unlock)
+	n.cluster.t.Cleanup(resume)
+	return resume
 }
 
 func (n *testNode) start() {

@@ -118,6 +118,27 @@ func TestStreamAndGrantsDoNotWaitForApply(t *testing.T) {
 	require.Zero(t, gateway.countChanges(logentry.KindAccountDocument)+gateway.countChanges(logentry.KindTokenMarker))
 }
 
+func TestWritesDoNotWaitForTheLeadersDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, nil)
+	leader := cluster.waitForLeader(0)
+	leader.createAccounts("account", 1)
+	gateway := subscribe(t, leader, 0)
+	resumeSyncs := leader.blockLogSyncs()
+	var sequence uint64
+	for range 3 {
+		sequence = leader.write(buildIssueToken("account/0")).GetRevision()
+	}
+	gateway.receiveUntil(func() bool { return gateway.released >= sequence })
+	require.Less(t, leader.getStatus().CommittedSequence, sequence, "the state must not be ahead of the log")
+
+	resumeSyncs()
+	sequence = leader.write(buildIssueToken("account/0")).GetRevision()
+	gateway.receiveUntil(func() bool { return gateway.released >= sequence })
+	require.Equal(t, 4, gateway.countChanges(logentry.KindToken))
+	waitUntil(t, "the leader has applied the writes", func() bool { return leader.getStatus().AppliedSequence >= sequence })
+}
+
 func TestWriteWaitsForLeaseHolder(t *testing.T) {
 	t.Parallel()
 	leader := startCluster(t, withLease(time.Hour)).waitForLeader(0)

@@ -41,6 +41,8 @@ type replica struct {
 	electionTime time.Duration
 	// stopLeader ends the goroutine of the led term and waits for it. It is nil if there is none.
 	stopLeader func()
+	// published is the state after the latest Publish. It counts only while it is ahead of committed.
+	published *storepb.AppliedState
 }
 
 func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica, error) {
@@ -114,10 +116,35 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 		return nil, err
 	}
 	r.committed.Store(next)
-	if running != nil && len(entries) > 0 {
+	if running != nil && len(entries) > 0 && raftEntry.Index > r.published.GetIndex() {
 		running.publisher.Commit(entries, position)
 	}
 	return entries, nil
+}
+
+// Publish implements multiraft.Publisher. The log and the state database remain behind until Apply, as they
+// are on a follower.
+func (r *replica) Publish(raftEntries []multiraft.Entry) error {
+	running, state := r.leader.Load(), r.committed.Load()
+	if r.published.GetIndex() > state.GetIndex() {
+		state = r.published
+	}
+	if running == nil || running.term != raftEntries[0].Term || raftEntries[0].Index != state.GetIndex()+1 {
+		return nil
+	}
+	position := state.GetPosition()
+	for _, raftEntry := range raftEntries {
+		if len(raftEntry.Data) > 0 {
+			entries, next, err := followProposal(position, raftEntry.Term, raftEntry.Data)
+			if err != nil {
+				return nil //nolint:nilerr // Apply decides what becomes of this entry.
+			}
+			position = next
+			running.publisher.Commit(entries, position)
+		}
+		r.published = &storepb.AppliedState{Index: raftEntry.Index, Position: position}
+	}
+	return nil
 }
 
 func (r *replica) buildAppliedState(raftState multiraft.AppliedState, position *logentry.Position) (*storepb.AppliedState, error) {

@@ -23,6 +23,8 @@ type ShardStatus struct {
 	AppliedCommitTime int64
 	// ReleasedSequence is zero unless Leading.
 	ReleasedSequence uint64
+	// HasUnresponsiveHolder means that a change of leader would stall writes for a lease. It is false unless Leading.
+	HasUnresponsiveHolder bool
 	// ArchivedSequence is what Options.ArchiveCopyCount vault copies have acknowledged to this process.
 	ArchivedSequence uint64
 	// BacklogBytes estimates the retained log after ArchivedSequence. It is zero without a vault.
@@ -56,6 +58,7 @@ func (r *replica) getStatus() ShardStatus {
 	}
 	if running := r.leader.Load(); running != nil {
 		result.Leading, result.ReleasedSequence = true, running.publisher.GetReleasedSequence()
+		result.HasUnresponsiveHolder = running.publisher.HasUnresponsiveHolder()
 	}
 	return result
 }

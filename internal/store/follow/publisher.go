@@ -205,6 +205,12 @@ func (p *Publisher) GetReleasedSequence() uint64 {
 	return p.released
 }
 
+// HasUnresponsiveHolder is the method of the same name of freshness.Leader.
+func (p *Publisher) HasUnresponsiveHolder() (hasHolder bool) {
+	p.updateLeader(func(now time.Duration) { hasHolder = p.leader.HasUnresponsiveHolder(now) })
+	return hasHolder
+}
+
 // Stop ends the term: it fails the waiters, ends the subscriptions and tells the gateways.
 func (p *Publisher) Stop() {
 	p.mutex.Lock()
