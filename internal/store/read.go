@@ -86,7 +86,7 @@ func (s *Store) waitForSequence(ctx context.Context, shard uint32, sequence uint
 	}
 	ctx, cancel := context.WithTimeout(ctx, minimumSequenceTimeout)
 	defer cancel()
-	if err := found.applier.applied.waitUntil(ctx, isApplied); errors.Is(err, context.Canceled) {
+	if err := found.applier.waitUntil(ctx, isApplied); errors.Is(err, context.Canceled) {
 		return status.FromContextError(err).Err()
 	}
 	return nil

@@ -182,7 +182,7 @@ func (r *replica) startLeader(index uint64) {
 	term, electionTime := r.ledTerm, r.electionTime
 	go func() {
 		defer close(done)
-		if r.applier.applied.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetIndex() >= index }) != nil {
+		if r.applier.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetIndex() >= index }) != nil {
 			return
 		}
 		if err := r.runLeader(ctx, term, electionTime); err != nil {

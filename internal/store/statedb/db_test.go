@@ -210,3 +210,32 @@ func TestLargeValuesGoToBlobFiles(t *testing.T) {
 	require.NoError(t, db.Flush())
 	require.EqualValues(t, 1, db.pebble.Metrics().BlobFiles.LiveCount)
 }
+
+func TestWriteKeepsTheOrderOfMutations(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	db, expected := openDB(t, vfs.NewMem()), make(map[string]string)
+	for index := uint64(1); index <= 50; index++ {
+		entry := new(logentry.Entry)
+		for count := range 40 {
+			keyIndex := random.Uint64N(12)
+			key, value := buildKey(keyIndex), fmt.Sprint(index, count)
+			mutation := &logentry.Mutation{Key: []byte(key)}
+			switch random.IntN(10) {
+			case 0:
+				mutation.Type, mutation.Value = logentry.MutationType_MUTATION_TYPE_DELETE_RANGE, []byte(buildKey(keyIndex+2))
+				delete(expected, key)
+				delete(expected, buildKey(keyIndex+1))
+			case 1, 2:
+				mutation.Type = logentry.MutationType_MUTATION_TYPE_DELETE
+				delete(expected, key)
+			default:
+				mutation.Value, expected[key] = []byte(value), value
+			}
+			entry.Mutations = append(entry.Mutations, mutation)
+		}
+		require.NoError(t, db.Write(0, []*logentry.Entry{entry}, &storepb.AppliedState{Index: index}))
+		view := openView(t, db, 0)
+		require.Equal(t, expected, scanRows(t, view, "", ""))
+		view.Close()
+	}
+}

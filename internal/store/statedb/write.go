@@ -1,8 +1,11 @@
 package statedb
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,8 +20,9 @@ const maxRetainedBatchBytes = 4 << 20
 // Write applies the entries' mutations in order and records applied, all atomically. The change is
 // visible on return and durable after the next flush. It blocks while Pebble stalls writes.
 func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.AppliedState) error {
-	batch := db.pebble.NewBatchWithSize(estimateBatchSize(entries), pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
-	err := fillBatch(batch, shard, entries, applied)
+	mutations, byteCount := collectMutations(entries)
+	batch := db.pebble.NewBatchWithSize(byteCount, pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
+	err := fillBatch(batch, shard, sortMutations(mutations), applied)
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
@@ -28,41 +32,73 @@ func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.Ap
 	return nil
 }
 
-func estimateBatchSize(entries []*logentry.Entry) int {
-	const appliedStateBytes, recordOverheadBytes = 256, 16
-	size := appliedStateBytes
-	for _, entry := range entries {
-		for _, mutation := range entry.GetMutations() {
-			size += len(mutation.GetKey()) + len(mutation.GetValue()) + recordOverheadBytes
-		}
-	}
-	return size
+// indexedMutation is a mutation with its index in the order of commits.
+type indexedMutation struct {
+	*logentry.Mutation
+	index int
 }
 
-func fillBatch(batch *pebble.Batch, shard uint32, entries []*logentry.Entry, applied *storepb.AppliedState) error {
-	var key []byte
+// collectMutations returns the entries' mutations, and an upper estimate of their size in a batch.
+func collectMutations(entries []*logentry.Entry) (mutations []indexedMutation, byteCount int) {
+	const appliedStateBytes, recordOverheadBytes = 256, 16
+	count := 0
+	for _, entry := range entries {
+		count += len(entry.GetMutations())
+	}
+	mutations, byteCount = make([]indexedMutation, 0, count), appliedStateBytes
 	for _, entry := range entries {
 		for _, mutation := range entry.GetMutations() {
-			key = appendKey(key[:0], shard, mutation.GetKey())
-			var err error
-			switch mutation.GetType() {
-			case logentry.MutationType_MUTATION_TYPE_PUT:
-				err = batch.Set(key, mutation.GetValue(), nil)
-			case logentry.MutationType_MUTATION_TYPE_DELETE:
-				err = batch.Delete(key, nil)
-			case logentry.MutationType_MUTATION_TYPE_DELETE_RANGE:
-				err = batch.DeleteRange(key, appendKey(nil, shard, mutation.GetValue()), nil)
-			default:
-				err = fmt.Errorf("unknown mutation_type=%d", mutation.GetType())
-			}
-			if err != nil {
-				return fmt.Errorf("sequence=%d: %w", entry.GetSequence(), err)
-			}
+			mutations = append(mutations, indexedMutation{mutation, len(mutations)})
+			byteCount += len(mutation.GetKey()) + len(mutation.GetValue()) + recordOverheadBytes
 		}
 	}
+	return mutations, byteCount
+}
+
+// sortMutations returns mutations with the same effect, in the memory of its argument. Between range deletes
+// they are in key order, with only the last of each key. Consecutive insertions into the memtable then
+// follow the same skiplist nodes, which are in the CPU cache.
+func sortMutations(mutations []indexedMutation) []indexedMutation {
+	sorted := mutations[:0]
+	for len(mutations) > 0 {
+		count := slices.IndexFunc(mutations, func(mutation indexedMutation) bool {
+			return mutation.GetType() == logentry.MutationType_MUTATION_TYPE_DELETE_RANGE
+		})
+		if count < 0 {
+			count = len(mutations)
+		}
+		run := mutations[:max(count, 1)]
+		mutations = mutations[len(run):]
+		slices.SortFunc(run, func(left, right indexedMutation) int {
+			return cmp.Or(bytes.Compare(left.GetKey(), right.GetKey()), right.index-left.index)
+		})
+		sorted = append(sorted, slices.CompactFunc(run, func(left, right indexedMutation) bool { return bytes.Equal(left.GetKey(), right.GetKey()) })...)
+	}
+	return sorted
+}
+
+func fillBatch(batch *pebble.Batch, shard uint32, mutations []indexedMutation, applied *storepb.AppliedState) error {
 	encoded, err := applied.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return batch.Set(appendKey(key[:0], shard, appliedStateKey), encoded, nil)
+	key := appendKey(nil, shard, appliedStateKey)
+	err = batch.Set(key, encoded, nil)
+	for _, mutation := range mutations {
+		if err != nil {
+			break
+		}
+		key = appendKey(key[:0], shard, mutation.GetKey())
+		switch mutation.GetType() {
+		case logentry.MutationType_MUTATION_TYPE_PUT:
+			err = batch.Set(key, mutation.GetValue(), nil)
+		case logentry.MutationType_MUTATION_TYPE_DELETE:
+			err = batch.Delete(key, nil)
+		case logentry.MutationType_MUTATION_TYPE_DELETE_RANGE:
+			err = batch.DeleteRange(key, appendKey(nil, shard, mutation.GetValue()), nil)
+		default:
+			err = fmt.Errorf("unknown mutation_type=%d", mutation.GetType())
+		}
+	}
+	return err
 }
