@@ -65,6 +65,22 @@ func (s *Store) confirmLeadership(claims []multiraft.Claim, report func([]multir
 	})
 }
 
+// checkSnapshotRow refuses a snapshot of a later epoch than the replica's, which can arrive before the topology
+// that names the epoch. The replica may be the only copy of acknowledged writes, and is saved only once it is retired.
+func (r *replica) checkSnapshotRow(row *logentry.Row) error {
+	if len(row.GetKey()) == 0 || logentry.KindOf(row.GetKey()) != logentry.KindRecovery {
+		return nil
+	}
+	var recovery logentry.RecoveryRow
+	if err := recovery.UnmarshalVT(row.GetValue()); err != nil {
+		return fmt.Errorf("decode recovery row: %w", err)
+	}
+	if appliedIndex := r.raft.Inspect().GetAppliedIndex(); appliedIndex > 0 && appliedIndex < recovery.GetEpoch() {
+		return fmt.Errorf("snapshot has epoch=%d, but the replica of shard=%d belongs to an earlier epoch: applied_index=%d", recovery.GetEpoch(), r.shard, appliedIndex)
+	}
+	return nil
+}
+
 // StartEpoch replaces the shard's retired replica with the first state of a new epoch: the newer of that replica
 // and the vault's state, quarantined. After a crash or an error, the replica is either unchanged or replaced. Calls
 // for one shard must not overlap.

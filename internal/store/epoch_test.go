@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store/statedb"
 )
@@ -68,7 +69,7 @@ func TestArchivedRowsGetAQuarantineAndARoster(t *testing.T) {
 // requireSavedAccounts saves the retired replica of shard 0 twice, and requires one copy with the named accounts.
 func requireSavedAccounts(t *testing.T, store *Store, names ...string) {
 	require.NoError(t, errors.Join(store.SaveAbandonedReplica(0), store.SaveAbandonedReplica(0)))
-	disk := store.options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	disk := store.options.FS.Unwrap().(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	parent := disk.PathJoin(store.options.DataDirectory, abandonedDirectoryName)
 	copies, err := disk.List(parent)
 	require.NoError(t, err)
@@ -122,4 +123,23 @@ func TestEpochStartsFromTheWholeSurvivingLog(t *testing.T) {
 			require.Less(t, recovery.GetMissingSince(), accounts[0].GetCreateTime().AsTime().UnixNano())
 		}
 	}
+
+	// A replica that has not heard of the recovery must not lose its history to the new epoch's snapshot.
+	outdated := cluster.listOtherNodes(survivor)[0]
+	outdated.setIsolated(true)
+	outdated.start()
+	require.ErrorContains(t, stageSnapshot(t, survivor, outdated), "belongs to an earlier epoch")
+	require.NoError(t, outdated.store.Host().RemoveReplica(GetGroup(0)))
+	require.NoError(t, outdated.store.Host().CreateReplica(GetGroup(0)))
+	require.NoError(t, stageSnapshot(t, survivor, outdated))
+}
+
+// stageSnapshot passes a snapshot of shard 0 from source to target, and discards it.
+func stageSnapshot(t *testing.T, source, target *testNode) error {
+	snapshot, err := source.store.getReplica(0).OpenSnapshot()
+	require.NoError(t, err)
+	sink, err := target.store.getReplica(0).CreateSnapshotSink(multiraft.AppliedState{Index: source.getStatus().AppliedIndex})
+	require.NoError(t, err)
+	defer sink.Abort()
+	return errors.Join(snapshot.Stream(func(chunk []byte) error { return sink.Write(bytes.Clone(chunk)) }), snapshot.Close())
 }

@@ -97,6 +97,9 @@ func (s *snapshotSink) Write(encoded []byte) error {
 		}
 	}
 	for _, row := range chunk.GetRows() {
+		if err := s.replica.checkSnapshotRow(row); err != nil {
+			return err
+		}
 		if err := s.staged.Add(row.GetKey(), row.GetValue()); err != nil {
 			return err
 		}
