@@ -74,6 +74,9 @@ func buildBenchFields(report *benchmark.Report) []field {
 	}
 	add("wrong", "%d", report.WrongCount)
 	add("failed", "%d checks, %d writes", report.FailedCheckCount, report.FailedWriteCount)
+	if report.FailedCount > 0 {
+		add("of these", "%d checks and %d writes timed out; %d were revocations", report.TimedOutCheckCount, report.TimedOutWriteCount, report.FailedRevocationCount)
+	}
 	add("server CPU", "%.1f cores, %.1f µs per check, %.0f µs per write", report.ServerCores, report.ServerPerCheck, report.ServerPerWrite)
 	add("gateway memory", "%s", formatMemory(report.MemoryFigures))
 	add("generator", "%.1f cores, scheduling lag %s", report.GeneratorCores,

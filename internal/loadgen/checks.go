@@ -220,6 +220,9 @@ func (s *checkSender) recordAnswer(check *Check, answer *Answer) {
 		interval.LastAnswerTime = max(interval.LastAnswerTime, check.scheduled)
 	}
 	if failure != nil {
+		if latency >= RequestTimeout {
+			interval.TimedOutCheckCount++
+		}
 		latency = max(latency, RequestTimeout)
 		interval.FailedCheckCount++
 		interval.recordFailureTime(now)

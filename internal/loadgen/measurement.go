@@ -28,8 +28,13 @@ type Interval struct {
 	FailedCheckCount int64 `json:"failed_check_count"`
 	// FailedWriteCount counts the writes that were refused or not acknowledged within RequestTimeout.
 	FailedWriteCount int64 `json:"failed_write_count"`
-	WrongCount       int64 `json:"wrong_count"`
-	InvalidCount     int64 `json:"invalid_count"`
+	// FailedRevocationCount is a part of FailedWriteCount.
+	FailedRevocationCount int64 `json:"failed_revocation_count"`
+	// The timed-out requests are the failures that took RequestTimeout or longer. The others were refused.
+	TimedOutCheckCount int64 `json:"timed_out_check_count"`
+	TimedOutWriteCount int64 `json:"timed_out_write_count"`
+	WrongCount         int64 `json:"wrong_count"`
+	InvalidCount       int64 `json:"invalid_count"`
 	// RecentCount counts the checks of a token that was written in the last 100 ms.
 	RecentCount int64 `json:"recent_count"`
 
@@ -48,6 +53,9 @@ func (i *Interval) Merge(other *Interval) {
 	i.SchedulingLag.Merge(other.SchedulingLag)
 	i.FailedCheckCount += other.FailedCheckCount
 	i.FailedWriteCount += other.FailedWriteCount
+	i.FailedRevocationCount += other.FailedRevocationCount
+	i.TimedOutCheckCount += other.TimedOutCheckCount
+	i.TimedOutWriteCount += other.TimedOutWriteCount
 	i.WrongCount += other.WrongCount
 	i.InvalidCount += other.InvalidCount
 	i.RecentCount += other.RecentCount

@@ -114,13 +114,20 @@ func (s *writeSender) recordWrite(callerIndex int, scheduled time.Duration, oper
 	interval := recorder.lockInterval(scheduled)
 	defer recorder.mutex.Unlock()
 	interval.WriteLatency.record(latency)
-	if _, isRevocation := operation.(client.RevokeToken); isRevocation {
+	_, isRevocation := operation.(client.RevokeToken)
+	if isRevocation {
 		interval.RevokeLatency.record(latency)
 	}
 	if failure == nil {
 		return
 	}
 	interval.FailedWriteCount++
+	if isRevocation {
+		interval.FailedRevocationCount++
+	}
+	if latency >= RequestTimeout {
+		interval.TimedOutWriteCount++
+	}
 	recorder.addFailureExample("write", failure)
 	// Every write names a record that an acknowledged write created, or creates one that is new.
 	if reason := client.ReasonOf(failure); reason == client.ReasonNotFound || reason == client.ReasonAlreadyExists {

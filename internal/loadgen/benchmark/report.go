@@ -82,6 +82,10 @@ type TrafficFigures struct {
 	FailedCheckCount int64 `json:"failed_check_count"`
 	FailedWriteCount int64 `json:"failed_write_count"`
 
+	FailedRevocationCount int64 `json:"failed_revocation_count"`
+	TimedOutCheckCount    int64 `json:"timed_out_check_count"`
+	TimedOutWriteCount    int64 `json:"timed_out_write_count"`
+
 	InvalidFraction float64 `json:"invalid_fraction"`
 	RecentFraction  float64 `json:"recent_fraction"`
 }
@@ -91,31 +95,34 @@ func ComputeTrafficFigures(series loadgen.Series) TrafficFigures {
 	sum := series.Sum()
 	checkCount, writeCount := sum.CheckLatency.Count(), sum.WriteLatency.Count()
 	figures := TrafficFigures{
-		ChecksPerSecond:   divide(float64(checkCount-sum.FailedCheckCount), float64(len(series))),
-		WritesPerSecond:   divide(float64(writeCount-sum.FailedWriteCount), float64(len(series))),
-		CheckP50:          sum.CheckLatency.PercentileMilliseconds(50),
-		CheckP99:          sum.CheckLatency.PercentileMilliseconds(99),
-		CheckP999:         sum.CheckLatency.PercentileMilliseconds(99.9),
-		CheckMax:          sum.CheckLatency.PercentileMilliseconds(100),
-		WriteP50:          sum.WriteLatency.PercentileMilliseconds(50),
-		WriteP99:          sum.WriteLatency.PercentileMilliseconds(99),
-		WriteP999:         sum.WriteLatency.PercentileMilliseconds(99.9),
-		WriteMax:          sum.WriteLatency.PercentileMilliseconds(100),
-		RevokeP50:         sum.RevokeLatency.PercentileMilliseconds(50),
-		RevokeP99:         sum.RevokeLatency.PercentileMilliseconds(99),
-		RevokeP999:        sum.RevokeLatency.PercentileMilliseconds(99.9),
-		SchedulingLagP50:  sum.SchedulingLag.PercentileMilliseconds(50),
-		SchedulingLagP99:  sum.SchedulingLag.PercentileMilliseconds(99),
-		SchedulingLagP999: sum.SchedulingLag.PercentileMilliseconds(99.9),
-		CheckCount:        checkCount,
-		WriteCount:        writeCount,
-		RevokeCount:       sum.RevokeLatency.Count(),
-		WrongCount:        sum.WrongCount,
-		FailedCount:       sum.FailedCheckCount + sum.FailedWriteCount,
-		FailedCheckCount:  sum.FailedCheckCount,
-		FailedWriteCount:  sum.FailedWriteCount,
-		InvalidFraction:   divide(float64(sum.InvalidCount), float64(checkCount)),
-		RecentFraction:    divide(float64(sum.RecentCount), float64(checkCount)),
+		ChecksPerSecond:       divide(float64(checkCount-sum.FailedCheckCount), float64(len(series))),
+		WritesPerSecond:       divide(float64(writeCount-sum.FailedWriteCount), float64(len(series))),
+		CheckP50:              sum.CheckLatency.PercentileMilliseconds(50),
+		CheckP99:              sum.CheckLatency.PercentileMilliseconds(99),
+		CheckP999:             sum.CheckLatency.PercentileMilliseconds(99.9),
+		CheckMax:              sum.CheckLatency.PercentileMilliseconds(100),
+		WriteP50:              sum.WriteLatency.PercentileMilliseconds(50),
+		WriteP99:              sum.WriteLatency.PercentileMilliseconds(99),
+		WriteP999:             sum.WriteLatency.PercentileMilliseconds(99.9),
+		WriteMax:              sum.WriteLatency.PercentileMilliseconds(100),
+		RevokeP50:             sum.RevokeLatency.PercentileMilliseconds(50),
+		RevokeP99:             sum.RevokeLatency.PercentileMilliseconds(99),
+		RevokeP999:            sum.RevokeLatency.PercentileMilliseconds(99.9),
+		SchedulingLagP50:      sum.SchedulingLag.PercentileMilliseconds(50),
+		SchedulingLagP99:      sum.SchedulingLag.PercentileMilliseconds(99),
+		SchedulingLagP999:     sum.SchedulingLag.PercentileMilliseconds(99.9),
+		CheckCount:            checkCount,
+		WriteCount:            writeCount,
+		RevokeCount:           sum.RevokeLatency.Count(),
+		WrongCount:            sum.WrongCount,
+		FailedCount:           sum.FailedCheckCount + sum.FailedWriteCount,
+		FailedCheckCount:      sum.FailedCheckCount,
+		FailedWriteCount:      sum.FailedWriteCount,
+		FailedRevocationCount: sum.FailedRevocationCount,
+		TimedOutCheckCount:    sum.TimedOutCheckCount,
+		TimedOutWriteCount:    sum.TimedOutWriteCount,
+		InvalidFraction:       divide(float64(sum.InvalidCount), float64(checkCount)),
+		RecentFraction:        divide(float64(sum.RecentCount), float64(checkCount)),
 	}
 	for _, second := range series {
 		figures.WorstSecondP99 = max(figures.WorstSecondP99, second.CheckLatency.PercentileMilliseconds(99))
