@@ -24,11 +24,7 @@ func (r *ring[T]) discardElements(count int) {
 
 // reserveFreeSpan returns contiguous space for at least one element after the newest one.
 func (r *ring[T]) reserveFreeSpan() []T {
-	if r.length == len(r.elements) {
-		grown := make([]T, max(2*r.length, minRingCapacity))
-		copy(grown[copy(grown, r.elements[r.head:]):], r.elements[:r.head])
-		r.elements, r.head = grown, 0
-	}
+	r.growIfFull()
 	tail := r.head + r.length
 	if tail < len(r.elements) {
 		return r.elements[tail:]
@@ -37,4 +33,16 @@ func (r *ring[T]) reserveFreeSpan() []T {
 }
 
 // commitElements appends the first count elements of the span that reserveFreeSpan returned.
-func (r *ring[T]) commitElements(count int) { r.length += count }
+// A ring that they fill grows at once: if it were emptied first, its capacity would limit every later span.
+func (r *ring[T]) commitElements(count int) {
+	r.length += count
+	r.growIfFull()
+}
+
+func (r *ring[T]) growIfFull() {
+	if r.length == len(r.elements) {
+		grown := make([]T, max(2*r.length, minRingCapacity))
+		copy(grown[copy(grown, r.elements[r.head:]):], r.elements[:r.head])
+		r.elements, r.head = grown, 0
+	}
+}

@@ -35,3 +35,14 @@ func TestRingKeepsOrderAcrossWrapAndGrowth(t *testing.T) {
 		})
 	})
 }
+
+// A pipe without delay empties its ring after every read.
+func TestRingGrowsAlthoughEachSpanIsDiscardedAtOnce(t *testing.T) {
+	var queue ring[byte]
+	for range 16 {
+		count := min(len(queue.reserveFreeSpan()), maxTransferBytes)
+		queue.commitElements(count)
+		queue.discardElements(count)
+	}
+	require.Len(t, queue.reserveFreeSpan(), 2*maxTransferBytes)
+}
