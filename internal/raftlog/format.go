@@ -97,18 +97,28 @@ func parseSegmentHeader(data []byte, number uint32) (uint64, error) {
 	return byteOrder.Uint64(data[16:]), nil
 }
 
-// frameEncoder builds one frame in a reusable buffer, and lists its records.
+// frameEncoder builds a segment's frames one at a time, and lists the records of the current one.
+// Frames are not aligned, so a frame's first block repeats the bytes that precede it.
 type frameEncoder struct {
 	salt uint64
-	// offset is where the frame will start in its segment.
-	offset  int64
-	buffer  []byte
-	records []record
+	// buffer holds the segment from bufferOffset, a multiple of blockSize, on. The current frame is
+	// buffer[frameStart:].
+	buffer       []byte
+	bufferOffset int64
+	frameStart   int
+	records      []record
 }
 
-func (e *frameEncoder) reset(salt uint64, offset int64) {
-	e.salt, e.offset = salt, offset
-	e.buffer = append(e.buffer[:0], make([]byte, frameHeaderSize)...)
+func (e *frameEncoder) startSegment(number uint32, salt uint64) {
+	e.salt, e.bufferOffset = salt, 0
+	e.buffer = append(growBlocks(e.buffer[:0], segmentHeaderSize), encodeSegmentHeader(number, salt)...)
+}
+
+func (e *frameEncoder) startFrame() {
+	finishedSize := len(e.buffer) / blockSize * blockSize
+	e.bufferOffset += int64(finishedSize)
+	e.frameStart = copy(e.buffer, e.buffer[finishedSize:])
+	e.buffer = growBlocks(e.buffer[:e.frameStart], frameHeaderSize)[:e.frameStart+frameHeaderSize]
 	clear(e.records)
 	e.records = e.records[:0]
 }
@@ -128,7 +138,7 @@ func (e *frameEncoder) addEntry(group uint32, entry *raftpb.Entry) {
 
 func (e *frameEncoder) addRecord(r record) {
 	start := len(e.buffer)
-	buffer := append(byteOrder.AppendUint64(e.buffer, 0), byte(r.kind))
+	buffer := append(byteOrder.AppendUint64(growBlocks(e.buffer, recordHeaderSize+stateBodySize+len(r.data)), 0), byte(r.kind))
 	buffer = byteOrder.AppendUint32(buffer, r.group)
 	switch r.kind {
 	case kindState:
@@ -148,17 +158,18 @@ func (e *frameEncoder) addRecord(r record) {
 	encoded := e.buffer[start:]
 	byteOrder.PutUint32(encoded[4:], uint32(len(encoded)-recordHeaderSize))
 	byteOrder.PutUint32(encoded, computeChecksum(e.salt, encoded[4:]))
-	r.offset, r.size = uint32(e.offset)+uint32(start), uint32(len(encoded))
+	r.offset, r.size = uint32(e.bufferOffset)+uint32(start), uint32(len(encoded))
 	e.records = append(e.records, r)
 }
 
-// finish fills in the frame header and returns the frame.
-func (e *frameEncoder) finish(sequence uint64) []byte {
-	byteOrder.PutUint64(e.buffer, e.salt)
-	byteOrder.PutUint64(e.buffer[8:], sequence)
-	byteOrder.PutUint32(e.buffer[16:], uint32(len(e.buffer)-frameHeaderSize))
-	byteOrder.PutUint32(e.buffer[20:], computeChecksum(0, e.buffer[:20]))
-	return e.buffer
+// finishFrame fills in the frame header. It returns the frame, and the blocks to write at bufferOffset.
+func (e *frameEncoder) finishFrame(sequence uint64) (frame, blocks []byte) {
+	frame = e.buffer[e.frameStart:]
+	byteOrder.PutUint64(frame, e.salt)
+	byteOrder.PutUint64(frame[8:], sequence)
+	byteOrder.PutUint32(frame[16:], uint32(len(frame)-frameHeaderSize))
+	byteOrder.PutUint32(frame[20:], computeChecksum(0, frame[:20]))
+	return frame, padBlocks(e.buffer)
 }
 
 // parseRecord parses the record at the start of data. It does not set the record's offset.

@@ -13,13 +13,16 @@ const testSalt = 0x0123456789abcdef
 func encodeTestSegment() []byte {
 	segment := encodeSegmentHeader(1, testSalt)
 	var encoder frameEncoder
-	encoder.reset(testSalt, segmentHeaderSize)
+	encoder.startSegment(1, testSalt)
+	encoder.startFrame()
 	encoder.addState(7, groupState{hardState: HardState{Term: 2, Vote: 3, Commit: 4}, truncated: Position{Index: 4, Term: 1}, lastIndex: 5})
 	encoder.addEntry(7, newEntry(5, 2, 3))
-	segment = append(segment, encoder.finish(1)...)
-	encoder.reset(testSalt, int64(len(segment)))
+	first, _ := encoder.finishFrame(1)
+	segment = append(segment, first...)
+	encoder.startFrame()
 	encoder.addMetadata(7, []byte("m"))
-	return append(segment, encoder.finish(2)...)
+	second, _ := encoder.finishFrame(2)
+	return append(segment, second...)
 }
 
 // A change to these bytes needs a new formatVersion.

@@ -25,9 +25,13 @@ const (
 	// MaxEntrySize is the largest entry data, in bytes.
 	MaxEntrySize = 16 << 20
 	// DefaultSegmentSize is the default of Options.SegmentSize.
-	DefaultSegmentSize = 32 << 20
+	DefaultSegmentSize = 64 << 20
 	// DefaultCacheSize is the default of Options.CacheSize.
 	DefaultCacheSize = 64 << 20
+
+	// entryCacheDivisor divides CacheSize into the limit of the entries that are also kept decoded. Those
+	// serve the applier without a copy, but the garbage collector has to scan them.
+	entryCacheDivisor = 16
 
 	minSegmentSize = 1 << 10
 	// maxSegmentSize leaves room for one more frame below the limit of a 32-bit offset.
@@ -41,12 +45,14 @@ type Options struct {
 	Directory string
 	// SegmentSize is the size at which the next frame starts a new file.
 	SegmentSize int64
-	// CacheSize bounds the newest entries that are kept in memory, over all groups, in bytes.
+	// CacheSize is the number of bytes of the newest frames that are kept in memory.
 	CacheSize int64
 	// AfterSync runs after each fsync with the new Sequence, before any of its writes is visible or
 	// reported. An error fails the log.
 	AfterSync func(sequence uint64) error
-	Metrics   prometheus.Registerer
+	// AfterCallbacks runs on the writer goroutine after the callbacks of each batch of writes.
+	AfterCallbacks func()
+	Metrics        prometheus.Registerer
 }
 
 // Position identifies a log entry.
@@ -82,6 +88,7 @@ type Log struct {
 	segments []*segment
 
 	queue     writeQueue
+	ring      frameRing
 	sequence  atomic.Uint64
 	syncDelay atomic.Int64
 	latency   latencyTracker
@@ -111,6 +118,7 @@ func Open(options Options) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log %s: %w", options.Directory, err), l.closeFiles())
 	}
+	l.ring.contents = make([]byte, options.CacheSize)
 	l.queue.ready.L = &l.queue.mutex
 	l.metrics = newMetrics(l)
 	l.allocator = startSegmentAllocator(options, nextNumber)

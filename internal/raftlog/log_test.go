@@ -5,13 +5,17 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -19,7 +23,7 @@ import (
 const testSegmentSize = 4 << 10
 
 func getTestOptions(fs vfs.FS) Options {
-	return Options{FS: fs, Directory: "log", SegmentSize: testSegmentSize, CacheSize: 2 << 10}
+	return Options{FS: fs, Directory: "log", SegmentSize: testSegmentSize, CacheSize: 6 << 10}
 }
 
 func openTestLog(t testing.TB, fs vfs.FS) *Log {
@@ -101,6 +105,62 @@ func TestWritesQueuedDuringAnFsyncShareTheNextFrame(t *testing.T) {
 	requireEntries(t, l.Group(49), 1, 1)
 }
 
+func TestStagedWritesWaitForFlush(t *testing.T) {
+	l := openTestLog(t, vfs.NewMem())
+	var pending sync.WaitGroup
+	for id := range uint32(50) {
+		pending.Add(1)
+		require.NoError(t, l.Group(id).Stage(Write{Entries: []*raftpb.Entry{newEntry(1, 1, 200)}}, func(error) { pending.Done() }))
+		runtime.Gosched()
+	}
+	require.Zero(t, l.Sequence())
+	l.Flush()
+	pending.Wait()
+	require.Equal(t, uint64(1), l.Sequence())
+}
+
+// The real file system is written with direct I/O and read through the page cache, which must not go stale.
+func TestRealFilesAreFilledRecycledAndReadBack(t *testing.T) {
+	t.Parallel()
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentSize: 256 << 10, CacheSize: 1}
+	l, err := Open(options)
+	require.NoError(t, err)
+	g := l.Group(1)
+	appendEntries(t, g, fillFrameCount)
+	require.Eventually(t, func() bool {
+		info, err := os.Stat(options.formatPath(2, segmentSuffix))
+		return err == nil && info.Size() == options.SegmentSize
+	}, time.Minute, time.Millisecond)
+	for l.listSegments()[len(l.listSegments())-1].number < 5 {
+		appendEntries(t, g, 1)
+		last := g.LastPosition().Index
+		entries, err := g.ReadEntries(last, last+1, 0)
+		require.NoError(t, err)
+		require.Equal(t, newEntry(last, 1, 200).Data, entries[0].Data)
+		if last%100 == 0 {
+			require.NoError(t, errors.Join(l.Truncate(map[*Group]uint64{g: last - 50}), l.Compact()))
+		}
+	}
+	first, last := g.FirstIndex(), g.LastPosition().Index
+	require.NoError(t, l.Close())
+	l, err = Open(options)
+	require.NoError(t, err)
+	requireEntries(t, l.Group(1), first, last)
+	require.NoError(t, l.Close())
+}
+
+func TestRingHoldsOnlyTheNewestBytes(t *testing.T) {
+	ring, buffer := frameRing{contents: make([]byte, 8)}, make([]byte, 4)
+	ring.append([]byte("abcde"))
+	require.False(t, ring.read(buffer, -1))
+	ring.append([]byte("fghijklmnopqr"))
+	for position, expected := range map[int64]string{9: "", 10: "klmn", 14: "opqr", 15: ""} {
+		if isFound := ring.read(buffer, position); assert.Equal(t, expected != "", isFound, "position=%d", position) && isFound {
+			require.Equal(t, expected, string(buffer))
+		}
+	}
+}
+
 func TestCompactionMovesAStragglerOutOfDeadSegments(t *testing.T) {
 	fs := vfs.NewMem()
 	l := openTestLog(t, fs)
@@ -140,12 +200,13 @@ func TestCompactionMovesAStragglerOutOfDeadSegments(t *testing.T) {
 	require.Equal(t, "metadata", string(l.Group(0).Metadata()))
 }
 
+// editFile passes the contents without the zeros that pad the last block.
 func editFile(t *testing.T, fs vfs.FS, path string, edit func(contents []byte)) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	contents, err := io.ReadAll(file)
 	require.NoError(t, err)
-	edit(contents)
+	edit(bytes.TrimRight(contents, "\x00"))
 	_, err = file.WriteAt(contents, 0)
 	require.NoError(t, errors.Join(err, file.Close()))
 }

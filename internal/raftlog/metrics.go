@@ -32,6 +32,6 @@ func newMetrics(l *Log) *metrics {
 		}),
 		writtenBytes:   addCounter("written_bytes_total", "Bytes written to segments."),
 		relocatedBytes: addCounter("relocated_bytes_total", "Bytes copied out of old segments."),
-		readBytes:      addCounter("read_bytes_total", "Bytes of entries read from segments instead of the cache."),
+		readBytes:      addCounter("read_bytes_total", "Bytes of entries read from segments instead of memory."),
 	}
 }

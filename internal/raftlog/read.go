@@ -16,6 +16,9 @@ func isDeferred(entry *raftpb.Entry) bool {
 	return len(entry.Data) > 0 && &entry.Data[0] == &placeholderData[0]
 }
 
+// NeedsLoad reports whether Load could have to read the disk for entries.
+func NeedsLoad(entries []*raftpb.Entry) bool { return slices.ContainsFunc(entries, isDeferred) }
+
 // DeferredEntries implements raft.Storage.Entries without I/O. It returns entries from [first, end):
 // at least one, and otherwise at most maxBytes including a fixed overhead for each. An entry that is
 // not cached has the right index, term, type and size, but its data is valid only after Load.
@@ -48,7 +51,7 @@ func (g *Group) DeferredEntries(first, end, maxBytes uint64) ([]*raftpb.Entry, e
 // Load returns entries with each deferred one read from disk; it does not modify its argument. It
 // fails with ErrCompacted or ErrUnavailable if one of them has since been truncated or replaced.
 func (g *Group) Load(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
-	if !slices.ContainsFunc(entries, isDeferred) {
+	if !NeedsLoad(entries) {
 		return entries, nil
 	}
 	loaded := slices.Clone(entries)
@@ -103,11 +106,14 @@ func (g *Group) readSlot(position Position, s slot) (*raftpb.Entry, error) {
 		return nil, errSegmentDeleted
 	}
 	buffer := make([]byte, s.size)
-	if err := source.readAt(buffer, s.offset); err != nil {
-		if !errors.Is(err, errSegmentDeleted) {
-			g.log.queue.fail(err)
+	if !g.log.ring.read(buffer, source.ringOrigin+int64(s.offset)) {
+		if err := source.readAt(buffer, s.offset); err != nil {
+			if !errors.Is(err, errSegmentDeleted) {
+				g.log.queue.fail(err)
+			}
+			return nil, err
 		}
-		return nil, err
+		g.log.metrics.readBytes.Add(float64(s.size))
 	}
 	r, err := parseRecord(buffer, source.salt)
 	if err != nil || r.kind != kindEntry || r.group != g.id || r.position != position {
@@ -115,6 +121,5 @@ func (g *Group) readSlot(position Position, s slot) (*raftpb.Entry, error) {
 		g.log.queue.fail(err)
 		return nil, err
 	}
-	g.log.metrics.readBytes.Add(float64(s.size))
 	return &raftpb.Entry{Index: new(position.Index), Term: new(position.Term), Type: r.entryType.Enum(), Data: r.data}, nil
 }

@@ -34,6 +34,8 @@ type request struct {
 	truncate Position
 	// isProbe forces a frame even if nothing changes.
 	isProbe bool
+	// isStaged lets the request wait for Flush or for a request that is not staged.
+	isStaged bool
 	// relocated are copies of entries that were read at relocatedGeneration.
 	relocated           []*raftpb.Entry
 	relocatedGeneration uint64
@@ -50,6 +52,19 @@ type request struct {
 // block. If Enqueue returns an error, done is not called.
 func (g *Group) Enqueue(write Write, done func(error)) error {
 	return g.log.queue.push(&request{Write: write, group: g, done: done})
+}
+
+// Stage is Enqueue that starts no frame. The write joins the frame of the next Flush, or of any later
+// write that is not staged.
+func (g *Group) Stage(write Write, done func(error)) error {
+	return g.log.queue.push(&request{Write: write, group: g, done: done, isStaged: true})
+}
+
+// Flush starts a frame for the staged writes, if there are any. It does not block.
+func (l *Log) Flush() {
+	l.queue.mutex.Lock()
+	defer l.queue.mutex.Unlock()
+	l.queue.markDue()
 }
 
 // Commit is Enqueue that waits for the result.
@@ -144,7 +159,9 @@ type writeQueue struct {
 	mutex    sync.Mutex
 	ready    sync.Cond
 	requests []*request
-	err      error
+	// isDue is false while there is no request, or all are staged and unflushed.
+	isDue bool
+	err   error
 	// bytes includes the batch that is being written.
 	bytes atomic.Int64
 }
@@ -158,8 +175,18 @@ func (q *writeQueue) push(r *request) error {
 	}
 	q.requests = append(q.requests, r)
 	q.bytes.Add(r.bytes)
-	q.ready.Signal()
+	if !r.isStaged {
+		q.markDue()
+	}
 	return nil
+}
+
+// markDue requires q.mutex.
+func (q *writeQueue) markDue() {
+	if !q.isDue && len(q.requests) > 0 {
+		q.isDue = true
+		q.ready.Signal()
+	}
 }
 
 // fail keeps the first error.
@@ -176,7 +203,7 @@ func (q *writeQueue) fail(err error) {
 func (q *writeQueue) takeBatch(batch []*request) ([]*request, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.requests) == 0 && q.err == nil {
+	for !q.isDue && q.err == nil {
 		q.ready.Wait()
 	}
 	count := 0
@@ -186,6 +213,6 @@ func (q *writeQueue) takeBatch(batch []*request) ([]*request, error) {
 	batch = append(batch, q.requests[:count]...)
 	remaining := copy(q.requests, q.requests[count:])
 	clear(q.requests[remaining:])
-	q.requests = q.requests[:remaining]
+	q.requests, q.isDue = q.requests[:remaining], remaining > 0
 	return batch, q.err
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// cachedWrite is the cache's unit of eviction.
+// cachedWrite is the entry cache's unit of eviction.
 type cachedWrite struct {
 	group     *Group
 	lastIndex uint64
@@ -16,9 +16,11 @@ type cachedWrite struct {
 // writer is the goroutine that performs group commits. It needs no timer: the requests that arrive
 // during one fsync form the next frame.
 type writer struct {
-	log     *Log
-	active  *segment
-	encoder frameEncoder
+	log    *Log
+	active *segment
+	// frameCount counts the frames of the active segment.
+	frameCount int
+	encoder    frameEncoder
 	// cachedWrites lists the cache's contents over all groups, oldest first.
 	cachedWrites []cachedWrite
 	cachedBytes  int64
@@ -42,6 +44,9 @@ func (w *writer) run() {
 			r.done(err)
 		}
 		clear(batch)
+		if l.options.AfterCallbacks != nil {
+			l.options.AfterCallbacks()
+		}
 		if queueErr != nil {
 			break
 		}
@@ -92,15 +97,24 @@ func (w *writer) commitBatch(batch []*request) error {
 // the state and metadata of every group, so that older segments matter only for their entries.
 func (w *writer) startFrame() error {
 	if w.active != nil && w.active.size.Load() < w.log.options.SegmentSize {
-		w.encoder.reset(w.active.salt, w.active.size.Load())
+		if w.frameCount++; w.frameCount == fillFrameCount {
+			w.log.allocator.requestFill()
+		}
+		w.encoder.startFrame()
 		return nil
+	}
+	if w.active != nil {
+		if err := w.active.closeWriter(); err != nil {
+			return fmt.Errorf("close segment=%d: %w", w.active.number, err)
+		}
 	}
 	next, err := w.log.allocator.takeSegment()
 	if err != nil {
 		return err
 	}
-	w.active = next
-	w.encoder.reset(next.salt, segmentHeaderSize)
+	w.active, w.frameCount, next.ringOrigin = next, 1, w.log.ring.end-segmentHeaderSize
+	w.encoder.startSegment(next.number, next.salt)
+	w.encoder.startFrame()
 	for _, g := range w.log.Groups() {
 		w.encoder.addState(g.id, g.pending.groupState)
 		w.encoder.addMetadata(g.id, g.pending.metadata)
@@ -139,14 +153,12 @@ func (w *writer) encodeRequest(r *request) error {
 func (w *writer) syncFrame() error {
 	l, s := w.log, w.active
 	sequence, offset := l.sequence.Load()+1, s.size.Load()
-	encoded := w.encoder.finish(sequence)
-	if _, err := s.file.WriteAt(encoded, offset); err != nil {
-		return err
-	}
+	encoded, blocks := w.encoder.finishFrame(sequence)
 	time.Sleep(time.Duration(l.syncDelay.Load()))
-	if err := s.file.SyncData(); err != nil {
+	if err := s.writer.writeBlocks(blocks, w.encoder.bufferOffset); err != nil {
 		return err
 	}
+	l.ring.append(encoded)
 	l.metrics.writtenBytes.Add(float64(len(encoded)))
 	s.size.Add(int64(len(encoded)))
 	l.sequence.Store(sequence)
@@ -184,7 +196,7 @@ func (w *writer) publishRequest(r *request, records []record) error {
 }
 
 func (w *writer) evictEntries() {
-	for w.cachedBytes > w.log.options.CacheSize {
+	for w.cachedBytes > w.log.options.CacheSize/entryCacheDivisor {
 		oldest := w.cachedWrites[0]
 		w.cachedWrites = w.cachedWrites[1:]
 		w.cachedBytes -= oldest.bytes
