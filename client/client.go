@@ -26,6 +26,8 @@ import (
 type Client struct {
 	options   Options
 	startTime time.Time
+	// adminToken is options.AdminToken until the profile's token file changes.
+	adminToken atomic.Pointer[string]
 
 	// lifetime ends when Close is called.
 	lifetime    context.Context
@@ -53,11 +55,15 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{options: options, startTime: time.Now(), overloadRetries: rate.NewLimiter(overloadRetriesPerSecond, overloadRetriesPerSecond)}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.adminToken.Store(&options.AdminToken)
 	c.routing.Store(&routing{})
 	if err := c.setEndpoints(options.Endpoints); err != nil {
 		return nil, errors.Join(fmt.Errorf("create client: %w", err), c.Close())
 	}
 	c.goroutines.Go(c.runScanner)
+	if options.source != nil {
+		c.goroutines.Go(newProfileReloader(c).run)
+	}
 	if options.DiscoverEndpoints {
 		c.goroutines.Go(c.runDiscovery)
 	}

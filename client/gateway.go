@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -83,7 +82,7 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 		}
 	}
 	for range cap(connections) {
-		connection, err := grpc.NewClient("passthrough:///"+endpoint.Address, buildDialOptions(c.options)...)
+		connection, err := grpc.NewClient("passthrough:///"+endpoint.Address, c.buildDialOptions()...)
 		if err != nil {
 			closeConnections()
 			return nil, fmt.Errorf("endpoint address=%q: %w", endpoint.Address, err)
@@ -115,9 +114,9 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 	return g, nil
 }
 
-func buildDialOptions(options Options) []grpc.DialOption {
+func (c *Client) buildDialOptions() []grpc.DialOption {
 	dialOptions := []grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(options.TLS)),
+		grpc.WithTransportCredentials(credentials.NewTLS(c.options.TLS)),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(clientCodec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
@@ -128,29 +127,11 @@ func buildDialOptions(options Options) []grpc.DialOption {
 		}),
 		grpc.WithNoProxy(),
 	}
-	if options.AdminToken != "" {
-		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerCredentials{"Bearer " + options.AdminToken, options.OmitSendTime}))
+	if c.options.AdminToken != "" {
+		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerCredentials{c}))
 	}
 	return dialOptions
 }
-
-// bearerCredentials is the metadata that authenticates every call.
-type bearerCredentials struct {
-	authorization string
-	omitSendTime  bool
-}
-
-// GetRequestMetadata adds the send time, without which the token's own check would cost a quorum round.
-// Checks carry theirs in the request.
-func (b bearerCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	values := map[string]string{"authorization": b.authorization}
-	if !b.omitSendTime {
-		values[tessalyv1.SendTimeMetadataKey] = strconv.FormatInt(time.Now().UnixNano(), 10)
-	}
-	return values, nil
-}
-
-func (bearerCredentials) RequireTransportSecurity() bool { return true }
 
 func (g *gateway) loadHealth() health { return health(g.health.Load()) }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"strings"
 	"time"
@@ -62,6 +63,12 @@ type Options struct {
 	// quorum round and correctness depends on no clock. It costs up to two round trips between zones
 	// per check. Set it if the caller's wall clock may stop together with a gateway's.
 	OmitSendTime bool
+
+	// Logger receives a warning if a profile's files cannot be reloaded. Nil selects slog.Default.
+	Logger *slog.Logger
+
+	// source is set by LoadProfile.
+	source *profileSource
 }
 
 // resolve validates the options and returns them with defaults applied.
@@ -83,6 +90,7 @@ func (o Options) resolve() (Options, error) {
 	if o.RequestTimeout > MaxRequestTimeout {
 		return o, fmt.Errorf("option RequestTimeout=%s, expected at most %s", o.RequestTimeout, MaxRequestTimeout)
 	}
+	o.Logger = cmp.Or(o.Logger, slog.Default())
 	err := errors.Join(
 		applyDefault("CheckTimeout", &o.CheckTimeout, DefaultCheckTimeout),
 		applyDefault("RequestTimeout", &o.RequestTimeout, DefaultRequestTimeout),

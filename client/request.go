@@ -59,7 +59,7 @@ func (a *attempt) mayHaveArrived() bool { return a.peer.Addr != nil }
 // runWithRetries calls send on one gateway after another until it succeeds, fails with an error that
 // is not retryable, or runs out of time. It returns the last attempt's error.
 func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, *attempt) error) *Error {
-	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
+	ctx, cancel := context.WithTimeout(c.pinAdminToken(ctx), c.options.RequestTimeout)
 	defer cancel()
 	attemptTimeout, retryDelay := firstAttemptTimeout, minRetryDelay
 	var failure *Error

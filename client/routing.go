@@ -71,12 +71,18 @@ func (c *Client) setHealth(g *gateway, level health) {
 func (c *Client) setEndpoints(endpoints []Endpoint) error {
 	c.routingMutex.Lock()
 	defer c.routingMutex.Unlock()
+	existing := make(map[Endpoint]*gateway)
+	for _, g := range c.routing.Load().gateways {
+		existing[g.endpoint] = g
+	}
+	return c.installGateways(endpoints, existing)
+}
+
+// installGateways routes to endpoints, starts a gateway for each that reusable lacks, and stops the gateways that
+// are no longer used. The caller holds routingMutex.
+func (c *Client) installGateways(endpoints []Endpoint, reusable map[Endpoint]*gateway) error {
 	if c.lifetime.Err() != nil {
 		return nil
-	}
-	removed := make(map[Endpoint]*gateway)
-	for _, g := range c.routing.Load().gateways {
-		removed[g.endpoint] = g
 	}
 	var gateways []*gateway
 	seenAddresses := make(map[string]bool)
@@ -85,7 +91,7 @@ func (c *Client) setEndpoints(endpoints []Endpoint) error {
 			continue
 		}
 		seenAddresses[endpoint.Address] = true
-		g := removed[endpoint]
+		g := reusable[endpoint]
 		if g == nil {
 			var err error
 			if g, err = c.startGateway(endpoint, c.startedGatewayCount); err != nil {
@@ -93,12 +99,12 @@ func (c *Client) setEndpoints(endpoints []Endpoint) error {
 			}
 			c.startedGatewayCount++
 		}
-		delete(removed, endpoint)
 		gateways = append(gateways, g)
 	}
-	c.routing.Store(buildRouting(gateways))
-	for _, g := range removed {
-		g.endLifetime()
+	for _, g := range c.routing.Swap(buildRouting(gateways)).gateways {
+		if !slices.Contains(gateways, g) {
+			g.endLifetime()
+		}
 	}
 	return nil
 }

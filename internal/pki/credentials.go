@@ -45,6 +45,9 @@ func Load(files Files) (*Credentials, error) {
 // certificate.
 func (c *Credentials) Identity() Identity { return c.current.Load().identity }
 
+// Version increases with every Reload that changes a file.
+func (c *Credentials) Version() uint64 { return c.current.Load().version }
+
 // VerifyOwnCertificate reports why a peer with the same CAs and deny list would reject this process.
 func (c *Credentials) VerifyOwnCertificate() error {
 	return c.current.Load().verifyOwnCertificate()
@@ -86,6 +89,9 @@ func (c *Credentials) Reload() (changed bool, err error) {
 		if err := checkReplacement(previous, next); err != nil {
 			return false, fmt.Errorf("load %s: %w", c.files.CertificateFile, err)
 		}
+	}
+	if previous != nil {
+		next.version = previous.version + 1
 	}
 	c.current.Store(next)
 	return true, nil

@@ -50,6 +50,8 @@ func (f Files) read() (fileContents, error) {
 // trust is the parsed form of one version of the Files.
 type trust struct {
 	contents fileContents
+	// version counts the earlier versions that the process has loaded.
+	version uint64
 	// certificate is empty, and identity zero, without a CertificateFile.
 	certificate tls.Certificate
 	identity    Identity

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// pinnedTokenKey is the context key of the admin token that a request began with.
+type pinnedTokenKey struct{}
+
+// pinAdminToken makes every call under the returned context use the current admin token. A shard remembers a request
+// ID for one principal, so a write that was retried with another token would take effect twice.
+func (c *Client) pinAdminToken(ctx context.Context) context.Context {
+	if c.options.AdminToken == "" {
+		return ctx
+	}
+	return context.WithValue(ctx, pinnedTokenKey{}, c.adminToken.Load())
+}
+
+// bearerCredentials is the metadata that authenticates every call.
+type bearerCredentials struct {
+	client *Client
+}
+
+// GetRequestMetadata adds the send time, without which the token's own check would cost a quorum round.
+// Checks carry theirs in the request.
+func (b bearerCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	adminToken, isPinned := ctx.Value(pinnedTokenKey{}).(*string)
+	if !isPinned {
+		adminToken = b.client.adminToken.Load()
+	}
+	values := map[string]string{"authorization": "Bearer " + *adminToken}
+	if !b.client.options.OmitSendTime {
+		values[tessalyv1.SendTimeMetadataKey] = strconv.FormatInt(time.Now().UnixNano(), 10)
+	}
+	return values, nil
+}
+
+func (bearerCredentials) RequireTransportSecurity() bool { return true }
