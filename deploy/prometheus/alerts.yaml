@@ -14,6 +14,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node has a problem that `tessaly cluster status` describes.
+      - alert: TessalyPeerUnreachable
+        # A node that is down explains one unreachable peer, and has its own alert.
+        expr: tessaly_unreachable_peers > scalar(count(up{job="tessaly"} == 0) or vector(0))
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot reach a peer that is running.
       - alert: TessalyQuorumLost
         expr: tessaly_raft_leaderless_replicas > 0
         for: 1m
@@ -40,6 +47,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The store refuses writes because its queues are full.
+      - alert: TessalyGatewayOverloaded
+        expr: sum by (instance, class) (rate(tessaly_gateway_refused_requests_total{class=~"revocations|writes|reads"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The gateway refuses requests of this class as overloaded.
+      - alert: TessalyStoreDiskFilling
+        expr: predict_linear(tessaly_store_free_bytes[1h], 86400) < tessaly_store_minimum_free_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: At this rate the store's free space falls below store.minimum_free_space within a day.
+      - alert: TessalyStoreDiskFull
+        expr: tessaly_store_free_bytes < tessaly_store_minimum_free_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The store is below store.minimum_free_space. Shards whose quorum needs it accept only revocations.
       - alert: TessalyDiskSlow
         expr: |
           rate(tessaly_raft_log_sync_duration_seconds_sum[5m])

@@ -332,3 +332,73 @@ tests:
       - expr: ALERTS{alertname="TessalyBacklogBudgetHalfUsed"}
         eval_time: 33m
         exp_samples: []
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_unreachable_peers{instance="a1"}', values: 1x40}
+      - {series: 'up{instance="b1",job="tessaly"}', values: 1x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyPeerUnreachable"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyPeerUnreachable",alertstate="firing",instance="a1",severity="warning"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_unreachable_peers{instance="a1"}', values: 1x40}
+      - {series: 'up{instance="b1",job="tessaly"}', values: 0x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyPeerUnreachable"}
+        eval_time: 33m
+        exp_samples: []
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_gateway_refused_requests_total{instance="a1",class="writes"}', values: 0+60x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyGatewayOverloaded"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyGatewayOverloaded",alertstate="firing",class="writes",instance="a1",severity="warning"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_gateway_refused_requests_total{instance="a1",class="writes"}', values: 0x30 500x10}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyGatewayOverloaded"}
+        eval_time: 33m
+        exp_samples: []
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_store_free_bytes{instance="a1"}', values: 2000000-1000x40}
+      - {series: 'tessaly_store_minimum_free_bytes{instance="a1"}', values: 1000000x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyStoreDiskFilling"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyStoreDiskFilling",alertstate="firing",instance="a1",severity="warning"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_store_free_bytes{instance="a1"}', values: 2000000-100x40}
+      - {series: 'tessaly_store_minimum_free_bytes{instance="a1"}', values: 1000000x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyStoreDiskFilling"}
+        eval_time: 33m
+        exp_samples: []
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_store_free_bytes{instance="a1"}', values: 999999x40}
+      - {series: 'tessaly_store_minimum_free_bytes{instance="a1"}', values: 1000000x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyStoreDiskFull"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyStoreDiskFull",alertstate="firing",instance="a1",severity="critical"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_store_free_bytes{instance="a1"}', values: 1000000x40}
+      - {series: 'tessaly_store_minimum_free_bytes{instance="a1"}', values: 1000000x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyStoreDiskFull"}
+        eval_time: 33m
+        exp_samples: []

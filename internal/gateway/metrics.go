@@ -61,6 +61,9 @@ func newMetrics(gateway *Gateway) *metrics {
 	for index := range kinds.Len() {
 		created.operations.WithLabelValues(string(kinds.Get(index).Name()), "committed")
 	}
+	for _, class := range []budget{gateway.admission.revocations, gateway.admission.writes, gateway.admission.reads} {
+		created.refusedRequests.WithLabelValues(class.name)
+	}
 	return created
 }
 

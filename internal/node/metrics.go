@@ -25,8 +25,12 @@ func (n *node) registerMetrics() {
 			func() float64 { return float64(n.countUnreachablePeers()) }),
 	)
 	if n.store != nil {
-		n.metrics.MustRegister(newGauge("tessaly_store_free_bytes", "The free space of the data directory's disk.",
-			func() float64 { return float64(n.store.GetFreeBytes()) }))
+		n.metrics.MustRegister(
+			newGauge("tessaly_store_free_bytes", "The free space of the data directory's disk.",
+				func() float64 { return float64(n.store.GetFreeBytes()) }),
+			newGauge("tessaly_store_minimum_free_bytes", "The free space that is kept for revocations, store.minimum_free_space.",
+				func() float64 { return float64(n.config.Store.MinimumFreeSpace) }),
+		)
 	}
 }
 
