@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxSweepRecords bounds the records that each of a sweep step's three scans removes.
+	// MaxSweepRecords bounds the records that each of a sweep step's scans removes.
 	MaxSweepRecords = 256
 	// watermarkInterval is the least time between two advances of the watermark.
 	watermarkInterval = 5 * time.Second
@@ -25,6 +25,7 @@ type Sweeper struct {
 	isStarted bool
 	// accountedThrough is the monotonic time up to which elapsed time has advanced the watermark.
 	accountedThrough time.Duration
+	jobScan          jobScan
 }
 
 // sweepStep holds the state of one step.
@@ -50,6 +51,7 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 	if count := len(step.mutations); count > 0 {
 		outcome.Operations = []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_SWEEP, MutationCount: uint32(count)}}
 	}
+	step.removeClosedJobs(&s.jobScan)
 	step.removeBuckets(logentry.KindRequest, &step.cursor.RequestBucket, computeOldestRequestBucket(step.CommitTime))
 	step.removeBuckets(logentry.KindQuota, &step.cursor.QuotaBucket, computeBucket(step.CommitTime, quotaBucketWidth))
 	if len(step.mutations) > 0 {
