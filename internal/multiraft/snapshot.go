@@ -158,6 +158,9 @@ func (r *Replica) receiveSnapshot(first *nodepb.RaftSnapshotChunk, receive func(
 		return err
 	}
 	defer r.endReceiving()
+	if !r.waitForCommittedEntries() {
+		return ErrStopped
+	}
 	sink, err := r.machine.CreateSnapshotSink(applied)
 	if err != nil {
 		return err
@@ -187,6 +190,18 @@ func (r *Replica) beginReceiving(term uint64, applied AppliedState) error {
 	r.snapshot.isReceiving = true
 	r.tasks.Add(1)
 	return nil
+}
+
+// waitForCommittedEntries returns true once the state machine has every entry that is now known to be committed.
+// Raft would skip the rest when it accepts a snapshot, and the state machine could not save them.
+func (r *Replica) waitForCommittedEntries() bool {
+	commitIndex := r.Status().CommitIndex
+	for r.getApplied().Index < commitIndex {
+		if !sleepContext(r.ctx, r.host.tickInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Replica) endReceiving() {

@@ -59,13 +59,15 @@ func (*DescribeFeedRequest) Descriptor() ([]byte, []int) {
 }
 
 type DescribeFeedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Stores        []*FeedStore           `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	Replicas      []*FeedReplica         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Stores     []*FeedStore           `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	Replicas   []*FeedReplica         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The shards whose replicas cannot serve yet, and may have entries.
+	UnverifiedShards []uint32 `protobuf:"varint,5,rep,packed,name=unverified_shards,json=unverifiedShards,proto3" json:"unverified_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeFeedResponse) Reset() {
@@ -122,6 +124,13 @@ func (x *DescribeFeedResponse) GetStores() []*FeedStore {
 func (x *DescribeFeedResponse) GetReplicas() []*FeedReplica {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *DescribeFeedResponse) GetUnverifiedShards() []uint32 {
+	if x != nil {
+		return x.UnverifiedShards
 	}
 	return nil
 }
@@ -190,7 +199,7 @@ type FeedReplica struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Leading bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
-	// The oldest entry that PullEntries can return.
+	// The oldest entry that PullEntries can return. Later ones are missing if a snapshot has replaced them.
 	FirstSequence uint64             `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	Applied       *logentry.Position `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -259,8 +268,10 @@ type PullEntriesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the stream skips to the lowest sequence from which the source has every entry through this one.
+	RequiredSequence uint64 `protobuf:"varint,3,opt,name=required_sequence,json=requiredSequence,proto3" json:"required_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PullEntriesRequest) Reset() {
@@ -303,6 +314,13 @@ func (x *PullEntriesRequest) GetShard() uint32 {
 func (x *PullEntriesRequest) GetFirstSequence() uint64 {
 	if x != nil {
 		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *PullEntriesRequest) GetRequiredSequence() uint64 {
+	if x != nil {
+		return x.RequiredSequence
 	}
 	return 0
 }
@@ -438,14 +456,15 @@ var File_internal_nodepb_feed_proto protoreflect.FileDescriptor
 const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/nodepb/feed.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1binternal/nodepb/shard.proto\"\x15\n" +
-	"\x13DescribeFeedRequest\"\xc4\x01\n" +
+	"\x13DescribeFeedRequest\"\xf1\x01\n" +
 	"\x14DescribeFeedResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x122\n" +
 	"\x06stores\x18\x03 \x03(\v2\x1a.tessaly.node.v1.FeedStoreR\x06stores\x128\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1c.tessaly.node.v1.FeedReplicaR\breplicas\"V\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1c.tessaly.node.v1.FeedReplicaR\breplicas\x12+\n" +
+	"\x11unverified_shards\x18\x05 \x03(\rR\x10unverifiedShards\"V\n" +
 	"\tFeedStore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -454,10 +473,11 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x127\n" +
-	"\aapplied\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\aapplied\"Q\n" +
+	"\aapplied\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\aapplied\"~\n" +
 	"\x12PullEntriesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
-	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\"&\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12+\n" +
+	"\x11required_sequence\x18\x03 \x01(\x04R\x10requiredSequence\"&\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"\xb2\x01\n" +

@@ -36,11 +36,17 @@ func (s *feedService) DescribeFeed(context.Context, *nodepb.DescribeFeedRequest)
 	}
 	for _, replica := range s.store.listReplicas() {
 		if !replica.canServe() {
+			if !replica.raft.IsVerified() && !replica.raft.IsRetired() {
+				response.UnverifiedShards = append(response.UnverifiedShards, replica.shard)
+			}
 			continue
 		}
 		firstSequence, err := replica.findFirstSequence()
 		if err != nil {
 			return nil, convertReadError(err)
+		}
+		if files := s.store.savedLog.listFiles(replica.shard); len(files) > 0 {
+			firstSequence = min(firstSequence, files[0].firstSequence)
 		}
 		response.Replicas = append(response.Replicas, &nodepb.FeedReplica{
 			Shard:         replica.shard,
@@ -61,6 +67,15 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 		return err
 	}
 	cursor := &logCursor{replica: replica, sequence: request.GetFirstSequence()}
+	if required := request.GetRequiredSequence(); required != 0 {
+		start, err := replica.findRunStart(required)
+		if err != nil {
+			return convertReadError(err)
+		} else if start > required {
+			return status.Errorf(codes.OutOfRange, "shard=%d lacks required_sequence=%d", replica.shard, required)
+		}
+		cursor.sequence = max(cursor.sequence, start)
+	}
 	ticker := time.NewTicker(pullInterval)
 	defer ticker.Stop()
 	for {
@@ -84,7 +99,7 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 // sendCommittedEntries sends the entries that had committed when it was called, and possibly more.
 func sendCommittedEntries(cursor *logCursor, stream nodepb.FeedService_PullEntriesServer) error {
 	for last := cursor.replica.committed.Load().GetPosition().GetSequence(); cursor.sequence <= last; {
-		entries, err := cursor.readNext()
+		entries, err := cursor.readNextOrSaved()
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,6 +56,20 @@ func (c *logCursor) readNext() ([][]byte, error) {
 			}
 		}
 	}
+	return entries, nil
+}
+
+// readNextOrSaved is readNext that also returns the entries that were saved before a snapshot replaced them.
+func (c *logCursor) readNextOrSaved() ([][]byte, error) {
+	entries, logErr := c.readNext()
+	if !errors.Is(logErr, errTruncated) {
+		return entries, logErr
+	}
+	entries, err := c.replica.store.savedLog.readEntries(c.replica.shard, c.sequence)
+	if len(entries) == 0 {
+		return nil, cmp.Or(err, logErr)
+	}
+	c.sequence, c.index = c.sequence+uint64(len(entries)), 0
 	return entries, nil
 }
 
@@ -138,6 +153,24 @@ func (r *replica) findFirstSequence() (uint64, error) {
 	}
 	_, sequence, err := r.findProposal(committed, 0, 0)
 	return sequence, err
+}
+
+// findRunStart returns the lowest sequence from which readNextOrSaved returns every entry through last. It is
+// last+1 if the replica lacks that entry.
+func (r *replica) findRunStart(last uint64) (uint64, error) {
+	start, err := r.findFirstSequence()
+	if err != nil {
+		return 0, err
+	}
+	if start > last || last > r.committed.Load().GetPosition().GetSequence() {
+		start = last + 1
+	}
+	for _, file := range slices.Backward(r.store.savedLog.listFiles(r.shard)) {
+		if file.lastSequence+1 >= start {
+			start = min(start, file.firstSequence)
+		}
+	}
+	return start, nil
 }
 
 // newLogReader is follow.Term.NewLogReader.

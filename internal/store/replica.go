@@ -210,4 +210,6 @@ func (r *replica) Close() error {
 }
 
 // Destroy implements multiraft.StateMachine.
-func (r *replica) Destroy() error { return errors.Join(r.Close(), r.store.db.RemoveShard(r.shard)) }
+func (r *replica) Destroy() error {
+	return errors.Join(r.Close(), r.store.db.RemoveShard(r.shard), r.removeSavedEntries())
+}

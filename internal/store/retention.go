@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,32 +77,113 @@ func (s *Store) HasUnarchivedLog(shard uint32) bool {
 	if found == nil || s.options.ArchiveCopyCount == 0 {
 		return false
 	}
-	committed := found.committed.Load()
-	firstIndex := max(found.getFirstIndex(), found.raft.FindRetentionIndex(s.backlogBudgetBytes.Load())+1)
-	return firstIndex <= committed.GetIndex() &&
-		s.archive.findArchivedSequence(shard, s.options.ArchiveCopyCount) < committed.GetPosition().GetSequence()
+	committed, archived := found.committed.Load(), s.archive.findArchivedSequence(shard, s.options.ArchiveCopyCount)
+	// After a restart, the log has committed entries beyond the state until they are applied again.
+	isReplaying := found.raft.IsVerified() && committed.GetIndex() < found.raft.Status().CommitIndex
+	firstIndex := max(found.getFirstIndex(), found.raft.FindRetentionIndex(s.getLogBudget())+1)
+	return isReplaying || archived < s.savedLog.getLastSequence(shard) ||
+		firstIndex <= committed.GetIndex() && archived < committed.GetPosition().GetSequence()
+}
+
+// getLogBudget returns the part of the backlog budget that the saved entries leave to the Raft log.
+func (s *Store) getLogBudget() int64 {
+	return max(s.backlogBudgetBytes.Load()-s.savedLog.countBytes(), 0)
+}
+
+// saveUnarchivedLog durably copies the committed entries that the vault lacks out of the Raft log, which a snapshot
+// is about to replace. It skips those that are saved already, and stops at the backlog budget.
+func (r *replica) saveUnarchivedLog() error {
+	s := r.store
+	if s.options.ArchiveCopyCount == 0 {
+		return nil
+	}
+	cursor := &logCursor{replica: r}
+	for last := r.committed.Load().GetPosition().GetSequence(); ; {
+		// Acknowledgements and truncation continue meanwhile.
+		retained, err := r.findFirstSequence()
+		if err != nil {
+			return err
+		}
+		first := max(cursor.sequence, retained, s.savedLog.getLastSequence(r.shard)+1, s.archive.findArchivedSequence(r.shard, s.options.ArchiveCopyCount)+1)
+		if first > last {
+			return nil
+		} else if first != cursor.sequence {
+			cursor = &logCursor{replica: r, sequence: first}
+		}
+		entries, err := cursor.readNext()
+		if errors.Is(err, errTruncated) {
+			cursor = &logCursor{replica: r, sequence: first + 1}
+			continue
+		} else if err != nil {
+			return err
+		}
+		maxBytes := min(s.getLogBudget(), s.countSpareBytes())
+		if isSaved, err := s.savedLog.add(r.shard, first, entries, maxBytes); err != nil {
+			return err
+		} else if !isSaved {
+			r.logger.Warn("unarchived entries exceed the backlog budget, so a snapshot will discard them",
+				"first_sequence", first, "last_sequence", last, "remaining_budget_bytes", maxBytes)
+			return nil
+		}
+	}
+}
+
+// trimSavedEntries removes the saved entries that the vault has, and the oldest ones beyond the backlog budget.
+func (r *replica) trimSavedEntries() error {
+	s := r.store
+	archived := s.archive.findArchivedSequence(r.shard, s.options.ArchiveCopyCount)
+	excessBytes := s.savedLog.countBytes() - s.backlogBudgetBytes.Load()
+	return s.savedLog.removeFiles(r.shard, func(file savedFile) bool {
+		if file.lastSequence > archived && excessBytes <= 0 && s.options.ArchiveCopyCount > 0 {
+			return false
+		}
+		excessBytes -= file.size
+		return true
+	})
+}
+
+func (r *replica) removeSavedEntries() error {
+	saved := r.store.savedLog
+	if len(saved.listFiles(r.shard)) == 0 {
+		return nil
+	}
+	return errors.Join(saved.removeFiles(r.shard, func(savedFile) bool { return true }), syncDirectory(saved.fs, saved.directory))
 }
 
 // advanceTruncationLimits updates every replica's limit. After an error the log is kept for longer.
 func (s *Store) advanceTruncationLimits() {
-	budgetBytes, err := s.computeBacklogBudget(s.host.Status().LogBytes)
+	budgetBytes, err := s.computeBacklogBudget(s.host.Status().LogBytes + s.savedLog.countBytes())
 	if err != nil {
 		s.options.Logger.Error("backlog budget ignores the free disk space", "error", err)
 		budgetBytes = s.options.BacklogBudgetBytes
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
 	for _, replica := range s.listReplicas() {
-		if err := replica.advanceTruncationLimit(budgetBytes); err != nil && s.running.Err() == nil {
+		if err := errors.Join(replica.trimSavedEntries(), replica.advanceTruncationLimit(s.getLogBudget())); err != nil && s.running.Err() == nil {
 			replica.logger.Error("truncation limit did not advance", "error", err)
 		}
 	}
+}
+
+// countSpareBytes returns the free disk space that the backlog may still take.
+func (s *Store) countSpareBytes() int64 {
+	usage, err := s.options.FS.GetDiskUsage(s.options.DataDirectory)
+	if err != nil {
+		return math.MaxInt64 // Maintenance reports the error.
+	}
+	return computeSpareBytes(usage)
+}
+
+// computeSpareBytes is negative if the reserve is already in use.
+func computeSpareBytes(usage vfs.DiskUsage) int64 {
+	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/reservedDiskDivisor, maxReservedDiskBytes))
 }
 
 // GetFreeBytes returns the free space of the data directory's disk as of the last second, or math.MaxInt64
 // if that is unknown. It performs no I/O.
 func (s *Store) GetFreeBytes() int64 { return s.freeBytes.Load() }
 
-// computeBacklogBudget also records the free space.
+// computeBacklogBudget also records the free space. logBytes includes the saved entries.
 func (s *Store) computeBacklogBudget(logBytes int64) (int64, error) {
 	usage, err := s.options.FS.GetDiskUsage(s.options.DataDirectory)
 	if errors.Is(err, vfs.ErrUnsupported) {
@@ -110,8 +192,7 @@ func (s *Store) computeBacklogBudget(logBytes int64) (int64, error) {
 		return 0, fmt.Errorf("read disk usage: directory=%s: %w", s.options.DataDirectory, err)
 	}
 	s.freeBytes.Store(int64(usage.AvailBytes))
-	reservedBytes := int64(min(usage.TotalBytes/reservedDiskDivisor, maxReservedDiskBytes))
-	return max(min(s.options.BacklogBudgetBytes, logBytes+int64(usage.AvailBytes)-reservedBytes), 0), nil
+	return max(min(s.options.BacklogBudgetBytes, logBytes+computeSpareBytes(usage)), 0), nil
 }
 
 func (r *replica) advanceTruncationLimit(budgetBytes int64) error {
@@ -135,13 +216,16 @@ func (r *replica) advanceTruncationLimit(budgetBytes int64) error {
 }
 
 // estimateBacklogBytes assumes that the retained Raft entries are of equal size.
-func (r *replica) estimateBacklogBytes() int64 {
+func (r *replica) estimateBacklogBytes() (byteCount int64) {
+	for _, file := range r.store.savedLog.listFiles(r.shard) {
+		byteCount += file.size
+	}
 	first, end := r.getFirstIndex(), r.committed.Load().GetIndex()+1
 	if first >= end {
-		return 0
+		return byteCount
 	}
 	unarchivedCount := end - max(r.retention.archivedIndex+1, first)
-	return int64(float64(r.raft.LogBytes()) * float64(unarchivedCount) / float64(end-first))
+	return byteCount + int64(float64(r.raft.LogBytes())*float64(unarchivedCount)/float64(end-first))
 }
 
 func (r *replica) updateArchivedIndex() error {

@@ -72,8 +72,12 @@ func (s *snapshotSource) Close() error {
 	return nil
 }
 
-// CreateSnapshotSink implements multiraft.StateMachine.
+// CreateSnapshotSink implements multiraft.StateMachine. It saves most of the unarchived log, so that little is left
+// for Commit, during which the replica cannot vote.
 func (r *replica) CreateSnapshotSink(raftState multiraft.AppliedState) (multiraft.SnapshotSink, error) {
+	if err := r.saveUnarchivedLog(); err != nil {
+		return nil, err
+	}
 	return &snapshotSink{replica: r, raftState: raftState}, nil
 }
 
@@ -127,6 +131,10 @@ func (s *snapshotSink) Commit() error {
 		return fmt.Errorf("install snapshot: shard=%d index=%d has no chunk", r.shard, s.raftState.Index)
 	}
 	r.endTerm()
+	// Once the new state is durable, the host resets the log, after a crash too.
+	if err := r.saveUnarchivedLog(); err != nil {
+		return errors.Join(err, s.staged.Close())
+	}
 	if err := errors.Join(r.applier.install(s.staged, s.state), s.staged.Close()); err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ type Store struct {
 	metrics *metrics
 
 	archive           archiveAcknowledgements
+	savedLog          *savedLog
 	revocationLimiter revocationLimiter
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64
@@ -129,6 +130,9 @@ func IsCorrupt(err error) bool {
 
 func (s *Store) openHost() (err error) {
 	if s.id, err = loadStoreID(s.options.FS, s.options.DataDirectory); err != nil {
+		return err
+	}
+	if s.savedLog, err = openSavedLog(s.options.FS, s.options.DataDirectory); err != nil {
 		return err
 	}
 	options := s.options.Raft

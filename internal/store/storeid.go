@@ -20,6 +20,8 @@ const (
 	stateDirectoryName = "state"
 	// abandonedDirectoryName holds the replicas that a recovery has replaced.
 	abandonedDirectoryName = "abandoned"
+	// savedDirectoryName holds the unarchived entries of Raft logs that a snapshot has replaced.
+	savedDirectoryName = "unarchived"
 
 	storeIDFormat = "v1 %016x\n"
 )
