@@ -39,6 +39,7 @@ type Config struct {
 	// TLS.CAFile is the live CA, which only verifies stores. TLS.VaultCAFile verifies callers.
 	TLS     config.TLS `toml:"tls"`
 	Storage Storage    `toml:"storage"`
+	Testing Testing    `toml:"testing,omitempty"`
 	// Stores maps store names to node addresses. The vault learns the other stores from these, and dials these
 	// at the given address instead of the advertised one.
 	Stores map[string]string `toml:"stores"`

@@ -103,6 +103,34 @@ func TestTruncatedEntriesAreAnExactPermanentGap(t *testing.T) {
 	require.Len(t, status.GetRestorableIntervals(), 2)
 }
 
+func TestGapEndsAtTheOldestEntryThatAnyoneHas(t *testing.T) {
+	h := newHarness(t, "a1", "b1")
+	h.write(10)
+	h.waitUntilArchived("a1")
+	h.waitUntilArchived("b1")
+	h.stops["a1"]()
+	h.stops["b1"]()
+	h.write(10)
+	h.cluster.TruncateStore("b", 0)
+	h.write(5)
+	h.cluster.TruncateStore("a", 0)
+	h.write(5)
+	h.start("a1")
+	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 20, false}, gap{0, imageMissing, 21, 30, false})
+
+	// The second copy can get sequences 21 to 30 only from the first.
+	h.write(5)
+	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 20, false}, gap{0, imageMissing, 21, 30, false})
+	h.cluster.Truncate(0)
+	h.start("b1")
+	for _, name := range []string{"a1", "b1"} {
+		status := h.waitUntilArchived(name, gap{0, entriesMissing, 11, 20, true}, gap{0, imageMissing, 21, 30, true})
+		require.Equal(t, h.getCommitTime(0, 21)-1, status.GetGaps()[0].GetEnd().AsTime().UnixNano())
+		require.Equal(t, h.getCommitTime(0, 30), status.GetShards()[0].GetRestorableIntervals()[1].GetStart().AsTime().UnixNano())
+		require.Empty(t, status.GetAlarms())
+	}
+}
+
 func TestGapStaysTemporaryWhileAnotherCopyMayHaveIt(t *testing.T) {
 	h := newHarness(t, "a1", "b1")
 	h.write(10)

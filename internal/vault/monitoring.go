@@ -23,6 +23,7 @@ const httpTimeout = 30 * time.Second
 var (
 	sequenceMetric = prometheus.NewDesc("tessaly_vault_archived_sequence", "Newest durable entry.", []string{"shard"}, nil)
 	lagMetric      = prometheus.NewDesc("tessaly_vault_lag_seconds", "Age of the newest durable entry's commit time.", []string{"shard"}, nil)
+	imageAgeMetric = prometheus.NewDesc("tessaly_vault_image_age_seconds", "Age of the newest image.", []string{"shard"}, nil)
 	flaggedMetric  = prometheus.NewDesc("tessaly_vault_flagged_entries_total", "Entries whose commit time disagrees with their receipt time.", []string{"shard", "flag"}, nil)
 	gapsMetric     = prometheus.NewDesc("tessaly_vault_gaps", "Gaps in this node's shards.", []string{"permanent"}, nil)
 	alarmsMetric   = prometheus.NewDesc("tessaly_vault_alarms", "Active alarms of this node.", []string{"type"}, nil)
@@ -65,7 +66,7 @@ func (s *Server) newHTTPServer() *http.Server {
 type statusCollector struct{ server *Server }
 
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{sequenceMetric, lagMetric, flaggedMetric, gapsMetric, alarmsMetric, readMetric, freeMetric} {
+	for _, description := range []*prometheus.Desc{sequenceMetric, lagMetric, imageAgeMetric, flaggedMetric, gapsMetric, alarmsMetric, readMetric, freeMetric} {
 		descriptions <- description
 	}
 }
@@ -83,6 +84,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		if shard.GetArchivedThrough() != nil {
 			emit(lagMetric, prometheus.GaugeValue, c.server.clock.Now().Sub(shard.GetArchivedThrough().AsTime()).Seconds(), label)
 		}
+	}
+	for _, shard := range c.server.archive.ListShards() {
+		emit(imageAgeMetric, prometheus.GaugeValue, shard.GetImageAge().Seconds(), strconv.Itoa(int(shard.GetNumber())))
 	}
 	gapCounts, alarmCounts := map[bool]float64{false: 0, true: 0}, map[vaultv1.AlarmType]float64{}
 	for _, gap := range status.GetGaps() {

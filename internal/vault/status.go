@@ -181,6 +181,8 @@ func classifyProblem(problem ingest.Problem) vaultv1.AlarmType {
 	switch {
 	case errors.Is(problem.Err, history.ErrFork):
 		return vaultv1.AlarmType_ALARM_TYPE_FORK
+	case errors.Is(problem.Err, history.ErrForeignObject):
+		return vaultv1.AlarmType_ALARM_TYPE_FOREIGN_OBJECT
 	case errors.Is(problem.Err, history.ErrDiskFull) || errors.Is(problem.Err, syscall.ENOSPC):
 		return vaultv1.AlarmType_ALARM_TYPE_DISK_FULL
 	case problem.Task == ingest.TaskFollow:

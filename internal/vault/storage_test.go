@@ -3,6 +3,7 @@
 package vault_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/vault"
 	"github.com/tessaly/registry/internal/vault/objectstore/objectstoretest"
 )
@@ -47,6 +49,41 @@ func TestNodeRecoversFromABucketWithHiddenObjects(t *testing.T) {
 	h.start("a1")
 	h.write(10)
 	require.Equal(t, h.getCommitTime(0, 1), h.waitUntilArchived("a1").GetShards()[0].GetRestorableIntervals()[0].GetStart().AsTime().UnixNano())
+	online, offline := h.countDamage("a1")
+	require.Zero(t, online+offline)
+}
+
+// The bucket's root locks the names that the next manifests would have if they followed from the stored ones.
+func TestForeignObjectsInABucketRaiseAnAlarmAndStopNothing(t *testing.T) {
+	server := objectstoretest.StartMinIO(t)
+	bucket := server.CreateBucket(t)
+	h := prepareHarness(t, testShardCount, "a1")
+	h.clock.Jump(time.Since(h.clock.Now()))
+	h.configs["a1"].Storage.S3 = vault.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, CredentialsFile: server.CredentialsFile}
+	h.start("a1")
+	h.writeSegment(10, "a1")
+
+	var tag string
+	for object := range server.Client.ListObjectsIter(t.Context(), bucket, minio.ListObjectsOptions{Prefix: "a/shard-0000/manifests/", Recursive: true}) {
+		require.NoError(t, object.Err)
+		tag = object.Key[strings.LastIndexByte(object.Key, '-'):]
+	}
+	lock := minio.PutObjectOptions{Mode: minio.Compliance, RetainUntilDate: time.Now().Add(time.Hour), SendContentMd5: true}
+	for number := 3; number < 10; number++ {
+		for _, suffix := range []string{"", tag} {
+			_, err := server.Client.PutObject(t.Context(), bucket, fmt.Sprintf("a/shard-0000/manifests/%012x/%016x%s", 0, number, suffix), strings.NewReader("forged"), 6, lock)
+			require.NoError(t, err)
+		}
+	}
+	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FOREIGN_OBJECT)
+	h.writeSegment(10, "a1")
+	h.stops["a1"]()
+
+	require.NoError(t, os.RemoveAll(h.configs["a1"].DataDirectory))
+	h.cluster.Truncate(0)
+	h.start("a1")
+	h.write(10)
+	h.waitUntilArchived("a1")
 	online, offline := h.countDamage("a1")
 	require.Zero(t, online+offline)
 }

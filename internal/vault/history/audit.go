@@ -47,7 +47,7 @@ func (a *auditor) run(ctx context.Context, first, last uint64) error {
 		if isManifestLost(a.state, number) {
 			continue
 		}
-		object := formatManifestName(a.shard, number)
+		object := a.options.formatManifestName(a.shard, number)
 		manifest, err := a.options.readManifest(ctx, a.shard, number)
 		if err == nil && previous != nil && manifest.GetPreviousNumber() == previous.GetNumber() && !bytes.Equal(manifest.GetPreviousHash(), previous.computeHash()) {
 			err = fmt.Errorf("%w: manifest does not extend manifest=%d", segment.ErrCorrupt, previous.GetNumber())

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -11,10 +13,23 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+// ErrIncompleteRun reports entries that reach neither end of their gap, so that no archived hash vouches for them.
+var ErrIncompleteRun = errors.New("the entries end before their gap does")
+
 // Backfill fills the gap that starts after afterSequence from batches of consecutive encoded entries, and stops
 // reading at its end. Only the last entry's hash can prove a source forked, so nothing is indexed or sealed before
 // the batches end. After ErrFork it keeps nothing; after any other error, the entries before it.
 func (s *Shard) Backfill(ctx context.Context, afterSequence uint64, batches iter.Seq2[[][]byte, error]) error {
+	return s.fillGap(ctx, afterSequence, (*gapFiller).receive, batches)
+}
+
+// BackfillEnd is Backfill for entries that start anywhere in the gap. It keeps them only if they reach its end. No
+// image precedes them, so they add to the record of who wrote what, but to no restorable interval.
+func (s *Shard) BackfillEnd(ctx context.Context, afterSequence uint64, batches iter.Seq2[[][]byte, error]) error {
+	return s.fillGap(ctx, afterSequence, (*gapFiller).receiveEnd, batches)
+}
+
+func (s *Shard) fillGap(ctx context.Context, afterSequence uint64, receive func(*gapFiller, iter.Seq2[[][]byte, error]) error, batches iter.Seq2[[][]byte, error]) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	gaps := s.ListGaps()
@@ -23,13 +38,9 @@ func (s *Shard) Backfill(ctx context.Context, afterSequence uint64, batches iter
 		return nil
 	}
 	filler := gapFiller{shard: s, position: gaps[index].After, end: gaps[index].Last}
-	defer func() {
-		for _, staged := range filler.segments {
-			staged.discard()
-		}
-	}()
-	err := filler.receive(batches)
-	if errors.Is(err, ErrFork) {
+	defer filler.discardSegments()
+	err := receive(&filler, batches)
+	if errors.Is(err, ErrFork) || errors.Is(err, ErrIncompleteRun) {
 		return err
 	}
 	return cmp.Or(filler.commit(ctx), err)
@@ -51,6 +62,53 @@ func (f *gapFiller) receive(batches iter.Seq2[[][]byte, error]) error {
 		}
 	}
 	return nil
+}
+
+func (f *gapFiller) receiveEnd(batches iter.Seq2[[][]byte, error]) error {
+	isStarted := false
+	var sourceErr error
+	err := f.receive(func(yield func([][]byte, error) bool) {
+		for batch, err := range batches {
+			if sourceErr = err; err == nil && len(batch) > 0 && !isStarted {
+				isStarted, err = true, f.skipTo(batch[0])
+			}
+			if !yield(batch, err) {
+				return
+			}
+		}
+	})
+	switch {
+	case !isStarted || f.position.GetSequence() == f.end.GetSequence():
+		return err
+	case err == nil || sourceErr != nil:
+		return errors.Join(ErrIncompleteRun, err)
+	default:
+		f.discardSegments()
+		return err
+	}
+}
+
+// skipTo moves the position to just before an entry of the gap. That position's commit time is unknown, so it gets
+// the latest one that is possible.
+func (f *gapFiller) skipTo(encoded []byte) error {
+	entry, err := logentry.Decode(encoded)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrFork, err)
+	case entry.GetSequence() <= f.position.GetSequence() || entry.GetSequence() > f.end.GetSequence() || entry.GetCommitTime() <= f.position.GetCommitTime():
+		return fmt.Errorf("%w: entry has sequence=%d commit_time=%d, expected one after sequence=%d commit_time=%d through sequence=%d", ErrFork,
+			entry.GetSequence(), entry.GetCommitTime(), f.position.GetSequence(), f.position.GetCommitTime(), f.end.GetSequence())
+	case entry.GetSequence() > f.position.GetSequence()+1:
+		f.position = &logentry.Position{Sequence: entry.GetSequence() - 1, CommitTime: entry.GetCommitTime() - 1, Hash: bytes.Clone(entry.GetPreviousHash())}
+	}
+	return nil
+}
+
+func (f *gapFiller) discardSegments() {
+	for _, staged := range f.segments {
+		staged.discard()
+	}
+	f.segments = nil
 }
 
 func (f *gapFiller) append(batch [][]byte) error {

@@ -62,6 +62,15 @@ func (s *Shard) IsRestorable(sequence uint64) bool {
 	return err == nil
 }
 
+// FindRunStart returns the lowest sequence from which every entry through last is archived, or ErrNotCovered.
+func (s *Shard) FindRunStart(last uint64) (uint64, error) {
+	extent := findExtent(s.GetState(), last)
+	if extent == nil || extent.GetAfter().GetSequence() == last {
+		return 0, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, last)
+	}
+	return extent.GetAfter().GetSequence() + 1, nil
+}
+
 func getHead(state *vaultpb.ShardState) *logentry.Position {
 	return state.GetExtents()[len(state.GetExtents())-1].GetLast()
 }
@@ -179,11 +188,11 @@ func clipExtents(extents []*vaultpb.Extent, floor *logentry.Position) []*vaultpb
 	return clipped
 }
 
-// checkSamePosition compares two positions that have the same sequence.
+// checkSamePosition compares two positions that have the same sequence. The hash covers the entry's commit time,
+// of which the position at the end of a gap may hold only an upper bound.
 func checkSamePosition(position, archived *logentry.Position) error {
-	if position.GetCommitTime() != archived.GetCommitTime() || !bytes.Equal(position.GetHash(), archived.GetHash()) {
-		return fmt.Errorf("%w: sequence=%d has commit_time=%d hash=%x, expected %d and %x", ErrFork, position.GetSequence(),
-			position.GetCommitTime(), position.GetHash(), archived.GetCommitTime(), archived.GetHash())
+	if !bytes.Equal(position.GetHash(), archived.GetHash()) {
+		return fmt.Errorf("%w: sequence=%d has hash=%x, expected %x", ErrFork, position.GetSequence(), position.GetHash(), archived.GetHash())
 	}
 	return nil
 }

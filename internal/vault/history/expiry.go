@@ -103,7 +103,7 @@ func (s *Shard) visitObjects(manifest *signedManifest, visit func(objectstore.Ob
 			return err
 		}
 	}
-	return visit(objectstore.Object{Name: formatManifestName(s.number, manifest.GetNumber())})
+	return visit(objectstore.Object{Name: s.options.formatManifestName(s.number, manifest.GetNumber())})
 }
 
 // deleteExpiredObjects stops at the first object that the object store still locks.
@@ -113,7 +113,7 @@ func (s *Shard) deleteExpiredObjects(ctx context.Context) error {
 		return nil
 	}
 	var deleteErr error
-	listErr := listManifests(ctx, s.options.Store, s.number, 0, func(number uint64) bool {
+	listErr := s.options.listManifests(ctx, s.number, 0, func(number uint64) bool {
 		if number < state.GetFirstManifest() {
 			deleteErr = s.deleteManifest(ctx, number)
 		}

@@ -71,7 +71,7 @@ func (o *Options) parseManifest(shard uint32, encoded []byte) (*signedManifest, 
 }
 
 func (o *Options) readManifest(ctx context.Context, shard uint32, number uint64) (*signedManifest, error) {
-	encoded, err := readObject(ctx, o.Store, objectstore.Object{Name: formatManifestName(shard, number)}, maxManifestSize)
+	encoded, err := readObject(ctx, o.Store, objectstore.Object{Name: o.formatManifestName(shard, number)}, maxManifestSize)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (o *Options) findChainTail(ctx context.Context, shard uint32) (chainTail, e
 	if newest != nil {
 		after = newest.GetNumber()
 	}
-	if err := listManifests(ctx, o.Store, shard, after, func(number uint64) bool { numbers = append(numbers, number); return true }); err != nil {
+	if err := o.listManifests(ctx, shard, after, func(number uint64) bool { numbers = append(numbers, number); return true }); err != nil {
 		return chainTail{}, err
 	}
 	lastErr := objectstore.ErrNotFound
@@ -114,7 +114,7 @@ func (o *Options) findChainTail(ctx context.Context, shard uint32) (chainTail, e
 			newest = manifest
 			break
 		} else if !isDamage(lastErr) || errors.Is(lastErr, errUnknownKey) {
-			return chainTail{}, fmt.Errorf("object=%s: %w", formatManifestName(shard, number), lastErr)
+			return chainTail{}, fmt.Errorf("object=%s: %w", o.formatManifestName(shard, number), lastErr)
 		}
 	}
 	if newest == nil {

@@ -22,8 +22,9 @@ const (
 )
 
 const (
-	shardNameFormat    = "shard-%04d"
-	manifestNameFormat = shardNameFormat + "/manifests/%012x/%016x"
+	shardNameFormat = "shard-%04d"
+	// manifestNameFormat follows formatManifestPrefix, and is followed by a hyphen and a keyed tag.
+	manifestNameFormat = "%012x/%016x"
 	// The shifts keep a directory near 5,000 files.
 	manifestGroupShift = 12
 	segmentGroupShift  = 46
@@ -31,9 +32,21 @@ const (
 
 func formatShardName(shard uint32) string { return fmt.Sprintf(shardNameFormat, shard) }
 
-// formatManifestName returns names whose bytewise order is the order of their numbers.
-func formatManifestName(shard uint32, number uint64) string {
-	return fmt.Sprintf(manifestNameFormat, shard, number>>manifestGroupShift, number)
+func formatManifestPrefix(shard uint32) string { return formatShardName(shard) + "/manifests/" }
+
+// formatManifestName returns names whose bytewise order is the order of their numbers. Only the holder of the
+// copy's keys can predict one, so write access to the object store does not suffice to take the next name. Two
+// nodes that write one chain by mistake still collide.
+func (o *Options) formatManifestName(shard uint32, number uint64) string {
+	name := formatManifestPrefix(shard) + fmt.Sprintf(manifestNameFormat, number>>manifestGroupShift, number)
+	return fmt.Sprintf("%s-%x", name, o.Keys.ComputeNameTag(name))
+}
+
+// parseManifestName reverses formatManifestName. isOwn is false for any other name.
+func (o *Options) parseManifestName(shard uint32, name string) (number uint64, isOwn bool) {
+	digits, _, _ := strings.Cut(path.Base(name), "-")
+	number, err := strconv.ParseUint(digits, 16, 63)
+	return number, err == nil && name == o.formatManifestName(shard, number)
 }
 
 func locateSegmentObject(descriptor *vaultpb.Segment) objectstore.Object {
@@ -80,13 +93,24 @@ func listShards(ctx context.Context, options Options) ([]uint32, error) {
 		}
 	}
 	slices.Sort(shards)
-	return slices.Compact(shards), nil
+	return dropForeignShards(ctx, options, slices.Compact(shards)), nil
+}
+
+// dropForeignShards removes the numbers beyond the signed shard count, which only a foreign object can have. An
+// error is left to the caller, who meets it again when it reads the same chain.
+func dropForeignShards(ctx context.Context, options Options, shards []uint32) []uint32 {
+	for _, shard := range shards {
+		if tail, err := options.findChainTail(ctx, shard); err == nil {
+			return slices.DeleteFunc(shards, func(number uint32) bool { return number >= tail.newest.GetState().GetShardCount() })
+		}
+	}
+	return shards
 }
 
 // listManifests visits the stored manifest numbers above after in ascending order.
-func listManifests(ctx context.Context, store objectstore.Store, shard uint32, after uint64, visit func(number uint64) (more bool)) error {
-	return store.List(ctx, formatShardName(shard)+"/manifests/", formatManifestName(shard, after), func(name string) bool {
-		number, err := strconv.ParseUint(path.Base(name), 16, 63)
-		return err != nil || name != formatManifestName(shard, number) || visit(number)
+func (o *Options) listManifests(ctx context.Context, shard uint32, after uint64, visit func(number uint64) (more bool)) error {
+	return o.Store.List(ctx, formatManifestPrefix(shard), o.formatManifestName(shard, after), func(name string) bool {
+		number, isOwn := o.parseManifestName(shard, name)
+		return !isOwn || visit(number)
 	})
 }

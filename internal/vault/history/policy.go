@@ -52,6 +52,17 @@ func (s *Shard) ReleaseLegalHold(ctx context.Context, name string) error {
 	})
 }
 
+// GetImageAge returns the time since the newest image was created, on the clock that dated it. An image from the
+// future, after a corrected clock jump, counts as equally old, so that it does not postpone the next one.
+func (s *Shard) GetImageAge() time.Duration {
+	var createTime int64
+	for _, image := range s.GetState().GetImages() {
+		createTime = image.GetCreateTime()
+	}
+	now, _ := s.guard.Observe()
+	return time.Duration(now.UnixNano() - createTime).Abs()
+}
+
 // IsClockUnconfirmed reports whether a clock jump has suspended expiry.
 func (s *Shard) IsClockUnconfirmed() bool {
 	_, jumped := s.guard.Observe()

@@ -39,6 +39,9 @@ type Shard struct {
 	deletedBelow     uint64
 	dueManifestCount float64
 
+	// lastOwnName is the cursor of CheckForeignObjects.
+	lastOwnName string
+
 	// commitMutex serializes manifests. uncertain is a manifest whose Create did not succeed; it may be
 	// stored, so its number can hold nothing else.
 	commitMutex sync.Mutex
@@ -128,7 +131,7 @@ func (s *Shard) storeManifest(ctx context.Context, manifest *signedManifest) err
 	source := objectstore.Source{FS: s.options.FS, Path: s.options.formatStagingPath(s.number, "manifest"), Size: int64(len(manifest.encoded))}
 	err := writeFile(source.FS, source.Path, manifest.encoded)
 	if err == nil {
-		_, err = s.options.Store.Create(ctx, formatManifestName(s.number, manifest.GetNumber()), source, time.Unix(0, manifest.GetRetainUntil()))
+		_, err = s.options.Store.Create(ctx, s.options.formatManifestName(s.number, manifest.GetNumber()), source, time.Unix(0, manifest.GetRetainUntil()))
 	}
 	if errors.Is(err, objectstore.ErrExists) {
 		if stored, readErr := s.options.readManifest(ctx, s.number, manifest.GetNumber()); readErr == nil && bytes.Equal(stored.encoded, manifest.encoded) {

@@ -96,7 +96,8 @@ func (f *follower) advanceHead(ctx context.Context) error {
 // followSource returns nil when the stream ends, a better source appears or an image is requested.
 func (f *follower) followSource(ctx context.Context, source entrySource) error {
 	preferred := f.findPreferredStore()
-	for entries, err := range pullFrames(ctx, source, f.shard.GetNumber(), f.shard.GetHead().GetSequence()+1, f.options.FlushInterval) {
+	request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: f.shard.GetHead().GetSequence() + 1}
+	for entries, err := range pullFrames(ctx, source, request, f.options.FlushInterval) {
 		if err == nil && len(entries) > 0 {
 			if err = f.shard.Append(ctx, entries); err == nil {
 				f.recordAdvance(source.name)

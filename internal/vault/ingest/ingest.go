@@ -96,6 +96,9 @@ func (g *Ingester) Run(ctx context.Context) {
 	tasks.Go(func() {
 		g.repeat(ctx, maintenancePeriod, func() { g.visitFollowers(ctx, "verify", (*follower).verifyDueHistory) })
 	})
+	tasks.Go(func() {
+		g.repeat(ctx, comparePeriod, func() { g.visitFollowers(ctx, "list objects", (*follower).checkForeignObjects) })
+	})
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
 	}

@@ -40,9 +40,17 @@ func (p *PeerServer) PullEntries(request *nodepb.PullEntriesRequest, stream grpc
 	if err != nil {
 		return convertReadError(err)
 	}
-	for next := request.GetFirstSequence(); ; {
+	first := request.GetFirstSequence()
+	if required := request.GetRequiredSequence(); required != 0 {
+		start, err := shard.FindRunStart(required)
+		if err != nil {
+			return convertReadError(err)
+		}
+		first = max(first, start)
+	}
+	for next := first; ; {
 		entries, err := shard.ReadEntries(stream.Context(), next)
-		if errors.Is(err, history.ErrNotCovered) && next > request.GetFirstSequence() {
+		if errors.Is(err, history.ErrNotCovered) && next > first {
 			return nil
 		} else if err != nil {
 			return convertReadError(err)

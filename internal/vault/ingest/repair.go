@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -46,26 +45,20 @@ func (f *follower) repair(ctx context.Context) error {
 	return nil
 }
 
-// fillGap tries every source for the gap's first entries, then the other copies for a later part of it. If all
-// of them answer that they have nothing, it signs the gap as permanent.
+// fillGap tries every source for the gap's first entries, then for its last ones, then the other copies for an
+// image inside it. If all of them answer that they have nothing, it signs the gap as permanent.
 func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, err error) {
 	after := gap.After.GetSequence()
 	sources, allLack := f.listSources()
-	for _, source := range sources {
-		err := f.shard.Backfill(ctx, after, pullFrames(ctx, source, f.shard.GetNumber(), after+1, f.options.FlushInterval))
-		if !isSourceFailure(err) {
-			return false, fmt.Errorf("backfill: first_sequence=%d source=%s: %w", after+1, source.name, err)
-		}
-		if !slices.ContainsFunc(f.shard.ListGaps(), func(current history.Gap) bool { return current.After.GetSequence() == after }) {
-			f.options.Logger.Info("backfilled entries", "shard", f.shard.GetNumber(), "first_sequence", after+1, "source", source.name)
-			return true, nil
-		}
-		if errors.Is(err, history.ErrFork) && !source.isPeer {
-			if err := f.shard.MarkGapForked(ctx, gap); err != nil {
-				return false, err
+	for _, requiredSequence := range []uint64{0, gap.Last.GetSequence()} {
+		request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: after + 1, RequiredSequence: requiredSequence}
+		for _, source := range sources {
+			changed, isLacking, err := f.backfillFromSource(ctx, gap, source, request)
+			if changed || err != nil {
+				return changed, err
 			}
+			allLack = allLack && isLacking
 		}
-		allLack = allLack && (isOutOfRange(err) || errors.Is(err, history.ErrFork))
 	}
 	changed, peersLack, err := f.pullPeerImage(ctx, after+1, gap.Last.GetSequence()-1)
 	if err != nil || changed || !allLack || !peersLack || gap.Permanent {
@@ -73,6 +66,31 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 	}
 	f.options.Logger.Error("no store and no other copy has the entries", "shard", f.shard.GetNumber(), "first_sequence", after+1, "last_sequence", gap.Last.GetSequence())
 	return false, f.shard.MarkGapPermanent(ctx, gap)
+}
+
+// backfillFromSource reports whether gap has shrunk, and otherwise whether the source lacks what request selects.
+func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) (changed, isLacking bool, err error) {
+	backfill := f.shard.Backfill
+	if request.GetRequiredSequence() != 0 {
+		backfill = f.shard.BackfillEnd
+	}
+	err = backfill(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval))
+	isSameGap := func(current history.Gap) bool {
+		return current.After.GetSequence() == gap.After.GetSequence() && current.Last.GetSequence() == gap.Last.GetSequence()
+	}
+	switch {
+	case errors.Is(err, history.ErrIncompleteRun):
+		return false, false, nil // The source truncated while it was read, and may still have later entries.
+	case !isSourceFailure(err):
+		return false, false, fmt.Errorf("backfill: first_sequence=%d source=%s: %w", request.GetFirstSequence(), source.name, err)
+	case !slices.ContainsFunc(f.shard.ListGaps(), isSameGap):
+		f.options.Logger.Info("backfilled entries", "shard", f.shard.GetNumber(), "gap_first_sequence", request.GetFirstSequence(), "source", source.name)
+		return true, false, nil
+	case errors.Is(err, history.ErrFork) && !source.isPeer:
+		return false, true, f.shard.MarkGapForked(ctx, gap)
+	default:
+		return false, isOutOfRange(err) || errors.Is(err, history.ErrFork), nil
+	}
 }
 
 // pullPeerImage stores another copy's state at a sequence in [first, last]. allLack reports that every copy
@@ -92,16 +110,14 @@ func (f *follower) pullPeerImage(ctx context.Context, first, last uint64) (added
 }
 
 func (f *follower) buildImageIfDue(ctx context.Context) error {
-	var newest int64
-	for _, image := range f.shard.GetState().GetImages() {
-		newest = image.GetCreateTime()
-	}
-	// An image from the future, after a clock jump, must not postpone the next one.
-	age := time.Duration(f.options.Clock.Now().UnixNano() - newest)
-	if age.Abs() < f.options.ImageInterval || !f.shard.IsRestorable(f.shard.GetHead().GetSequence()) {
+	if f.shard.GetImageAge() < f.options.ImageInterval || !f.shard.IsRestorable(f.shard.GetHead().GetSequence()) {
 		return nil
 	}
 	return f.shard.BuildImage(ctx)
+}
+
+func (f *follower) checkForeignObjects(ctx context.Context) error {
+	return f.shard.CheckForeignObjects(ctx)
 }
 
 // verifyDueHistory verifies the share of the history that corresponds to the time since its last call.

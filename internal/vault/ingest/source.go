@@ -106,9 +106,9 @@ func (b *frameBuffer) take() (entries [][]byte) {
 	return entries
 }
 
-// pullFrames yields the source's entries from firstSequence on, whenever a frame is full and at least once per
+// pullFrames yields the entries that request selects, whenever a frame is full and at least once per
 // flushInterval, then possibly with none. Entries received before an error come before it.
-func pullFrames(ctx context.Context, source entrySource, shard uint32, firstSequence uint64, flushInterval time.Duration) iter.Seq2[[][]byte, error] {
+func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEntriesRequest, flushInterval time.Duration) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		buffer := &frameBuffer{full: make(chan struct{}), drained: make(chan struct{})}
@@ -118,7 +118,7 @@ func pullFrames(ctx context.Context, source entrySource, shard uint32, firstSequ
 		go func() {
 			defer close(done)
 			for batch, err := range receiveMessages(ctx, entryTimeout, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.EntryBatch], error) {
-				return source.client.PullEntries(ctx, &nodepb.PullEntriesRequest{Shard: shard, FirstSequence: firstSequence})
+				return source.client.PullEntries(ctx, request)
 			}) {
 				if receiveErr = err; err != nil || !buffer.add(ctx, batch.GetEntries()) {
 					return

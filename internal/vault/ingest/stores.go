@@ -176,14 +176,14 @@ func (s *Stores) updateMember(member *nodepb.FeedStore) error {
 
 // ListReplicas returns the replicas of shard on the stores that answered the last poll, best source first: those
 // that are up to date before the others, and among them the vault's own zone first. complete reports that every
-// store of the cluster answered.
+// store of the cluster answered, and that none has a replica that cannot serve yet.
 func (s *Stores) ListReplicas(shard uint32) (replicas []Replica, complete bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var newest int64
 	complete = len(s.members) > 0
 	for name, store := range s.stores {
-		complete = complete && (store.description != nil || !s.members[name])
+		complete = complete && (store.description != nil || !s.members[name]) && !slices.Contains(store.description.GetUnverifiedShards(), shard)
 		for _, replica := range store.description.GetReplicas() {
 			if replica.GetShard() == shard {
 				replicas, newest = append(replicas, Replica{replica, store}), max(newest, replica.GetApplied().GetCommitTime())

@@ -1,8 +1,11 @@
-// Package keyring holds the vault's encryption and signing keys as Tink keysets.
+// Package keyring holds the vault's encryption and signing keys as Tink keysets, and the key of its object names.
 package keyring
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -22,7 +25,11 @@ import (
 	"github.com/tessaly/registry/internal/atomicfile"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 2
+	namingKeySize = 32
+	nameTagSize   = 16
+)
 
 // Keyring encrypts and signs with its primary keys, and decrypts and verifies with every key that it has
 // ever had. It is immutable and safe for concurrent use.
@@ -31,6 +38,8 @@ type Keyring struct {
 	tink.Signer
 	tink.Verifier
 	encryption, signing *keyset.Handle
+	// namingKey is never rotated, because objects keep their names.
+	namingKey []byte
 }
 
 // keyFile is the JSON form of a Keyring. Both keysets are in Tink's cleartext JSON format.
@@ -38,14 +47,19 @@ type keyFile struct {
 	Version    int             `json:"version"`
 	Encryption json.RawMessage `json:"encryption"`
 	Signing    json.RawMessage `json:"signing"`
+	NamingKey  []byte          `json:"naming_key"`
 }
 
-// Generate returns a keyring with one AES-256-GCM key and one Ed25519 key.
-func Generate() (*Keyring, error) { return addPrimaryKeys(keyset.NewManager(), keyset.NewManager()) }
+// Generate returns a keyring with one AES-256-GCM key, one Ed25519 key and one HMAC-SHA-256 key.
+func Generate() (*Keyring, error) {
+	namingKey := make([]byte, namingKeySize)
+	_, _ = rand.Read(namingKey) // It never fails.
+	return addPrimaryKeys(keyset.NewManager(), keyset.NewManager(), namingKey)
+}
 
 // Rotate returns a keyring with the keys of k and new primary keys.
 func (k *Keyring) Rotate() (*Keyring, error) {
-	return addPrimaryKeys(keyset.NewManagerFromHandle(k.encryption), keyset.NewManagerFromHandle(k.signing))
+	return addPrimaryKeys(keyset.NewManagerFromHandle(k.encryption), keyset.NewManagerFromHandle(k.signing), k.namingKey)
 }
 
 // GetPrimaryKeyIDs returns the IDs of the keys that protect new objects.
@@ -61,13 +75,20 @@ func (k *Keyring) NamesUnknownKey(signed []byte) bool {
 		})
 }
 
-func addPrimaryKeys(encryptionManager, signingManager *keyset.Manager) (*Keyring, error) {
+// ComputeNameTag returns a value that only the holder of the keyring can derive from name. Rotation does not change it.
+func (k *Keyring) ComputeNameTag(name string) []byte {
+	mac := hmac.New(sha256.New, k.namingKey)
+	mac.Write([]byte(name))
+	return mac.Sum(nil)[:nameTagSize]
+}
+
+func addPrimaryKeys(encryptionManager, signingManager *keyset.Manager, namingKey []byte) (*Keyring, error) {
 	encryption, encryptionErr := addPrimaryKey(encryptionManager, aead.AES256GCMKeyTemplate())
 	signing, signingErr := addPrimaryKey(signingManager, signature.ED25519KeyTemplate())
 	if err := errors.Join(encryptionErr, signingErr); err != nil {
 		return nil, fmt.Errorf("generate keys: %w", err)
 	}
-	return newKeyring(encryption, signing)
+	return newKeyring(encryption, signing, namingKey)
 }
 
 func addPrimaryKey(manager *keyset.Manager, template *tinkpb.KeyTemplate) (*keyset.Handle, error) {
@@ -81,7 +102,7 @@ func addPrimaryKey(manager *keyset.Manager, template *tinkpb.KeyTemplate) (*keys
 	return manager.Handle()
 }
 
-func newKeyring(encryption, signing *keyset.Handle) (*Keyring, error) {
+func newKeyring(encryption, signing *keyset.Handle, namingKey []byte) (*Keyring, error) {
 	public, err := signing.Public()
 	if err != nil {
 		return nil, fmt.Errorf("load signing keyset: %w", err)
@@ -92,7 +113,7 @@ func newKeyring(encryption, signing *keyset.Handle) (*Keyring, error) {
 	if err := errors.Join(cipherErr, signerErr, verifierErr); err != nil {
 		return nil, fmt.Errorf("load keysets: %w", err)
 	}
-	return &Keyring{AEAD: cipher, Signer: signer, Verifier: verifier, encryption: encryption, signing: signing}, nil
+	return &Keyring{AEAD: cipher, Signer: signer, Verifier: verifier, encryption: encryption, signing: signing, namingKey: namingKey}, nil
 }
 
 // Load reads a file that Create or Replace wrote.
@@ -108,10 +129,10 @@ func Load(path string) (*Keyring, error) {
 	}
 	encryption, encryptionErr := insecurecleartextkeyset.Read(keyset.NewJSONReader(bytes.NewReader(file.Encryption)))
 	signing, signingErr := insecurecleartextkeyset.Read(keyset.NewJSONReader(bytes.NewReader(file.Signing)))
-	if encryptionErr != nil || signingErr != nil {
+	if encryptionErr != nil || signingErr != nil || len(file.NamingKey) != namingKeySize {
 		return nil, fmt.Errorf("load keys: path=%s has an invalid keyset", path)
 	}
-	return newKeyring(encryption, signing)
+	return newKeyring(encryption, signing, file.NamingKey)
 }
 
 // Create durably writes the secret keys to a new file that only its owner can read.
@@ -128,7 +149,7 @@ func (k *Keyring) writeFile(path string, write func(string, []byte, fs.FileMode)
 	); err != nil {
 		return fmt.Errorf("encode keys: %w", err)
 	}
-	encoded, err := json.Marshal(keyFile{Version: formatVersion, Encryption: encryption.Bytes(), Signing: signing.Bytes()})
+	encoded, err := json.Marshal(keyFile{Version: formatVersion, Encryption: encryption.Bytes(), Signing: signing.Bytes(), NamingKey: k.namingKey})
 	if err != nil {
 		return fmt.Errorf("encode keys: %w", err)
 	}

@@ -11,6 +11,8 @@ const (
 	// maxDowntime is the longest interval between two processes that is believed without confirmation. No
 	// monotonic clock spans a reboot, so a longer one cannot be told from a jump.
 	maxDowntime = time.Hour
+	// maxReadingTime is the longest pause between a wall and a monotonic reading that are compared.
+	maxReadingTime = time.Second
 )
 
 // Clock is the vault's clock. *clock.Clock implements it.
@@ -44,7 +46,8 @@ func NewGuard(clock Clock, lastRecorded time.Time) *Guard {
 func (g *Guard) Observe() (now time.Time, jumped bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	now, expected := g.clock.Now(), g.anchorTime.Add(g.clock.Monotonic()-g.anchorMonotonic)
+	now, monotonic := g.readClocks()
+	expected := g.anchorTime.Add(monotonic - g.anchorMonotonic)
 	g.jumped = g.jumped || now.Sub(expected).Abs() > maxClockShift
 	if now.Before(expected) {
 		now = expected
@@ -56,5 +59,16 @@ func (g *Guard) Observe() (now time.Time, jumped bool) {
 func (g *Guard) Confirm() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.anchorTime, g.anchorMonotonic, g.jumped = g.clock.Now(), g.clock.Monotonic(), false
+	g.anchorTime, g.anchorMonotonic = g.readClocks()
+	g.jumped = false
+}
+
+// readClocks returns two readings of the same moment, so that a pause of the process is not taken for a jump.
+func (g *Guard) readClocks() (now time.Time, monotonic time.Duration) {
+	for {
+		before := g.clock.Monotonic()
+		if now, monotonic = g.clock.Now(), g.clock.Monotonic(); monotonic-before <= maxReadingTime {
+			return now, monotonic
+		}
+	}
 }

@@ -100,6 +100,8 @@ const (
 	// The newest commit time is ahead of the vault's clock.
 	AlarmType_ALARM_TYPE_COMMIT_TIME_AHEAD AlarmType = 7
 	AlarmType_ALARM_TYPE_EPOCH_PENDING     AlarmType = 8
+	// Someone other than the vault has written to its object store.
+	AlarmType_ALARM_TYPE_FOREIGN_OBJECT AlarmType = 9
 )
 
 // Enum value maps for AlarmType.
@@ -114,6 +116,7 @@ var (
 		6: "ALARM_TYPE_NODE_UNREACHABLE",
 		7: "ALARM_TYPE_COMMIT_TIME_AHEAD",
 		8: "ALARM_TYPE_EPOCH_PENDING",
+		9: "ALARM_TYPE_FOREIGN_OBJECT",
 	}
 	AlarmType_value = map[string]int32{
 		"ALARM_TYPE_UNSPECIFIED":         0,
@@ -125,6 +128,7 @@ var (
 		"ALARM_TYPE_NODE_UNREACHABLE":    6,
 		"ALARM_TYPE_COMMIT_TIME_AHEAD":   7,
 		"ALARM_TYPE_EPOCH_PENDING":       8,
+		"ALARM_TYPE_FOREIGN_OBJECT":      9,
 	}
 )
 
@@ -1207,7 +1211,7 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x1aGAP_REASON_ENTRIES_MISSING\x10\x02\x12\x1c\n" +
 	"\x18GAP_REASON_IMAGE_MISSING\x10\x03\x12\x1d\n" +
 	"\x19GAP_REASON_EPOCH_BOUNDARY\x10\x04\x12\x1f\n" +
-	"\x1bGAP_REASON_NODE_UNREACHABLE\x10\x05*\x9c\x02\n" +
+	"\x1bGAP_REASON_NODE_UNREACHABLE\x10\x05*\xbb\x02\n" +
 	"\tAlarmType\x12\x1a\n" +
 	"\x16ALARM_TYPE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fALARM_TYPE_FORK\x10\x01\x12\x18\n" +
@@ -1217,7 +1221,8 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x1cALARM_TYPE_CLOCK_UNCONFIRMED\x10\x05\x12\x1f\n" +
 	"\x1bALARM_TYPE_NODE_UNREACHABLE\x10\x06\x12 \n" +
 	"\x1cALARM_TYPE_COMMIT_TIME_AHEAD\x10\a\x12\x1c\n" +
-	"\x18ALARM_TYPE_EPOCH_PENDING\x10\b2\xec\x04\n" +
+	"\x18ALARM_TYPE_EPOCH_PENDING\x10\b\x12\x1d\n" +
+	"\x19ALARM_TYPE_FOREIGN_OBJECT\x10\t2\xec\x04\n" +
 	"\fVaultService\x12T\n" +
 	"\tGetStatus\x12\".tessaly.vault.v1.GetStatusRequest\x1a#.tessaly.vault.v1.GetStatusResponse\x12K\n" +
 	"\x06Verify\x12\x1f.tessaly.vault.v1.VerifyRequest\x1a .tessaly.vault.v1.VerifyResponse\x12]\n" +

@@ -145,7 +145,11 @@ func (s *store) PullEntries(request *nodepb.PullEntriesRequest, stream grpc.Serv
 	for next := request.GetFirstSequence(); ; {
 		var entries [][]byte
 		err := s.serve(stream.Context(), func(string) error {
-			if next < s.getFirstSequence(request.GetShard()) {
+			first := s.getFirstSequence(request.GetShard())
+			if next == request.GetFirstSequence() && first <= request.GetRequiredSequence() {
+				next = max(next, first)
+			}
+			if next < first {
 				return status.Errorf(codes.OutOfRange, "sequence=%d is truncated", next)
 			}
 			entries = s.cluster.logs[request.GetShard()].Entries

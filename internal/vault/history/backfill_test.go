@@ -1,0 +1,47 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+func TestEndOfAGapIsKeptOnlyIfItReachesTheArchivedHash(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	f.skip(20)
+	backfillEnd := func(entries [][]byte) error { return f.shard.BackfillEnd(t.Context(), 10, yieldOnce(entries)) }
+	forged := decodeEntry(t, f.log.Entries[29])
+	forged.CommitTime++
+
+	require.ErrorIs(t, backfillEnd(f.log.Entries[20:29]), history.ErrIncompleteRun)
+	require.ErrorIs(t, backfillEnd([][]byte{logentry.Encode(forged)}), history.ErrFork)
+	require.ErrorIs(t, backfillEnd(f.log.Entries[5:]), history.ErrFork)
+	require.Equal(t, uint64(30), f.shard.ListGaps()[0].Last.GetSequence())
+
+	require.NoError(t, backfillEnd(f.log.Entries[20:]))
+	f.reopen()
+	f.requireIntact()
+	require.Equal(t, uint64(20), f.shard.ListGaps()[0].Last.GetSequence())
+	require.False(t, f.shard.IsRestorable(29))
+	f.requireState(30)
+
+	f.backfill(f.shard.ListGaps()[0])
+	require.Empty(t, f.shard.ListGaps())
+	f.requireIntact()
+	for sequence := range uint64(30) {
+		f.requireState(sequence + 1)
+	}
+}
+
+func TestBackwardClockJumpMakesNoImageDue(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	f.clock.Jump(-48 * time.Hour)
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	require.Less(t, f.shard.GetImageAge(), time.Minute)
+}
