@@ -9,6 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/vault"
 )
 
 // buildShortLogOverrides makes stores discard their log soon after the vault has it.
@@ -22,9 +27,11 @@ type copyReport struct {
 	Error               string      `json:"error"`
 	ArchivedThrough     time.Time   `json:"archived_through"`
 	Gaps                []gapReport `json:"gaps"`
-	RestorableIntervals []any       `json:"restorable_intervals"`
-	Alarms              []any       `json:"alarms"`
-	Shards              []struct {
+	RestorableIntervals []struct {
+		Start time.Time `json:"start"`
+	} `json:"restorable_intervals"`
+	Alarms []alarmReport `json:"alarms"`
+	Shards []struct {
 		ArchivedSequence uint64 `json:"archived_sequence"`
 	} `json:"shards"`
 	Damage []struct {
@@ -33,6 +40,11 @@ type copyReport struct {
 	Heads []struct {
 		Sequence uint64 `json:"sequence"`
 	} `json:"heads"`
+}
+
+type alarmReport struct {
+	Type    string `json:"type"`
+	Message string `json:"message"`
 }
 
 type gapReport struct {
@@ -94,6 +106,39 @@ func (c *restoreCluster) waitForOpenGaps() []copyReport {
 		}
 		return nil
 	})
+}
+
+// waitForAlarm waits until every copy has an alarm of the type, or until none has.
+func (c *restoreCluster) waitForAlarm(alarmType string, isExpected bool) {
+	c.t.Helper()
+	c.waitForCopies(func(status copyReport) error {
+		if slices.ContainsFunc(status.Alarms, func(alarm alarmReport) bool { return alarm.Type == alarmType }) != isExpected {
+			return fmt.Errorf("alarm=%s, expected is_raised=%t", alarmType, isExpected)
+		}
+		return nil
+	})
+}
+
+// findFirstStoredSequence returns the oldest entry of shard 0 that any store offers to the vault.
+func (c *restoreCluster) findFirstStoredSequence() uint64 {
+	vaultConfig, err := vault.LoadConfig(vault.Directory(c.Directory()).NodeConfigFile(c.listVaultNodes()[0]))
+	require.NoError(c.t, err)
+	credentials, err := pki.Load(vaultConfig.TLS.Files())
+	require.NoError(c.t, err)
+	var sequences []uint64
+	for _, node := range c.ListNodes(devcluster.RoleStore) {
+		connection, err := transport.Dial(credentials, node.Name, func() (string, error) { return node.NodeAddress, nil })
+		require.NoError(c.t, err)
+		c.waitUntil(func() error {
+			description, err := nodepb.NewFeedServiceClient(connection).DescribeFeed(c.ctx, &nodepb.DescribeFeedRequest{})
+			if err == nil {
+				sequences = append(sequences, description.GetReplicas()[0].GetFirstSequence())
+			}
+			return err
+		})
+		require.NoError(c.t, connection.Close())
+	}
+	return slices.Min(sequences)
 }
 
 func (c *restoreCluster) startVaultNodes(names ...string) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -109,8 +110,8 @@ func (c *restoreCluster) verifyOffline(expectedExitCode int, name string) copyRe
 }
 
 // damageCopy applies each of segmentDamages to its period, and requires that exactly the damaged segments are
-// detected, offline and by the node. It leaves the node running, and returns the first sequence of the newest segment.
-func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) (newestFirstSequence uint64) {
+// detected, offline and by the node. It leaves the node running.
+func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) {
 	var expectedNames []string
 	objectsPrefix := filepath.Join(c.getNode(name).DataDirectory, "objects") + "/"
 	for index, damage := range slices.Backward(segmentDamages) {
@@ -121,7 +122,6 @@ func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) (newest
 				gaps := c.verifyOffline(exitFailure, name).Gaps
 				require.Len(c.t, gaps, 1, "node=%s", name)
 				require.Equal(c.t, period.lastSequence, gaps[0].LastSequence, "node=%s", name)
-				newestFirstSequence = gaps[0].FirstSequence
 			}
 		}
 	}
@@ -139,7 +139,6 @@ func (c *restoreCluster) damageCopy(name string, periods []sealedPeriod) (newest
 	require.NoError(c.t, err)
 	require.Contains(c.t, string(log), `msg="damaged object" shard=0 object=`+expectedNames[0])
 	requireDamage(expectedNames[1:], c.runVaultCommand(exitFailure, "verify", "--copy", c.getNode(name).Zone)[0])
-	return newestFirstSequence
 }
 
 func TestDamageOfOneCopyIsRepairedFromTheOthers(t *testing.T) {
@@ -161,11 +160,11 @@ func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
 	// Each node records all of its damage alone. Otherwise another copy's index could supply the end of a period, and
 	// the correct gap would depend on timing.
 	require.NoError(t, c.Isolate("vault"))
-	newestFirstSequences := map[string]uint64{}
 	for _, name := range c.listVaultNodes() {
-		newestFirstSequences[c.getNode(name).Zone] = c.damageCopy(name, periods)
+		c.damageCopy(name, periods)
 		require.NoError(t, c.StopNodes(name))
 	}
+	firstStored := c.findFirstStoredSequence()
 	require.NoError(t, c.Heal())
 	c.startVaultNodes(c.listVaultNodes()...)
 	tail := periods[len(periods)-1]
@@ -189,9 +188,10 @@ func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
 				actualRanges = append(actualRanges, [2]uint64{gap.FirstSequence, gap.LastSequence})
 			}
 		}
-		// If the tail has several segments, the stores may have been able to refill exactly the newest one.
-		if last := len(actualRanges) - 1; last >= 0 && actualRanges[last][1] >= tail.write.Revision && actualRanges[last][1]+1 == newestFirstSequences[status.Copy] {
-			actualRanges[last][1] = tail.lastSequence
+		// The stores refill the end of the tail. They may have truncated more of it since firstStored was read.
+		if last := len(actualRanges) - 1; last >= 0 {
+			lowest, highest := min(firstStored-1, tail.lastSequence), min(c.findFirstStoredSequence()-1, tail.lastSequence)
+			expectedRanges[len(expectedRanges)-1][1] = min(max(actualRanges[last][1], lowest), highest)
 		}
 		if !slices.Equal(actualRanges, expectedRanges) {
 			return fmt.Errorf("missing sequences=%v, expected %v", actualRanges, expectedRanges)
@@ -207,4 +207,55 @@ func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
 	c.waitForArchive(latest.CommitTime)
 	c.requireRestoredVersion(periods[0].write.CommitTime, periods[0].document)
 	c.requireRestoredVersion(latest.CommitTime, "latest")
+}
+
+// writeForeignObjects takes the names that the node's next manifests would have if they followed from the stored
+// ones, and adds a shard that does not exist. It returns the new paths.
+func (c *restoreCluster) writeForeignObjects(name string) []string {
+	objects := filepath.Join(c.getNode(name).DataDirectory, "objects")
+	manifests, err := filepath.Glob(filepath.Join(objects, "shard-0000", "manifests", "*", "*"))
+	require.NoError(c.t, err)
+	newest := manifests[len(manifests)-1]
+	content, err := os.ReadFile(newest)
+	require.NoError(c.t, err)
+	digits, tag, _ := strings.Cut(filepath.Base(newest), "-")
+	number, err := strconv.ParseUint(digits, 16, 64)
+	require.NoError(c.t, err)
+	paths := []string{filepath.Join(objects, "shard-0099", "manifests", "object")}
+	for next := number + 1; next <= number+20; next++ {
+		path := filepath.Join(filepath.Dir(newest), fmt.Sprintf("%016x", next))
+		paths = append(paths, path, path+"-"+tag)
+	}
+	for _, path := range paths {
+		require.NoError(c.t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
+	}
+	return paths
+}
+
+func TestForeignObjectsRaiseAnAlarmAndStopNothing(t *testing.T) {
+	c := startRestoreCluster(t, devcluster.Options{ShardCount: 1, VaultConfigOverrides: map[string]any{"flush_interval": "50ms"}})
+	c.waitForCompleteHistory(c.commitWrite(client.CreateAccount{Name: versionedAccount}).CommitTime)
+	var paths []string
+	for _, name := range c.listVaultNodes() {
+		paths = append(paths, c.writeForeignObjects(name)...)
+	}
+	c.waitForAlarm("foreign_object", true)
+	write := c.writeVersion("sealed")
+	c.waitForCompleteHistory(write.CommitTime)
+
+	// A node seals its open segment when it stops, which takes the next manifest.
+	require.NoError(t, c.StopNodes(c.listVaultNodes()...))
+	for _, name := range c.listVaultNodes() {
+		require.GreaterOrEqual(t, c.verifyOffline(exitSuccess, name).Heads[0].Sequence, write.Revision, "node=%s", name)
+	}
+	c.startVaultNodes(c.listVaultNodes()...)
+	c.waitForAlarm("foreign_object", true)
+	c.waitForCompleteHistory(c.writeVersion("latest").CommitTime)
+	c.requireRestoredVersion(write.CommitTime, "sealed")
+
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	c.waitForAlarm("foreign_object", false)
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devcluster"
 )
 
@@ -117,46 +120,45 @@ func TestGapBeyondBacklogBudgetIsExactAndPermanent(t *testing.T) {
 	c.truncateLogs()
 	// The copies still reach each other, so each gets what the most advanced one has.
 	lastArchived := slices.MaxFunc(c.waitForOpenGaps(), func(left, right copyReport) int { return left.ArchivedThrough.Compare(right.ArchivedThrough) })
+	firstStored := c.findFirstStoredSequence()
 	require.NoError(t, c.Heal())
+	// The stores still have the entries just before their image, but no state to which they apply.
 	waitForPermanentGap := func() []copyReport {
 		return c.waitForCopies(func(status copyReport) error {
-			if len(status.Gaps) != 1 || !status.Gaps[0].Permanent {
-				return fmt.Errorf("gap_count=%d, expected one permanent gap", len(status.Gaps))
+			if len(status.Gaps) != 2 || !status.Gaps[0].Permanent || !status.Gaps[1].Permanent {
+				return fmt.Errorf("gap_count=%d, expected two permanent gaps", len(status.Gaps))
 			}
 			return nil
 		})
 	}
 	waitForPermanentGap()
+	laterFirstStored := c.findFirstStoredSequence()
 	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
 	c.startVaultNodes(c.listVaultNodes()...)
-	var gaps []gapReport
+	var ends []time.Time
 	for _, status := range waitForPermanentGap() {
-		gap := status.Gaps[0]
-		require.Equal(t, "entries_missing", gap.Reason)
-		require.Equal(t, lastArchived.Shards[0].ArchivedSequence+1, gap.FirstSequence)
-		require.Equal(t, lastArchived.ArchivedThrough, gap.Start)
-		require.Greater(t, gap.End, missing.CommitTime)
-		gaps = append(gaps, gap)
+		lost, unbased := status.Gaps[0], status.Gaps[1]
+		require.Equal(t, []string{"entries_missing", "image_missing"}, []string{lost.Reason, unbased.Reason})
+		require.Equal(t, lastArchived.Shards[0].ArchivedSequence+1, lost.FirstSequence)
+		require.Equal(t, lastArchived.ArchivedThrough, lost.Start)
+		require.Greater(t, lost.End, missing.CommitTime)
+		require.GreaterOrEqual(t, lost.LastSequence+1, firstStored)
+		require.LessOrEqual(t, lost.LastSequence+1, laterFirstStored)
+		require.Equal(t, lost.LastSequence+1, unbased.FirstSequence)
+		ends = append(ends, unbased.End)
 	}
-	gap := slices.MinFunc(gaps, func(left, right gapReport) int { return left.End.Compare(right.End) })
+	start, end := lastArchived.ArchivedThrough, slices.MinFunc(ends, time.Time.Compare)
 
-	for _, target := range []time.Time{gap.Start.Add(time.Nanosecond), missing.CommitTime, gap.End.Add(-time.Nanosecond)} {
+	for _, target := range []time.Time{start.Add(time.Nanosecond), missing.CommitTime, end.Add(-time.Nanosecond)} {
 		c.requireRefusedTime(formatTime(target))
 	}
-	c.requireRestoredVersion(gap.Start, "before")
-	c.requireRestoredVersion(gap.End, "missing")
+	c.requireRestoredVersion(start, "before")
+	c.requireRestoredVersion(end, "missing")
 }
 
 func TestMovedReplicasKeepTheirLogForTheVault(t *testing.T) {
 	c := startRestoreCluster(t, devcluster.Options{NodesPerZone: 2, ShardCount: 1, ConfigOverrides: buildShortLogOverrides()})
-	cluster := tessalyv1.NewClusterServiceClient(c.operator.Connection())
-	getVoters := func() []string {
-		status, err := cluster.GetClusterStatus(c.ctx, &tessalyv1.GetClusterStatusRequest{})
-		require.NoError(t, err)
-		return status.GetShards()[0].GetVoters()
-	}
-	c.waitUntil(func() error { return checkCount("voter_count", len(getVoters()), len(devcluster.Zones)) })
-	oldStores := getVoters()
+	oldStores := c.waitForVoters()
 	c.commitWrite(client.CreateAccount{Name: versionedAccount})
 	// A new replica then starts from a snapshot, and lacks the entries before it.
 	c.truncateLogsOf(oldStores...)
@@ -169,7 +171,7 @@ func TestMovedReplicasKeepTheirLogForTheVault(t *testing.T) {
 	}
 	newStores := slices.DeleteFunc(c.listGateways(), func(name string) bool { return slices.Contains(oldStores, name) })
 	c.waitUntil(func() error {
-		if voters := slices.Sorted(slices.Values(getVoters())); !slices.Equal(voters, newStores) {
+		if voters := slices.Sorted(slices.Values(c.waitForVoters())); !slices.Equal(voters, newStores) {
 			return fmt.Errorf("voters=%v, expected %v", voters, newStores)
 		}
 		return nil
@@ -190,6 +192,71 @@ func TestMovedReplicasKeepTheirLogForTheVault(t *testing.T) {
 	for _, name := range oldStores {
 		c.newRunner().runJSON(exitSuccess, "cluster", "drain-node", name)
 	}
+}
+
+// waitForVoters returns the voters of shard 0 once it has one for each zone.
+func (c *restoreCluster) waitForVoters() (voters []string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		status, err := tessalyv1.NewClusterServiceClient(c.operator.Connection()).GetClusterStatus(c.ctx, &tessalyv1.GetClusterStatusRequest{})
+		if err != nil {
+			return err
+		}
+		voters = status.GetShards()[0].GetVoters()
+		return checkCount("voter_count", len(voters), len(devcluster.Zones))
+	})
+	return voters
+}
+
+// The holder is the only store whose budget keeps the entry. It installs a snapshot, crashes and is drained, all
+// while the vault is down.
+func TestOnlyHolderKeepsItsLogThroughSnapshotAndDrain(t *testing.T) {
+	overrides := buildShortLogOverrides()
+	overrides["vault.backlog_budget"] = "1MiB"
+	c := startRestoreCluster(t, devcluster.Options{NodesPerZone: 2, ShardCount: 1, ConfigOverrides: overrides})
+	voters := c.waitForVoters()
+	holder, others := voters[0], voters[1:]
+	c.reconfigureNode(holder, func(node *config.Node) { node.Vault.BacklogBudget = config.GiB })
+	c.waitForCompleteHistory(c.commitWrite(client.CreateAccount{Name: versionedAccount}).CommitTime)
+
+	require.NoError(t, c.StopNodes(c.listVaultNodes()...))
+	unarchived := c.writeVersion("unarchived")
+	c.writeVersion("overwritten")
+	index := c.getReplica(c.waitForLeader(versionedAccount, voters...), versionedAccount).GetCommitIndex()
+	c.waitUntil(func() error {
+		return checkCount("commit_index", int(min(c.getReplica(holder, versionedAccount).GetCommitIndex(), index)), int(index))
+	})
+	require.NoError(t, c.StopNodes(holder))
+	c.truncateLogsOf(others...)
+	c.startNodes(holder)
+	c.waitUntil(func() error {
+		if first := c.getReplica(holder, versionedAccount).GetFirstIndex(); first <= index {
+			return fmt.Errorf("first_index=%d, expected a snapshot after index=%d", first, index)
+		}
+		return nil
+	})
+	require.NoError(t, c.KillNodes(holder))
+	c.startNodes(holder)
+	c.newRunner().runJSON(exitSuccess, "cluster", "drain-node", holder, "--detach")
+	c.waitUntil(func() error {
+		if voters := c.waitForVoters(); slices.Contains(voters, holder) {
+			return fmt.Errorf("voters=%v, expected no %s", voters, holder)
+		}
+		return nil
+	})
+	isRemoved := func() bool {
+		return strings.Contains(c.readLog(holder), `msg="removed replica" node=`+holder+" group=1")
+	}
+	require.Never(t, isRemoved, 3*time.Second, 100*time.Millisecond)
+
+	c.startVaultNodes(c.listVaultNodes()...)
+	c.waitForArchive(c.writeVersion("latest").CommitTime)
+	c.newRunner().runJSON(exitSuccess, "cluster", "drain-node", holder)
+	require.Eventually(t, isRemoved, testTimeout, pollInterval)
+	c.requireRestoredVersion(unarchived.CommitTime, "unarchived")
+	savedFiles, err := os.ReadDir(filepath.Join(c.getNode(holder).DataDirectory, "unarchived"))
+	require.NoError(t, err)
+	require.Empty(t, savedFiles)
 }
 
 func checkCount(name string, actual, expected int) error {
