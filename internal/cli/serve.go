@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/memory"
 	"github.com/tessaly/registry/internal/node"
 )
 
@@ -32,6 +33,7 @@ leases and exits with code 0.`,
 			if err != nil {
 				return withExitCode(exitUsage, err)
 			}
+			defer memory.TuneHeap(int(configuration.HeapHeadroom))()
 			if err := node.Run(command.Context(), configuration, logger); err != nil {
 				return withExitCode(exitFailure, err)
 			}

@@ -31,6 +31,8 @@ type Node struct {
 	// RuntimeDirectory holds the evidence that DataDirectory is not an older copy. Without it, a
 	// restarted store needs replies from all other voters.
 	RuntimeDirectory string `toml:"runtime_directory,omitempty" config:"path"`
+	// HeapHeadroom is the allocation between two garbage collections.
+	HeapHeadroom ByteSize `toml:"heap_headroom"`
 
 	Listen Addresses `toml:"listen"`
 	// Advertise defaults to Listen, field by field.
@@ -128,7 +130,7 @@ type Testing struct {
 // DefaultNode returns the values of the keys that a file may omit.
 func DefaultNode() Node {
 	return Node{
-		Roles: []string{RoleGateway, RoleStore},
+		Roles: []string{RoleGateway, RoleStore}, HeapHeadroom: 256 * MiB,
 		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB, SnapshotRate: 64 * MiB},
 		Lease: Lease{Duration: Duration{750 * time.Millisecond}, Margin: Duration{250 * time.Millisecond}, MaxHolders: 16},
 		Store: Store{
@@ -219,6 +221,8 @@ func (n *Node) validateAddresses() error {
 
 func (n *Node) validateLimits() error {
 	switch {
+	case n.HeapHeadroom < 4*MiB || n.HeapHeadroom > 4*GiB:
+		return fmt.Errorf("heap_headroom=%s, expected 4MiB to 4GiB", n.HeapHeadroom)
 	case n.Raft.ElectionTimeout.Duration < minElectionTimeout:
 		return fmt.Errorf("raft.election_timeout=%s, expected at least %s", n.Raft.ElectionTimeout, minElectionTimeout)
 	case n.Raft.RetainedLogSize <= 0:

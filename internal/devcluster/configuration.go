@@ -14,8 +14,11 @@ import (
 	"github.com/tessaly/registry/internal/provision"
 )
 
-// minimumFreeSpace is lower than the default, so that a nearly full laptop can run the demo.
-const minimumFreeSpace = 256 * config.MiB
+// These are lower than the defaults, so that a small or nearly full laptop can run the demo.
+const (
+	minimumFreeSpace = 256 * config.MiB
+	heapHeadroom     = 16 * config.MiB
+)
 
 // writeLiveConfiguration rewrites the configuration of every gateway and store, and the operator's
 // profile. The first call also creates the CA and the certificates.
@@ -67,7 +70,7 @@ func (c *Cluster) buildNodeConfig(manifest *Manifest, node Node, options *Option
 	}
 	// The processes stand for separate hosts, and pausing one does not stop its callers' clocks.
 	nodeConfig.Gateway.TrustSameHostCallers = true
-	nodeConfig.Store.MinimumFreeSpace = minimumFreeSpace
+	nodeConfig.Store.MinimumFreeSpace, nodeConfig.HeapHeadroom = minimumFreeSpace, heapHeadroom
 	nodeConfig.Testing.FaultInjection = true
 	if options.DisableLeases {
 		nodeConfig.Lease.Duration, nodeConfig.Gateway.DisableLeases = config.Duration{}, true

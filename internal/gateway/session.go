@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// grantRequestSpacing is the shortest time between two messages with grant requests to one store.
-	// Requests overlap, so a check on the barrier path waits for one round of them, not two.
-	grantRequestSpacing = 500 * time.Microsecond
 	// silenceTimeout is three of the store's longest intervals between messages.
 	silenceTimeout    = 300 * time.Millisecond
 	reconnectInterval = 50 * time.Millisecond
@@ -38,6 +35,8 @@ type session struct {
 	mutex        sync.Mutex
 	scheduled    map[*shard]struct{}
 	leaseReturns []*nodepb.LeaseReturn
+	// isReceiving is true while a message is handled. The receiver then sends for the scheduled shards.
+	isReceiving bool
 }
 
 func newSession(gateway *Gateway, storeID uint64, zone string) *session {
@@ -47,9 +46,28 @@ func newSession(gateway *Gateway, storeID uint64, zone string) *session {
 // schedule makes the sender ask the shard for its messages.
 func (s *session) schedule(target *shard) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.scheduled[target] = struct{}{}
-	s.mutex.Unlock()
-	sendSignal(s.sendSignal)
+	if !s.isReceiving {
+		sendSignal(s.sendSignal)
+	}
+}
+
+func (s *session) setReceiving(isReceiving bool) (hasScheduled bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isReceiving = isReceiving
+	return len(s.scheduled) > 0
+}
+
+// takeScheduled moves the scheduled shards to shards, and returns the unsent lease returns.
+func (s *session) takeScheduled(shards map[*shard]struct{}) (leaseReturns []*nodepb.LeaseReturn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.Copy(shards, s.scheduled)
+	clear(s.scheduled)
+	leaseReturns, s.leaseReturns = s.leaseReturns, nil
+	return leaseReturns
 }
 
 func (s *session) returnLease(leaseReturn *nodepb.LeaseReturn) {
@@ -100,24 +118,29 @@ func (s *session) follow(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := client.Follow(ctx)
+	stream, err := client.Follow(ctx, transport.DirectStream)
 	if err != nil {
 		return err
 	}
-	sendResult := make(chan error, 1)
-	go func() { sendResult <- s.sendMessages(ctx, stream) }()
-	err = s.receiveMessages(stream)
+	sender, sendResult := newSessionSender(s, stream), make(chan error, 1)
+	go func() { sendResult <- sender.run(ctx) }()
+	err = s.receiveMessages(stream, sender)
 	cancel()
 	return errors.Join(err, <-sendResult)
 }
 
-func (s *session) receiveMessages(stream nodepb.ShardService_FollowClient) error {
+func (s *session) receiveMessages(stream nodepb.ShardService_FollowClient, sender *sessionSender) error {
 	for {
 		message, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		if err := s.handleMessage(message); err != nil {
+		s.setReceiving(true)
+		err = s.handleMessage(message)
+		if s.setReceiving(false) && err == nil {
+			err = sender.sendWithoutBlocking()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -166,59 +189,4 @@ func decodeGrant(message *nodepb.Grant) freshness.Grant {
 		Sequence:      message.GetSequence(),
 		LeaseDuration: time.Duration(message.GetLeaseDuration()),
 	}
-}
-
-// sendMessages sends acknowledgements at once, and grant requests at most every grantRequestSpacing.
-func (s *session) sendMessages(ctx context.Context, stream nodepb.ShardService_FollowClient) error {
-	shards := make(map[*shard]struct{})
-	spacingTimer := time.NewTimer(0)
-	defer spacingTimer.Stop()
-	var nextRequestTime time.Duration
-	for isStopping := false; !isStopping; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.gateway.stopped:
-			isStopping = true
-		case <-s.sendSignal:
-		case <-spacingTimer.C:
-		}
-		now := s.gateway.readClocks()
-		message := s.collectMessage(shards, now, now.Monotonic >= nextRequestTime)
-		if len(message.GetGrantRequests()) > 0 {
-			nextRequestTime = now.Monotonic + grantRequestSpacing
-		}
-		if len(shards) > 0 {
-			spacingTimer.Reset(nextRequestTime - now.Monotonic)
-		}
-		if message.SizeVT() == 0 {
-			continue
-		}
-		// After io.EOF, the receiver gets the stream's status.
-		if err := stream.Send(message); err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-	}
-	return stream.CloseSend()
-}
-
-// collectMessage builds the next message. On return, shards holds those whose request was held back.
-func (s *session) collectMessage(shards map[*shard]struct{}, now freshness.Instant, mayRequest bool) *nodepb.FollowRequest {
-	s.mutex.Lock()
-	message := &nodepb.FollowRequest{LeaseReturns: s.leaseReturns}
-	for scheduled := range s.scheduled {
-		shards[scheduled] = struct{}{}
-	}
-	clear(s.scheduled)
-	s.leaseReturns = nil
-	s.mutex.Unlock()
-
-	_, clockAgrees := s.gateway.majorityClock.correct(now)
-	leaseRequested := clockAgrees && !s.gateway.options.DisableLeases
-	for scheduled := range shards {
-		if !scheduled.appendMessages(message, s, now, mayRequest, leaseRequested) {
-			delete(shards, scheduled)
-		}
-	}
-	return message
 }

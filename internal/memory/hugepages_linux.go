@@ -1,4 +1,3 @@
-// Package memory adapts a process's memory to low latency.
 package memory
 
 import "golang.org/x/sys/unix"

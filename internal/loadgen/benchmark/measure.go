@@ -47,7 +47,6 @@ func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, e
 	m.measured.start = roundUpToSecond(options.WarmUp)
 	m.measured.end = m.measured.start + roundUpToSecond(options.Duration)
 
-	defer reduceGarbageCollection()()
 	if !options.StartTime.IsZero() && time.Until(options.StartTime) < 0 {
 		return nil, fmt.Errorf("start_at=%s passed before this worker was ready", options.StartTime.Format(time.RFC3339))
 	}

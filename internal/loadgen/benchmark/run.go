@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"time"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/loadgen"
+	"github.com/tessaly/registry/internal/memory"
 )
 
 // Run runs one benchmark. A report may accompany an error, if a step after the measurement failed.
@@ -18,6 +21,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
+	defer memory.TuneHeap(generatorHeadroomBytes)()
 	target, closeTarget, err := openSelectedTarget(ctx, &options)
 	if err != nil {
 		return nil, err
@@ -96,6 +100,9 @@ func openSelectedTarget(ctx context.Context, options *Options) (target *Target, 
 	clusterOptions := options.Cluster
 	clusterOptions.DisableLeases, clusterOptions.Progress = options.Callers.Path == PathBarrier, options.Progress
 	clusterOptions.Environment = options.buildNodeEnvironment()
+	// A local cluster's own default is smaller than that of production.
+	clusterOptions.ConfigOverrides = map[string]any{"heap_headroom": config.DefaultNode().HeapHeadroom.String()}
+	maps.Copy(clusterOptions.ConfigOverrides, options.Cluster.ConfigOverrides)
 	cluster, err := devcluster.UpTemporary(ctx, clusterOptions)
 	if err != nil {
 		return nil, nil, fmt.Errorf("start local cluster: %w", err)

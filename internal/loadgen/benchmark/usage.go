@@ -3,16 +3,14 @@ package benchmark
 import (
 	"context"
 	"fmt"
-	"runtime"
-	"runtime/debug"
 	"syscall"
 	"time"
 
 	"github.com/tessaly/registry/internal/devcluster"
 )
 
-// collectionIntervalBytes is the allocation between two garbage collections of the generator.
-const collectionIntervalBytes = 1 << 30
+// generatorHeadroomBytes makes the generator's garbage collections rare, because each adds to the measured latencies.
+const generatorHeadroomBytes = 512 << 20
 
 // cpuReading is the CPU time that each process has used since it started. Servers are keyed by name.
 type cpuReading struct {
@@ -83,14 +81,4 @@ func (t *Target) readMemory(ctx context.Context, callers *CallerSet) (MemoryFigu
 		}
 	}
 	return figures, err
-}
-
-// reduceGarbageCollection makes collections of this process rare, because each adds to the measured
-// latencies. It returns a function that undoes the change.
-func reduceGarbageCollection() (restore func()) {
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	previous := debug.SetGCPercent(int(max(100, 100*collectionIntervalBytes/statistics.HeapAlloc)))
-	return func() { debug.SetGCPercent(previous) }
 }

@@ -3,7 +3,7 @@
 // gateways' acknowledgements and grant requests. It works on committed entries only, so it never waits
 // for the state database.
 //
-// Lock order: Hub.mutex, then stream.mutex. Publisher.mutex is never held together with either.
+// Lock order: Hub.mutex or stream.sendMutex, then stream.mutex or Publisher.mutex, then dispatcher.mutex.
 package follow
 
 import (
@@ -28,7 +28,8 @@ type Options struct {
 
 // Hub connects a store's publishers with its gateways' streams. It is safe for concurrent use.
 type Hub struct {
-	options Options
+	options    Options
+	dispatcher dispatcher
 
 	mutex      sync.Mutex
 	publishers map[uint32]*Publisher

@@ -23,6 +23,8 @@ type fakeCall struct {
 	responses chan *nodepb.FollowResponse
 }
 
+func (c *fakeCall) Context() context.Context { return c.ctx }
+
 func (c *fakeCall) Send(response *nodepb.FollowResponse) error {
 	select {
 	case c.responses <- response:

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
 const (
@@ -25,12 +27,19 @@ const (
 	maxQueuedGrants = 16_384
 )
 
-// stream is one gateway's Follow call. One goroutine receives and one sends. Other goroutines only mark
-// work and wake the sender, so a gateway that does not read delays nobody else.
+// stream is one gateway's Follow call. One goroutine receives. Only the handler's goroutine makes a send that
+// might block, so a gateway that does not read delays nobody else.
 type stream struct {
 	hub  *Hub
 	call nodepb.ShardService_FollowServer
 	wake chan struct{}
+	// isScheduled is true while the stream is in the dispatcher's queue.
+	isScheduled atomic.Bool
+
+	// sendMutex is held from building a response until it is sent, and guards isSilent and isClosed.
+	sendMutex sync.Mutex
+	// isSilent is true if nothing has been sent since the last heartbeat tick.
+	isSilent, isClosed bool
 
 	mutex sync.Mutex
 	// leaderships holds the newest unsent message of each shard.
@@ -52,9 +61,11 @@ func (h *Hub) Serve(stop <-chan struct{}, call nodepb.ShardService_FollowServer)
 		hub:           h,
 		call:          call,
 		wake:          make(chan struct{}, 1),
+		isSilent:      true,
 		leaderships:   make(map[uint32]*nodepb.Leadership),
 		subscriptions: make(map[uint32]*subscription),
 	}
+	defer stream.close()
 	h.addStream(stream)
 	defer h.removeStream(stream)
 	receiveResult := make(chan error, 1)
@@ -65,7 +76,17 @@ func (h *Hub) Serve(stop <-chan struct{}, call nodepb.ShardService_FollowServer)
 	return nil
 }
 
-func (s *stream) wakeSender() {
+func (s *stream) scheduleResponse() { s.hub.dispatcher.schedule(s) }
+
+// sendWithoutBlocking sends the pending response from the calling goroutine, or else wakes the handler's.
+func (s *stream) sendWithoutBlocking() {
+	if s.sendMutex.TryLock() {
+		defer s.sendMutex.Unlock()
+		if !s.isClosed && transport.IsWritable(s.call.Context()) {
+			_ = s.sendResponse(false) // A failed send ends the call, which the receiver reports.
+			return
+		}
+	}
 	select {
 	case s.wake <- struct{}{}:
 	default:
@@ -76,7 +97,7 @@ func (s *stream) queueLeadership(leadership *nodepb.Leadership) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leaderships[leadership.GetShard()] = leadership
-	s.wakeSender()
+	s.scheduleResponse()
 }
 
 func (s *stream) queueGrants(grants []*nodepb.Grant) {
@@ -85,31 +106,48 @@ func (s *stream) queueGrants(grants []*nodepb.Grant) {
 	if len(s.grants) < maxQueuedGrants {
 		s.grants = append(s.grants, grants...)
 	}
-	s.wakeSender()
+	s.scheduleResponse()
 }
 
 func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error) error {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	for isHeartbeatDue, isSilent := true, true; ; {
-		response := s.buildResponse()
-		if isHeartbeatDue || len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants()) > 0 {
-			response.WallTime = s.hub.options.Clock.UnixNano()
-			if err := s.call.Send(response); err != nil {
-				return err
-			}
-			isHeartbeatDue, isSilent = false, false
+	for isTick := true; ; {
+		s.sendMutex.Lock()
+		err := s.sendResponse(isTick && s.isSilent)
+		s.isSilent = s.isSilent || isTick
+		s.sendMutex.Unlock()
+		if err != nil {
+			return err
 		}
 		select {
 		case <-s.wake:
+			isTick = false
 		case <-ticker.C:
-			isHeartbeatDue, isSilent = isSilent, true
+			isTick = true
 		case <-stop:
 			return status.Error(codes.Unavailable, "store is shutting down")
 		case err := <-receiveResult:
 			return err
 		}
 	}
+}
+
+// sendResponse sends whatever is pending, and an empty response only as a heartbeat. It requires s.sendMutex.
+func (s *stream) sendResponse(isHeartbeat bool) error {
+	response := s.buildResponse()
+	if !isHeartbeat && len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants()) == 0 {
+		return nil
+	}
+	response.WallTime, s.isSilent = s.hub.options.Clock.UnixNano(), false
+	return s.call.Send(response)
+}
+
+// close prevents any further send.
+func (s *stream) close() {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	s.isClosed = true
 }
 
 // buildResponse takes the grants before it builds the updates, so that the updates cover them.
@@ -152,7 +190,7 @@ func (s *stream) receiveRequests() error {
 		if err != nil {
 			return err
 		}
-		s.handleRequest(request)
+		s.hub.dispatcher.dispatchAfter(func() { s.handleRequest(request) })
 	}
 }
 
@@ -188,7 +226,7 @@ func (s *stream) replaceSubscription(request *nodepb.Subscription) {
 	defer s.mutex.Unlock()
 	s.subscriptions[request.GetShard()] = subscriber
 	subscriber.isDirty.Store(true)
-	s.wakeSender()
+	s.scheduleResponse()
 }
 
 func (s *stream) findSubscription(shard uint32, holderID uint64) *subscription {

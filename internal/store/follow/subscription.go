@@ -44,7 +44,7 @@ func (s *subscription) cancel() {
 
 func (s *subscription) notify() {
 	if !s.isDirty.Swap(true) {
-		s.stream.wakeSender()
+		s.stream.scheduleResponse()
 	}
 }
 

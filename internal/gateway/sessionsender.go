@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+// grantRequestSpacing is the shortest time between two messages with grant requests to one store.
+// Requests overlap, so a check on the barrier path waits for one round of them, not two.
+const grantRequestSpacing = 500 * time.Microsecond
+
+// sessionSender is the sending half of one Follow call. It sends acknowledgements at once, and grant
+// requests at most every grantRequestSpacing.
+type sessionSender struct {
+	session      *session
+	stream       nodepb.ShardService_FollowClient
+	spacingTimer *time.Timer
+
+	mutex sync.Mutex
+	// shards holds those whose grant request was held back.
+	shards          map[*shard]struct{}
+	nextRequestTime time.Duration
+	isClosed        bool
+}
+
+func newSessionSender(owner *session, stream nodepb.ShardService_FollowClient) *sessionSender {
+	return &sessionSender{session: owner, stream: stream, spacingTimer: time.NewTimer(0), shards: make(map[*shard]struct{})}
+}
+
+// run sends what the receiving goroutine does not.
+func (s *sessionSender) run(ctx context.Context) error {
+	defer s.spacingTimer.Stop()
+	for isStopping := false; !isStopping; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.session.gateway.stopped:
+			isStopping = true
+		case <-s.session.sendSignal:
+		case <-s.spacingTimer.C:
+		}
+		s.mutex.Lock()
+		err := s.sendMessage()
+		s.isClosed = isStopping
+		s.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return s.stream.CloseSend()
+}
+
+// sendWithoutBlocking sends the scheduled messages from the calling goroutine, or else wakes run.
+func (s *sessionSender) sendWithoutBlocking() error {
+	if s.mutex.TryLock() {
+		defer s.mutex.Unlock()
+		if !s.isClosed && transport.IsWritable(s.stream.Context()) {
+			return s.sendMessage()
+		}
+	}
+	sendSignal(s.session.sendSignal)
+	return nil
+}
+
+// sendMessage requires s.mutex.
+func (s *sessionSender) sendMessage() error {
+	now := s.session.gateway.readClocks()
+	message := s.collectMessage(now)
+	if len(message.GetGrantRequests()) > 0 {
+		s.nextRequestTime = now.Monotonic + grantRequestSpacing
+	}
+	if len(s.shards) > 0 {
+		s.spacingTimer.Reset(s.nextRequestTime - now.Monotonic)
+	}
+	if message.SizeVT() == 0 {
+		return nil
+	}
+	// After io.EOF, the receiver gets the stream's status.
+	if err := s.stream.Send(message); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *sessionSender) collectMessage(now freshness.Instant) *nodepb.FollowRequest {
+	message := &nodepb.FollowRequest{LeaseReturns: s.session.takeScheduled(s.shards)}
+	gateway := s.session.gateway
+	_, clockAgrees := gateway.majorityClock.correct(now)
+	mayRequest, leaseRequested := now.Monotonic >= s.nextRequestTime, clockAgrees && !gateway.options.DisableLeases
+	for scheduled := range s.shards {
+		if !scheduled.appendMessages(message, s.session, now, mayRequest, leaseRequested) {
+			delete(s.shards, scheduled)
+		}
+	}
+	return message
+}
