@@ -62,7 +62,9 @@ type gateway struct {
 	requestConnection *grpc.ClientConn
 	// revocationConnection keeps revocations out of the other writes' queue when the gateway is overloaded.
 	revocationConnection *grpc.ClientConn
-	streams              []*checkStream
+	// writeStreams has one element for each of those two connections.
+	writeStreams map[*grpc.ClientConn]*writeStream
+	streams      []*checkStream
 
 	health      atomic.Int32
 	probeSignal chan struct{}
@@ -96,9 +98,13 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 		bit:                  1 << (index % 64),
 		requestConnection:    connections[0],
 		revocationConnection: connections[1],
+		writeStreams:         make(map[*grpc.ClientConn]*writeStream),
 		probeSignal:          make(chan struct{}, 1),
 	}
 	g.lifetime, g.endLifetime = context.WithCancel(c.lifetime)
+	for _, connection := range connections[:2] {
+		g.writeStreams[connection] = newWriteStream(connection)
+	}
 	for _, connection := range connections[2:] {
 		g.streams = append(g.streams, newCheckStream(g, connection))
 	}
@@ -109,6 +115,9 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 		defer closeConnections()
 		for waitForSignal(g.lifetime, g.probeSignal) {
 			g.probeUntilHealthy()
+		}
+		for _, stream := range g.writeStreams {
+			stream.Close()
 		}
 	})
 	return g, nil

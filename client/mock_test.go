@@ -16,6 +16,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/callstream/callstreamtest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
 	"github.com/tessaly/registry/internal/transport"
@@ -50,7 +51,7 @@ type mockGateway struct {
 	lastSendTime atomic.Int64
 }
 
-// mockCluster holds gateways whose unary calls, except checks, all go to one handler.
+// mockCluster holds gateways whose calls, except checks, all go to one handler.
 type mockCluster struct {
 	certificates *pkitest.Cluster
 	gateways     []*mockGateway
@@ -69,7 +70,7 @@ func startMockCluster(t testing.TB, zones ...string) *mockCluster {
 		g := &mockGateway{endpoint: client.Endpoint{Address: listener.Addr().String(), Zone: zone}}
 		g.server = transport.NewPublicServer(credentials, grpc.ChainUnaryInterceptor(cluster.interceptCall))
 		tessalyv1.RegisterCheckServiceServer(g.server, g)
-		tessalyv1.RegisterRegistryServiceServer(g.server, tessalyv1.UnimplementedRegistryServiceServer{})
+		tessalyv1.RegisterRegistryServiceServer(g.server, callstreamtest.Registry{Intercept: cluster.interceptCall})
 		tessalyv1.RegisterClusterServiceServer(g.server, tessalyv1.UnimplementedClusterServiceServer{})
 		go func() { _ = g.server.Serve(listener) }()
 		t.Cleanup(func() { g.server.Stop(); _ = listener.Close() })

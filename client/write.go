@@ -60,12 +60,13 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 		return WriteResult{}, err
 	}
 	requestID := selectRequestID(options)
+	setRequestID(prepared.message, requestID)
 	state := writeState{prepared: prepared}
 	failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
 		connection.selectWriteConnection(prepared.message)
-		result, err := sendOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), prepared.message, requestID)
+		result, mayHaveArrived, err := sendOperation(ctx, connection, prepared.message)
 		if err != nil {
-			state.recordFailure(convertError(err), connection.mayHaveArrived())
+			state.recordFailure(convertError(err), mayHaveArrived)
 			return err
 		}
 		state.committed = result
@@ -132,7 +133,7 @@ func sendBatch(ctx context.Context, connection *attempt, request *tessalyv1.Batc
 		case result.Error == nil:
 			state.committed = result
 		default:
-			failure := &Error{Reason: cmp.Or(result.Error.Reason, ReasonUnavailable), Message: result.Error.Message}
+			failure := convertResultError(result.Error)
 			state.recordFailure(failure, true)
 			if failure.isRetryable() {
 				retryableErr = failure
@@ -180,46 +181,31 @@ func (s *writeState) buildResult(requestID string, lastFailure *Error) (WriteRes
 	return result, &failure
 }
 
-// sendOperation calls the RPC that corresponds to operation.
-func sendOperation(
-	ctx context.Context, service tessalyv1.RegistryServiceClient, operation *tessalyv1.Operation, requestID string,
-) (*tessalyv1.WriteResult, error) {
+// setRequestID sets the request_id field of the operation's request.
+func setRequestID(operation *tessalyv1.Operation, requestID string) {
 	switch kind := operation.Kind.(type) {
 	case *tessalyv1.Operation_CreateAccount:
 		kind.CreateAccount.RequestId = requestID
-		return service.CreateAccount(ctx, kind.CreateAccount)
 	case *tessalyv1.Operation_UpdateAccount:
 		kind.UpdateAccount.RequestId = requestID
-		return service.UpdateAccount(ctx, kind.UpdateAccount)
 	case *tessalyv1.Operation_DeleteAccount:
 		kind.DeleteAccount.RequestId = requestID
-		return service.DeleteAccount(ctx, kind.DeleteAccount)
 	case *tessalyv1.Operation_RevokeAccount:
 		kind.RevokeAccount.RequestId = requestID
-		return service.RevokeAccount(ctx, kind.RevokeAccount)
 	case *tessalyv1.Operation_IssueToken:
 		kind.IssueToken.RequestId = requestID
-		return service.IssueToken(ctx, kind.IssueToken)
 	case *tessalyv1.Operation_RotateToken:
 		kind.RotateToken.RequestId = requestID
-		return service.RotateToken(ctx, kind.RotateToken)
 	case *tessalyv1.Operation_UpdateToken:
 		kind.UpdateToken.RequestId = requestID
-		return service.UpdateToken(ctx, kind.UpdateToken)
 	case *tessalyv1.Operation_DeleteToken:
 		kind.DeleteToken.RequestId = requestID
-		return service.DeleteToken(ctx, kind.DeleteToken)
 	case *tessalyv1.Operation_RevokeToken:
 		kind.RevokeToken.RequestId = requestID
-		return service.RevokeToken(ctx, kind.RevokeToken)
 	case *tessalyv1.Operation_RevokeAccountTokens:
 		kind.RevokeAccountTokens.RequestId = requestID
-		return service.RevokeAccountTokens(ctx, kind.RevokeAccountTokens)
 	case *tessalyv1.Operation_RevokePrefix:
 		kind.RevokePrefix.RequestId = requestID
-		return service.RevokePrefix(ctx, kind.RevokePrefix)
-	default:
-		return nil, newError(ReasonInvalidArgument, "operation kind=%T has no RPC", kind)
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/callstream/callstreamtest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
 	"github.com/tessaly/registry/internal/transport"
@@ -49,7 +50,7 @@ func startMockRegistry(t *testing.T) *mockRegistry {
 	certificates := pkitest.NewCluster(t)
 	credentials := certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "gateway"})
 	server := transport.NewPublicServer(credentials, grpc.ChainUnaryInterceptor(mock.interceptCall))
-	tessalyv1.RegisterRegistryServiceServer(server, tessalyv1.UnimplementedRegistryServiceServer{})
+	tessalyv1.RegisterRegistryServiceServer(server, callstreamtest.Registry{Intercept: mock.interceptCall})
 	tessalyv1.RegisterCheckServiceServer(server, mock)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

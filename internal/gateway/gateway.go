@@ -47,6 +47,8 @@ type Options struct {
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
 	Credentials *pki.Credentials
+	// LocalStore is nil if the process has no store.
+	LocalStore LocalStore
 
 	// TrustSameHostCallers accepts send times from the gateway's own host, so that such callers get the
 	// lease path. It is off because a hypervisor pause stops their clock together with the gateway's. Turn
@@ -81,6 +83,7 @@ type Gateway struct {
 	snapshotSlots *semaphore.Weighted
 	admission     admission
 	allowances    allowances
+	writeWorkers  *workerPool
 	ownAddresses  ownAddresses
 }
 
@@ -96,6 +99,7 @@ func New(options Options) (*Gateway, error) {
 		stopped:       make(chan struct{}),
 		snapshotSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		admission:     newAdmission(),
+		writeWorkers:  newWorkerPool(),
 		ownAddresses:  addresses,
 	}
 	gateway.shards.Store(new([]*shard))

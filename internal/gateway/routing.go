@@ -70,12 +70,20 @@ func (g *Gateway) callLeader(ctx context.Context, target *shard, call func(conte
 	})
 }
 
-// callLeaderConnection runs call against the shard's leader, and again after each UNAVAILABLE or change
+// callLeaderConnection is callLeaderRoute for a unary call.
+func (g *Gateway) callLeaderConnection(ctx context.Context, target *shard, call func(context.Context, grpc.ClientConnInterface) error) error {
+	return g.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) error { return leader.call(ctx, call) })
+}
+
+// callLeaderRoute runs call against the shard's leader, and again after each UNAVAILABLE or change
 // of leader, so call must be safe to repeat. It fails with reason OVERLOADED only if no attempt can have
 // had an effect; every other failure has reason UNAVAILABLE.
-func (g *Gateway) callLeaderConnection(ctx context.Context, target *shard, call func(context.Context, grpc.ClientConnInterface) error) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
-	defer cancel()
+func (g *Gateway) callLeaderRoute(ctx context.Context, target *shard, call func(context.Context, *route) error) error {
+	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || time.Until(deadline) > leaderTimeout {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, leaderTimeout)
+		defer cancel()
+	}
 	var lastErr error
 	for {
 		leader, leaderFound, isCutOff := target.findLeader(g.readClocks())
@@ -83,7 +91,7 @@ func (g *Gateway) callLeaderConnection(ctx context.Context, target *shard, call 
 			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "shard %d has no leader that this gateway can reach", target.number)
 		}
 		if leader != nil {
-			err := leader.call(ctx, call)
+			err := call(ctx, leader)
 			switch code := status.Code(err); {
 			case code == codes.OK:
 				return nil

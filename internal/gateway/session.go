@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/callstream"
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -30,6 +31,7 @@ type session struct {
 	// lastMessageTime is a monotonic time, or zero while there is no stream.
 	lastMessageTime atomic.Int64
 	clockSample     clockSample
+	writes          *callstream.Client[*nodepb.WriteReply]
 
 	sendSignal   chan struct{}
 	mutex        sync.Mutex
@@ -40,7 +42,7 @@ type session struct {
 }
 
 func newSession(gateway *Gateway, storeID uint64, zone string) *session {
-	return &session{gateway: gateway, storeID: storeID, zone: zone, sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{})}
+	return &session{gateway: gateway, storeID: storeID, zone: zone, writes: newWriteClient(gateway.options.Dialer, storeID), sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{})}
 }
 
 // schedule makes the sender ask the shard for its messages.
@@ -93,6 +95,7 @@ func (s *session) dial(lane transport.Lane) (nodepb.ShardServiceClient, error) {
 
 // run keeps a stream open until ctx ends, or until the gateway has stopped and returned its leases.
 func (s *session) run(ctx context.Context) {
+	defer s.writes.Close()
 	for {
 		err := s.follow(ctx)
 		if s.lastMessageTime.Swap(0) != 0 {

@@ -146,14 +146,13 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 // forwardWrite returns one result for each operation, also if the call fails.
 func (g *Gateway) forwardWrite(ctx context.Context, target *shard, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
 	start := time.Now()
-	var response *nodepb.WriteResponse
-	err := g.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
+	var results []*tessalyv1.WriteResult
+	err := g.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) (err error) {
 		request.ObservedCommitTime = g.observedCommitTime.Load()
-		response, err = client.Write(ctx, request)
+		results, err = leader.write(ctx, request)
 		return err
 	})
 	g.metrics.writeDuration.Observe(time.Since(start).Seconds())
-	results := response.GetResults()
 	if err == nil && len(results) != len(request.GetOperations()) {
 		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 			"shard %d returned %d results, expected %d", target.number, len(results), len(request.GetOperations()))

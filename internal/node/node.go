@@ -178,12 +178,16 @@ func (n *node) createGateway() (err error) {
 	if !n.self.Gateway {
 		return nil
 	}
-	n.gateway, err = gateway.New(gateway.Options{
+	options := gateway.Options{
 		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,
 		DisableLeases:        n.config.Gateway.DisableLeases,
-	})
+	}
+	if n.store != nil {
+		options.LocalStore = n.store
+	}
+	n.gateway, err = gateway.New(options)
 	return err
 }
 

@@ -226,6 +226,215 @@ func (x *WriteResponse) GetResults() []*v1.WriteResult {
 	return nil
 }
 
+type WriteCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*WriteCall           `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteCalls) Reset() {
+	*x = WriteCalls{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteCalls) ProtoMessage() {}
+
+func (x *WriteCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteCalls.ProtoReflect.Descriptor instead.
+func (*WriteCalls) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WriteCalls) GetCalls() []*WriteCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type WriteCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Request       *WriteRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteCall) Reset() {
+	*x = WriteCall{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteCall) ProtoMessage() {}
+
+func (x *WriteCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
+func (*WriteCall) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WriteCall) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *WriteCall) GetRequest() *WriteRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type WriteReplies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replies       []*WriteReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteReplies) Reset() {
+	*x = WriteReplies{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteReplies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteReplies) ProtoMessage() {}
+
+func (x *WriteReplies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteReplies.ProtoReflect.Descriptor instead.
+func (*WriteReplies) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WriteReplies) GetReplies() []*WriteReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+type WriteReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	CallId  uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Results []*v1.WriteResult      `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// The gRPC status with which Write would have failed. Zero is OK.
+	StatusCode    uint32 `protobuf:"varint,3,opt,name=status_code,json=statusCode,proto3" json:"status_code,omitempty"`
+	StatusMessage string `protobuf:"bytes,4,opt,name=status_message,json=statusMessage,proto3" json:"status_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteReply) Reset() {
+	*x = WriteReply{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteReply) ProtoMessage() {}
+
+func (x *WriteReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
+func (*WriteReply) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WriteReply) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *WriteReply) GetResults() []*v1.WriteResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *WriteReply) GetStatusCode() uint32 {
+	if x != nil {
+		return x.StatusCode
+	}
+	return 0
+}
+
+func (x *WriteReply) GetStatusMessage() string {
+	if x != nil {
+		return x.StatusMessage
+	}
+	return ""
+}
+
 type ReadRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -251,7 +460,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +472,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +485,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetShard() uint32 {
@@ -404,7 +613,7 @@ type ListAccountsQuery struct {
 
 func (x *ListAccountsQuery) Reset() {
 	*x = ListAccountsQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +625,7 @@ func (x *ListAccountsQuery) String() string {
 func (*ListAccountsQuery) ProtoMessage() {}
 
 func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +638,7 @@ func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsQuery.ProtoReflect.Descriptor instead.
 func (*ListAccountsQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListAccountsQuery) GetStart() []byte {
@@ -465,7 +674,7 @@ type ListTokensQuery struct {
 
 func (x *ListTokensQuery) Reset() {
 	*x = ListTokensQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +686,7 @@ func (x *ListTokensQuery) String() string {
 func (*ListTokensQuery) ProtoMessage() {}
 
 func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +699,7 @@ func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensQuery.ProtoReflect.Descriptor instead.
 func (*ListTokensQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTokensQuery) GetAccount() string {
@@ -530,7 +739,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +751,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +764,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadResponse) GetSequence() uint64 {
@@ -604,7 +813,7 @@ type ChargeRevocationsRequest struct {
 
 func (x *ChargeRevocationsRequest) Reset() {
 	*x = ChargeRevocationsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +825,7 @@ func (x *ChargeRevocationsRequest) String() string {
 func (*ChargeRevocationsRequest) ProtoMessage() {}
 
 func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +838,7 @@ func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChargeRevocationsRequest) GetShard() uint32 {
@@ -663,7 +872,7 @@ type ChargeRevocationsResponse struct {
 
 func (x *ChargeRevocationsResponse) Reset() {
 	*x = ChargeRevocationsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +884,7 @@ func (x *ChargeRevocationsResponse) String() string {
 func (*ChargeRevocationsResponse) ProtoMessage() {}
 
 func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +897,7 @@ func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChargeRevocationsResponse) GetError() *v1.Error {
@@ -707,7 +916,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +928,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +941,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -753,7 +962,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +974,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +987,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -809,7 +1018,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1030,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1043,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -878,7 +1087,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1099,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1112,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -938,7 +1147,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1159,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1172,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -999,7 +1208,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1220,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1233,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -1066,7 +1275,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1287,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1300,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -1122,7 +1331,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1343,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1356,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -1191,7 +1400,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1412,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1425,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -1261,7 +1470,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1482,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1495,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -1348,7 +1557,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1569,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1582,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -1393,7 +1602,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1614,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1627,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -1451,7 +1660,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1672,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1685,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -1542,7 +1751,22 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"operations\x18\x06 \x03(\v2\x15.tessaly.v1.OperationR\n" +
 	"operations\"B\n" +
 	"\rWriteResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\"\xb7\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\">\n" +
+	"\n" +
+	"WriteCalls\x120\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1a.tessaly.node.v1.WriteCallR\x05calls\"]\n" +
+	"\tWriteCall\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x127\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WriteRequestR\arequest\"E\n" +
+	"\fWriteReplies\x125\n" +
+	"\areplies\x18\x01 \x03(\v2\x1b.tessaly.node.v1.WriteReplyR\areplies\"\xa0\x01\n" +
+	"\n" +
+	"WriteReply\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
+	"\aresults\x18\x02 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\x12\x1f\n" +
+	"\vstatus_code\x18\x03 \x01(\rR\n" +
+	"statusCode\x12%\n" +
+	"\x0estatus_message\x18\x04 \x01(\tR\rstatusMessage\"\xb7\x03\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12)\n" +
@@ -1635,9 +1859,10 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12%\n" +
 	"\x0elease_duration\x18\x05 \x01(\x03R\rleaseDuration\x12\x1f\n" +
 	"\vleader_time\x18\x06 \x01(\x03R\n" +
-	"leaderTime2\xb2\x03\n" +
+	"leaderTime2\x81\x04\n" +
 	"\fShardService\x12F\n" +
-	"\x05Write\x12\x1d.tessaly.node.v1.WriteRequest\x1a\x1e.tessaly.node.v1.WriteResponse\x12C\n" +
+	"\x05Write\x12\x1d.tessaly.node.v1.WriteRequest\x1a\x1e.tessaly.node.v1.WriteResponse\x12M\n" +
+	"\vWriteStream\x12\x1b.tessaly.node.v1.WriteCalls\x1a\x1d.tessaly.node.v1.WriteReplies(\x010\x01\x12C\n" +
 	"\x04Read\x12\x1c.tessaly.node.v1.ReadRequest\x1a\x1d.tessaly.node.v1.ReadResponse\x12j\n" +
 	"\x11ChargeRevocations\x12).tessaly.node.v1.ChargeRevocationsRequest\x1a*.tessaly.node.v1.ChargeRevocationsResponse\x12Z\n" +
 	"\x14ReadValiditySnapshot\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12M\n" +
@@ -1655,77 +1880,87 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
 	(*WriteResponse)(nil),             // 2: tessaly.node.v1.WriteResponse
-	(*ReadRequest)(nil),               // 3: tessaly.node.v1.ReadRequest
-	(*ListAccountsQuery)(nil),         // 4: tessaly.node.v1.ListAccountsQuery
-	(*ListTokensQuery)(nil),           // 5: tessaly.node.v1.ListTokensQuery
-	(*ReadResponse)(nil),              // 6: tessaly.node.v1.ReadResponse
-	(*ChargeRevocationsRequest)(nil),  // 7: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil), // 8: tessaly.node.v1.ChargeRevocationsResponse
-	(*SnapshotRequest)(nil),           // 9: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),             // 10: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),             // 11: tessaly.node.v1.FollowRequest
-	(*Subscription)(nil),              // 12: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),           // 13: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),              // 14: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),               // 15: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),            // 16: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                // 17: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),               // 18: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),           // 19: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),            // 20: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 21: tessaly.node.v1.Grant
-	(*v1.Operation)(nil),              // 22: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 23: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 24: tessaly.v1.Error
-	(*v1.Account)(nil),                // 25: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 26: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 27: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 28: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 29: tessaly.logentry.v1.Mutation
+	(*WriteCalls)(nil),                // 3: tessaly.node.v1.WriteCalls
+	(*WriteCall)(nil),                 // 4: tessaly.node.v1.WriteCall
+	(*WriteReplies)(nil),              // 5: tessaly.node.v1.WriteReplies
+	(*WriteReply)(nil),                // 6: tessaly.node.v1.WriteReply
+	(*ReadRequest)(nil),               // 7: tessaly.node.v1.ReadRequest
+	(*ListAccountsQuery)(nil),         // 8: tessaly.node.v1.ListAccountsQuery
+	(*ListTokensQuery)(nil),           // 9: tessaly.node.v1.ListTokensQuery
+	(*ReadResponse)(nil),              // 10: tessaly.node.v1.ReadResponse
+	(*ChargeRevocationsRequest)(nil),  // 11: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil), // 12: tessaly.node.v1.ChargeRevocationsResponse
+	(*SnapshotRequest)(nil),           // 13: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),             // 14: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),             // 15: tessaly.node.v1.FollowRequest
+	(*Subscription)(nil),              // 16: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),           // 17: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),              // 18: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),               // 19: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),            // 20: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                // 21: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),               // 22: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),           // 23: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),            // 24: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                     // 25: tessaly.node.v1.Grant
+	(*v1.Operation)(nil),              // 26: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 27: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 28: tessaly.v1.Error
+	(*v1.Account)(nil),                // 29: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 30: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 31: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 32: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 33: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	22, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
-	23, // 2: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
-	0,  // 3: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
-	4,  // 4: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
-	5,  // 5: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	24, // 6: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	25, // 7: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	26, // 8: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
-	0,  // 9: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	24, // 10: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	27, // 11: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	28, // 12: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	15, // 13: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	12, // 14: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	13, // 15: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	14, // 16: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	17, // 17: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	18, // 18: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	21, // 19: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	20, // 20: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	29, // 21: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	1,  // 22: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	3,  // 23: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	7,  // 24: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	9,  // 25: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	11, // 26: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	2,  // 27: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 28: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	8,  // 29: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	10, // 30: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	16, // 31: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	27, // 2: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	4,  // 3: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
+	1,  // 4: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
+	6,  // 5: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
+	27, // 6: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	0,  // 7: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
+	8,  // 8: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
+	9,  // 9: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
+	28, // 10: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	29, // 11: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	30, // 12: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	0,  // 13: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	28, // 14: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	31, // 15: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	32, // 16: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	19, // 17: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	16, // 18: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	17, // 19: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	18, // 20: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	21, // 21: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	22, // 22: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	25, // 23: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	24, // 24: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	33, // 25: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	1,  // 26: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	3,  // 27: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	7,  // 28: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	11, // 29: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	13, // 30: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	15, // 31: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	2,  // 32: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	5,  // 33: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	10, // 34: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	12, // 35: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	14, // 36: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	20, // 37: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	32, // [32:38] is the sub-list for method output_type
+	26, // [26:32] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -1733,7 +1968,7 @@ func file_internal_nodepb_shard_proto_init() {
 	if File_internal_nodepb_shard_proto != nil {
 		return
 	}
-	file_internal_nodepb_shard_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_nodepb_shard_proto_msgTypes[7].OneofWrappers = []any{
 		(*ReadRequest_GetAccount)(nil),
 		(*ReadRequest_GetToken)(nil),
 		(*ReadRequest_ListAccounts)(nil),
@@ -1745,7 +1980,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

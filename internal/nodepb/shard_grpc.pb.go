@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ShardService_Write_FullMethodName                = "/tessaly.node.v1.ShardService/Write"
+	ShardService_WriteStream_FullMethodName          = "/tessaly.node.v1.ShardService/WriteStream"
 	ShardService_Read_FullMethodName                 = "/tessaly.node.v1.ShardService/Read"
 	ShardService_ChargeRevocations_FullMethodName    = "/tessaly.node.v1.ShardService/ChargeRevocations"
 	ShardService_ReadValiditySnapshot_FullMethodName = "/tessaly.node.v1.ShardService/ReadValiditySnapshot"
@@ -39,6 +40,8 @@ type ShardServiceClient interface {
 	// Write evaluates the operations as one entry and returns after its release. Rejections and
 	// repeated requests also wait for the release of an entry proposed after their evaluation.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// WriteStream carries concurrent Write calls for any shards. Their replies may come in any order.
+	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteCalls, WriteReplies], error)
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
@@ -68,6 +71,19 @@ func (c *shardServiceClient) Write(ctx context.Context, in *WriteRequest, opts .
 	return out, nil
 }
 
+func (c *shardServiceClient) WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteCalls, WriteReplies], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[0], ShardService_WriteStream_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WriteCalls, WriteReplies]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShardService_WriteStreamClient = grpc.BidiStreamingClient[WriteCalls, WriteReplies]
+
 func (c *shardServiceClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadResponse)
@@ -90,7 +106,7 @@ func (c *shardServiceClient) ChargeRevocations(ctx context.Context, in *ChargeRe
 
 func (c *shardServiceClient) ReadValiditySnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[0], ShardService_ReadValiditySnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[1], ShardService_ReadValiditySnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +125,7 @@ type ShardService_ReadValiditySnapshotClient = grpc.ServerStreamingClient[Snapsh
 
 func (c *shardServiceClient) Follow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FollowRequest, FollowResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[1], ShardService_Follow_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[2], ShardService_Follow_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +149,8 @@ type ShardServiceServer interface {
 	// Write evaluates the operations as one entry and returns after its release. Rejections and
 	// repeated requests also wait for the release of an entry proposed after their evaluation.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
+	// WriteStream carries concurrent Write calls for any shards. Their replies may come in any order.
+	WriteStream(grpc.BidiStreamingServer[WriteCalls, WriteReplies]) error
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
@@ -154,6 +172,9 @@ type UnimplementedShardServiceServer struct{}
 
 func (UnimplementedShardServiceServer) Write(context.Context, *WriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Write not implemented")
+}
+func (UnimplementedShardServiceServer) WriteStream(grpc.BidiStreamingServer[WriteCalls, WriteReplies]) error {
+	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
 }
 func (UnimplementedShardServiceServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
@@ -205,6 +226,13 @@ func _ShardService_Write_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _ShardService_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ShardServiceServer).WriteStream(&grpc.GenericServerStream[WriteCalls, WriteReplies]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShardService_WriteStreamServer = grpc.BidiStreamingServer[WriteCalls, WriteReplies]
 
 func _ShardService_Read_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadRequest)
@@ -281,6 +309,12 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WriteStream",
+			Handler:       _ShardService_WriteStream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "ReadValiditySnapshot",
 			Handler:       _ShardService_ReadValiditySnapshot_Handler,

@@ -1,14 +1,10 @@
 package store
 
 import (
-	"context"
-	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/tessaly/registry/internal/registry"
 )
 
 // Priority orders the tasks of a shard. A lower value is evaluated first and refused last.
@@ -46,60 +42,6 @@ var (
 	maxInFlightBytes = [priorityCount]int{64 << 20, 32 << 20, 16 << 20}
 )
 
-// Task is one entry for a shard's leader to evaluate and commit.
-type Task struct {
-	Priority Priority
-	// Principal and RequestID are recorded in the entry.
-	Principal string
-	RequestID string
-	// ObservedCommitTime is a commit time that the entry's should exceed, in Unix nanoseconds.
-	ObservedCommitTime int64
-	// ByteCount is the memory that the task retains, for admission.
-	ByteCount int
-	// Evaluate is called at most once, after every earlier task of the shard and before every later one.
-	// The call can outlast a cancelled Submit. An error fails only this task, and creates no entry.
-	Evaluate func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error)
-}
-
-// Submit evaluates a task on the shard's leader and returns its outcome once the entry is released. An
-// outcome without mutations gets an entry too: its release proves that the evaluation saw current state.
-//
-// The error is RESOURCE_EXHAUSTED if the task was refused and has no effect. After UNAVAILABLE or the end
-// of ctx, the entry may still commit.
-func (s *Store) Submit(ctx context.Context, shard uint32, task Task) (registry.Outcome, error) {
-	outcomes, err := s.submitParts(ctx, shard, []Task{task})
-	if err != nil {
-		return registry.Outcome{}, err
-	}
-	return outcomes[0], nil
-}
-
-// submitParts is Submit for tasks of one priority that are admitted together. Each is queued when the one
-// before it has entered the log, so more urgent tasks can come between them, and none commits unless all
-// earlier ones do.
-func (s *Store) submitParts(ctx context.Context, shard uint32, tasks []Task) ([]registry.Outcome, error) {
-	running, err := s.findLeader(shard)
-	if err != nil {
-		return nil, err
-	}
-	var first *job
-	startTime, byteCount := s.options.Clock.Monotonic(), int64(taskOverheadBytes)
-	for _, task := range slices.Backward(tasks) {
-		first = &job{Task: task, ctx: ctx, next: first, done: make(chan error, 1)}
-		byteCount += int64(task.ByteCount)
-	}
-	defer s.admittedBytes.Add(-byteCount)
-	var outcomes []registry.Outcome
-	if err = s.checkCapacity(shard, first.Priority, s.admittedBytes.Add(byteCount)-byteCount); err == nil {
-		err = running.queue.push(first)
-	}
-	if err == nil {
-		outcomes, err = first.collectOutcomes()
-	}
-	s.metrics.recordTask(first.Priority, s.options.Clock.Monotonic()-startTime, err)
-	return outcomes, err
-}
-
 func (s *Store) checkCapacity(shard uint32, priority Priority, admittedBytes int64) error {
 	if admittedBytes >= maxAdmittedBytes[priority] {
 		return status.Errorf(codes.ResourceExhausted, "store has admitted_bytes=%d, priority=%s needs less than %d",
@@ -111,47 +53,9 @@ func (s *Store) checkCapacity(shard uint32, priority Priority, admittedBytes int
 	return nil
 }
 
-// job is a submitted task. Once it is queued, exactly one result is sent on done, after outcome is set.
-type job struct {
-	Task
-	ctx context.Context
-	// next is queued when this job has entered the log.
-	next    *job
-	outcome registry.Outcome
-	done    chan error
-}
-
-// collectOutcomes waits for the job and those that follow it.
-func (j *job) collectOutcomes() ([]registry.Outcome, error) {
-	var outcomes []registry.Outcome
-	for part := j; part != nil; part = part.next {
-		err := part.wait()
-		if part != j && status.Code(err) == codes.ResourceExhausted {
-			// That code promises that nothing took effect.
-			err = status.Errorf(codes.Unavailable, "part=%d: %s", len(outcomes), status.Convert(err).Message())
-		}
-		if err != nil {
-			return nil, err
-		}
-		outcomes = append(outcomes, part.outcome)
-	}
-	return outcomes, nil
-}
-
-func (j *job) wait() error {
-	select {
-	case err := <-j.done:
-		return err
-	case <-j.ctx.Done():
-		return status.FromContextError(j.ctx.Err()).Err()
-	}
-}
-
 // jobQueue holds the jobs of one shard and term that wait for evaluation.
 type jobQueue struct {
 	shard uint32
-	// pushed has a value if a job was pushed since the last receive.
-	pushed chan struct{}
 
 	mutex      sync.Mutex
 	jobs       [priorityCount][]*job
@@ -189,23 +93,16 @@ func (q *jobQueue) pushSuccessors(proposed []*job) {
 func (q *jobQueue) appendJob(added *job) {
 	q.jobs[added.Priority] = append(q.jobs[added.Priority], added)
 	q.byteCounts[added.Priority] += added.ByteCount
-	q.signal()
 }
 
-func (q *jobQueue) signal() {
-	select {
-	case q.pushed <- struct{}{}:
-	default:
-	}
-}
-
-// signalIfNotEmpty repeats the signal for the jobs that one proposal has left.
-func (q *jobQueue) signalIfNotEmpty() {
+// getByteCounts returns the size of the queued jobs of each priority, with one more byte for each job.
+func (q *jobQueue) getByteCounts() (byteCounts [priorityCount]int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if slices.ContainsFunc(q.jobs[:], func(jobs []*job) bool { return len(jobs) > 0 }) {
-		q.signal()
+	for priority, jobs := range q.jobs {
+		byteCounts[priority] = q.byteCounts[priority] + len(jobs)
 	}
+	return byteCounts
 }
 
 // pop removes the oldest job of the most urgent priority. It returns nil if there is none, if the job
@@ -236,10 +133,4 @@ func (q *jobQueue) close() {
 		finishJobs(jobs, buildNotLeaderError(q.shard))
 	}
 	q.jobs, q.isClosed = [priorityCount][]*job{}, true
-}
-
-func finishJobs(jobs []*job, err error) {
-	for _, finished := range jobs {
-		finished.done <- err
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -35,14 +36,19 @@ const (
 	idleInterval = time.Second
 )
 
-// leader is the write path of one shard for one term. Other goroutines use only queue and publisher.
+// leader is the write path of one shard for one term. The store's rounds propose its small jobs, and its own
+// goroutine everything else.
 type leader struct {
 	queue     jobQueue
 	publisher *follow.Publisher
+	replica   *replica
+	options   *Options
+	term      uint64
+	// handedOver has a value if the leader's own goroutine must propose the queued jobs.
+	handedOver chan struct{}
 
-	replica *replica
-	options *Options
-	term    uint64
+	// mutex is held from the start of a draft until it is proposed, and guards the remaining fields.
+	mutex sync.Mutex
 	// position is that of the last accepted proposal. overlay holds the entries between the applied state and it.
 	position *logentry.Position
 	overlay  overlay.Overlay
@@ -60,6 +66,8 @@ type draft struct {
 	entries   [][]byte
 	byteCount int
 	jobs      []*job
+	// takenCount includes the jobs that failed.
+	takenCount int
 }
 
 // runLeader leads the shard until ctx ends. The inherited log has been applied.
@@ -74,11 +82,12 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		return err
 	}
 	l := &leader{
-		queue:    jobQueue{shard: r.shard, pushed: make(chan struct{}, 1)},
-		replica:  r,
-		options:  &r.store.options,
-		term:     term,
-		position: r.applier.applied.get().GetPosition(),
+		queue:      jobQueue{shard: r.shard},
+		handedOver: make(chan struct{}, 1),
+		replica:    r,
+		options:    &r.store.options,
+		term:       term,
+		position:   r.applier.applied.get().GetPosition(),
 	}
 	l.publisher = r.store.hub.NewPublisher(follow.Term{
 		Shard:             r.shard,
@@ -93,6 +102,8 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 	l.publisher.Announce()
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	defer func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
 		r.leader.Store(nil)
 		l.publisher.Stop()
 		l.queue.close()
@@ -101,51 +112,64 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 	return nil
 }
 
-// run proposes whatever is queued, without waiting for more: the tasks that arrive during one evaluation
-// form the next proposal.
+// run proposes the shard's own entries and the jobs that are handed over, without waiting for more: the jobs
+// that arrive during one evaluation form the next proposal.
 func (l *leader) run(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	var appliedChanged <-chan struct{}
 	for ctx.Err() == nil {
-		var appliedChanged <-chan struct{}
-		if l.overlay.ByteCount() >= maxInFlightBytes[PriorityBackground] {
-			_, appliedChanged = l.replica.applier.applied.watch()
-		}
-		// Every later view contains the removed entries.
-		l.overlay.RemoveApplied(l.replica.applier.applied.get().GetPosition().GetSequence())
-		l.proposeQueuedJobs()
+		isTick := false
 		select {
 		case <-ctx.Done():
-		case <-l.queue.pushed:
+			return
+		case <-l.handedOver:
 		case <-appliedChanged:
 		case <-ticker.C:
+			isTick = true
+		}
+		l.mutex.Lock()
+		_, appliedChanged = l.replica.applier.applied.watch()
+		l.proposeJobs(l.evaluateQueuedJobs(targetProposalBytes))
+		if l.overlay.ByteCount() < maxInFlightBytes[PriorityBackground] {
+			appliedChanged = nil
+		}
+		if isTick {
 			l.proposeRoster()
 			l.proposeSweepStep()
 		}
+		l.mutex.Unlock()
 	}
 }
 
-// proposeQueuedJobs makes one proposal of as many jobs as fit.
-func (l *leader) proposeQueuedJobs() {
-	next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt)
-	if next == nil {
-		return
-	}
+// evaluateQueuedJobs returns a draft of the first queued job, and of further ones up to targetBytes.
+func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
+	// Every later view contains the removed entries.
+	l.overlay.RemoveApplied(l.replica.applier.applied.get().GetPosition().GetSequence())
 	proposal := &draft{position: l.position}
-	for ; next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetProposalBytes-proposal.byteCount) {
-		err := next.ctx.Err()
+	for next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt); next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetBytes-proposal.byteCount) {
+		proposal.takenCount++
+		err := next.submission.ctx.Err()
 		if err != nil {
 			err = status.FromContextError(err).Err()
 		} else if next.outcome, err = l.evaluateTask(proposal, &next.Task); err == nil {
 			proposal.jobs = append(proposal.jobs, next)
 			continue
 		}
-		next.done <- err
+		next.finish(err)
 	}
+	return proposal
+}
+
+// proposeJobs finishes a draft from evaluateQueuedJobs, and schedules the jobs that it has left. If it could take
+// none, those wait for the applier, which run notices at its next tick at the latest.
+func (l *leader) proposeJobs(proposal *draft) {
 	if l.propose(proposal) {
 		l.queue.pushSuccessors(proposal.jobs)
 	}
-	l.queue.signalIfNotEmpty()
+	if proposal.takenCount > 0 && l.queue.getByteCounts() != [priorityCount]int{} {
+		l.replica.store.rounds.schedule(l)
+	}
 }
 
 func (l *leader) proposeRoster() {
@@ -249,7 +273,12 @@ func (l *leader) propose(proposal *draft) bool {
 		Entries:       proposal.entries,
 	})
 	jobs, shard := proposal.jobs, l.replica.shard
-	l.publisher.Watch(proposal.position, func(err error) { finishJobs(jobs, convertProposalError(shard, err)) })
+	unreleasedCount, increment := &l.replica.store.rounds.unreleasedCount, int64(min(len(jobs), 1))
+	unreleasedCount.Add(increment)
+	l.publisher.Watch(proposal.position, func(err error) {
+		unreleasedCount.Add(-increment)
+		finishJobs(jobs, convertProposalError(shard, err))
+	})
 	_, err := l.replica.raft.Propose(l.term, l.buffer)
 	if cap(l.buffer) > 2*targetProposalBytes {
 		l.buffer = nil

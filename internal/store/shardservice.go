@@ -3,14 +3,21 @@ package store
 import (
 	"cmp"
 	"context"
+	"time"
+
+	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/callstream"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/store/statedb"
 )
+
+// writeReplyInterval is the shortest average time between two messages with replies to one gateway.
+const writeReplyInterval = 500 * time.Microsecond
 
 // shardService serves gateways. shard.proto states the contract of each method.
 type shardService struct {
@@ -18,16 +25,44 @@ type shardService struct {
 	store *Store
 }
 
+// StartWrite is ShardService.Write for a gateway in this process. It does not wait, and calls done once. done must
+// neither block nor call the store. The request's operations and principal must not change afterwards.
+func (s *Store) StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error)) {
+	s.submitParts(ctx, request.GetShard(), s.buildWriteTasks(request), func(outcome registry.Outcome, err error) { done(outcome.Results, err) })
+}
+
 func (s *shardService) Write(ctx context.Context, request *nodepb.WriteRequest) (*nodepb.WriteResponse, error) {
-	outcomes, err := s.store.submitParts(ctx, request.GetShard(), s.store.buildWriteTasks(request))
+	results, err := waitForResult(ctx, func(done func([]*tessalyv1.WriteResult, error)) { s.store.StartWrite(ctx, request, done) })
 	if err != nil {
 		return nil, err
 	}
-	response := &nodepb.WriteResponse{Results: outcomes[0].Results}
-	for _, outcome := range outcomes[1:] {
-		response.Results = append(response.Results, outcome.Results...)
+	return &nodepb.WriteResponse{Results: results}, nil
+}
+
+func (s *shardService) WriteStream(stream nodepb.ShardService_WriteStreamServer) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	replies := callstream.NewOutbox(writeReplyInterval)
+	go func() { cancel(s.receiveWrites(ctx, stream, replies)) }()
+	return replies.Run(ctx, stream.SendMsg)
+}
+
+// receiveWrites starts the stream's calls until it fails. Admission bounds those that have no reply yet.
+func (s *shardService) receiveWrites(ctx context.Context, stream nodepb.ShardService_WriteStreamServer, replies *callstream.Outbox) error {
+	for replies.WaitForSpace(ctx, nil) {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		for _, call := range message.GetCalls() {
+			callID := call.GetCallId()
+			s.store.StartWrite(ctx, call.GetRequest(), func(results []*tessalyv1.WriteResult, err error) {
+				failure := status.Convert(err)
+				replies.Add(&nodepb.WriteReply{CallId: callID, Results: results, StatusCode: uint32(failure.Code()), StatusMessage: failure.Message()})
+			})
+		}
 	}
-	return response, nil
+	return ctx.Err()
 }
 
 func (s *shardService) Read(ctx context.Context, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {

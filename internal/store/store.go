@@ -52,6 +52,7 @@ type Store struct {
 	host    *multiraft.Host
 	hub     *follow.Hub
 	metrics *metrics
+	rounds  *roundScheduler
 
 	archive           archiveAcknowledgements
 	savedLog          *savedLog
@@ -99,6 +100,7 @@ func Open(options Options) (*Store, error) {
 		options:         options,
 		db:              db,
 		metrics:         newMetrics(options.Metrics),
+		rounds:          newRoundScheduler(),
 		applyQueueBytes: semaphore.NewWeighted(maxApplyQueueBytes),
 		openViews:       semaphore.NewWeighted(maxOpenViews),
 		replicas:        make(map[uint32]*replica),
@@ -181,6 +183,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.stop(errStopped) })()
 	var group sync.WaitGroup
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
+	group.Go(func() { s.rounds.run(s.running) })
 	s.stop(s.runMaintenance())
 	group.Wait()
 	if cause := context.Cause(s.running); !errors.Is(cause, errStopped) {

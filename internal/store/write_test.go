@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"math"
 	"testing"
@@ -238,10 +237,14 @@ func TestBatchWithAnOversizedEntryRejectsItsLaterOperations(t *testing.T) {
 }
 
 func TestQueueOrdersByPriorityThenArrival(t *testing.T) {
-	queue := jobQueue{pushed: make(chan struct{}, 1)}
+	var queue jobQueue
+	var failure error
+	store := &Store{options: Options{Clock: new(clock.Clock)}, metrics: newMetrics(nil)}
 	var jobs []*job
 	for _, priority := range []Priority{PriorityBackground, PriorityWrite, PriorityRevocation, PriorityWrite} {
-		jobs = append(jobs, &job{Task: Task{Priority: priority, ByteCount: 10}, ctx: context.Background(), done: make(chan error, 1)})
+		submitted := &submission{store: store, jobs: make([]job, 1), done: func(_ registry.Outcome, err error) { failure = err }}
+		submitted.jobs[0] = job{Task: Task{Priority: priority, ByteCount: 10}, submission: submitted}
+		jobs = append(jobs, &submitted.jobs[0])
 		require.NoError(t, queue.push(jobs[len(jobs)-1]))
 	}
 	require.Nil(t, queue.pop(0, 9))
@@ -251,7 +254,7 @@ func TestQueueOrdersByPriorityThenArrival(t *testing.T) {
 	require.Nil(t, queue.pop(maxInFlightBytes[PriorityBackground], math.MaxInt))
 
 	queue.close()
-	requireCode(t, codes.Unavailable, jobs[0].wait())
+	requireCode(t, codes.Unavailable, failure)
 	requireCode(t, codes.Unavailable, queue.push(jobs[1]))
 }
 

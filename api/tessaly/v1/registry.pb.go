@@ -1598,6 +1598,219 @@ func (x *BatchWriteRequest) GetOperations() []*Operation {
 	return nil
 }
 
+type WriteStreamRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*WriteCall           `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStreamRequest) Reset() {
+	*x = WriteStreamRequest{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStreamRequest) ProtoMessage() {}
+
+func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
+func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WriteStreamRequest) GetCalls() []*WriteCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type WriteCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the caller, and returned in the reply.
+	CallId uint64 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// The request_id is that of the operation's request.
+	Operation *Operation `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// The caller's wall clock when it sent the write. It lets an admin token be checked under a lease.
+	SendTimeUnixNanos int64 `protobuf:"varint,3,opt,name=send_time_unix_nanos,json=sendTimeUnixNanos,proto3" json:"send_time_unix_nanos,omitempty"`
+	// How long the gateway tries, as the deadline of a unary call. Zero leaves it to the gateway.
+	TimeoutMillis uint32 `protobuf:"varint,4,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteCall) Reset() {
+	*x = WriteCall{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteCall) ProtoMessage() {}
+
+func (x *WriteCall) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
+func (*WriteCall) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WriteCall) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *WriteCall) GetOperation() *Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *WriteCall) GetSendTimeUnixNanos() int64 {
+	if x != nil {
+		return x.SendTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *WriteCall) GetTimeoutMillis() uint32 {
+	if x != nil {
+		return x.TimeoutMillis
+	}
+	return 0
+}
+
+type WriteStreamResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replies       []*WriteReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStreamResponse) Reset() {
+	*x = WriteStreamResponse{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStreamResponse) ProtoMessage() {}
+
+func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
+func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WriteStreamResponse) GetReplies() []*WriteReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+type WriteReply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Its error is set if the unary call would have failed.
+	Result        *WriteResult `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteReply) Reset() {
+	*x = WriteReply{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteReply) ProtoMessage() {}
+
+func (x *WriteReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
+func (*WriteReply) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WriteReply) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *WriteReply) GetResult() *WriteResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 type BatchWriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// results[i] belongs to operations[i].
@@ -1608,7 +1821,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1833,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1846,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -1655,7 +1868,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1880,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1893,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyRange) GetPrefix() string {
@@ -1714,7 +1927,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1939,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1952,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetAccountRequest) GetName() string {
@@ -1769,7 +1982,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1994,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2007,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAccountsRequest) GetRange() *KeyRange {
@@ -1836,7 +2049,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2061,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2074,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -1888,7 +2101,7 @@ type GetTokenRequest struct {
 
 func (x *GetTokenRequest) Reset() {
 	*x = GetTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2113,7 @@ func (x *GetTokenRequest) String() string {
 func (*GetTokenRequest) ProtoMessage() {}
 
 func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2126,7 @@ func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTokenRequest.ProtoReflect.Descriptor instead.
 func (*GetTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTokenRequest) GetTokenId() string {
@@ -1943,7 +2156,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2168,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2181,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTokensRequest) GetAccount() string {
@@ -2009,7 +2222,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2234,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2247,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2184,7 +2397,20 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x125\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x15.tessaly.v1.OperationR\n" +
-	"operations\"G\n" +
+	"operations\"A\n" +
+	"\x12WriteStreamRequest\x12+\n" +
+	"\x05calls\x18\x01 \x03(\v2\x15.tessaly.v1.WriteCallR\x05calls\"\xb1\x01\n" +
+	"\tWriteCall\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
+	"\toperation\x18\x02 \x01(\v2\x15.tessaly.v1.OperationR\toperation\x12/\n" +
+	"\x14send_time_unix_nanos\x18\x03 \x01(\x03R\x11sendTimeUnixNanos\x12%\n" +
+	"\x0etimeout_millis\x18\x04 \x01(\rR\rtimeoutMillis\"G\n" +
+	"\x13WriteStreamResponse\x120\n" +
+	"\areplies\x18\x01 \x03(\v2\x16.tessaly.v1.WriteReplyR\areplies\"V\n" +
+	"\n" +
+	"WriteReply\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
+	"\x06result\x18\x02 \x01(\v2\x17.tessaly.v1.WriteResultR\x06result\"G\n" +
 	"\x12BatchWriteResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\"J\n" +
 	"\bKeyRange\x12\x16\n" +
@@ -2241,7 +2467,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x14RECORD_STATE_REVOKED\x10\x03\x12\x18\n" +
 	"\x14RECORD_STATE_EXPIRED\x10\x04\x12 \n" +
 	"\x1cRECORD_STATE_ACCOUNT_DELETED\x10\x05\x12\x1c\n" +
-	"\x18RECORD_STATE_QUARANTINED\x10\x062\xb4\t\n" +
+	"\x18RECORD_STATE_QUARANTINED\x10\x062\x88\n" +
+	"\n" +
 	"\x0fRegistryService\x12J\n" +
 	"\rCreateAccount\x12 .tessaly.v1.CreateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
 	"\rUpdateAccount\x12 .tessaly.v1.UpdateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
@@ -2256,7 +2483,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokeAccountTokens\x12&.tessaly.v1.RevokeAccountTokensRequest\x1a\x17.tessaly.v1.WriteResult\x12H\n" +
 	"\fRevokePrefix\x12\x1f.tessaly.v1.RevokePrefixRequest\x1a\x17.tessaly.v1.WriteResult\x12K\n" +
 	"\n" +
-	"BatchWrite\x12\x1d.tessaly.v1.BatchWriteRequest\x1a\x1e.tessaly.v1.BatchWriteResponse\x12@\n" +
+	"BatchWrite\x12\x1d.tessaly.v1.BatchWriteRequest\x1a\x1e.tessaly.v1.BatchWriteResponse\x12R\n" +
+	"\vWriteStream\x12\x1e.tessaly.v1.WriteStreamRequest\x1a\x1f.tessaly.v1.WriteStreamResponse(\x010\x01\x12@\n" +
 	"\n" +
 	"GetAccount\x12\x1d.tessaly.v1.GetAccountRequest\x1a\x13.tessaly.v1.Account\x12Q\n" +
 	"\fListAccounts\x12\x1f.tessaly.v1.ListAccountsRequest\x1a .tessaly.v1.ListAccountsResponse\x12:\n" +
@@ -2277,7 +2505,7 @@ func file_api_tessaly_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(ErrorReason)(0),                   // 0: tessaly.v1.ErrorReason
 	(RecordState)(0),                   // 1: tessaly.v1.RecordState
@@ -2299,29 +2527,33 @@ var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(*WriteResult)(nil),                // 17: tessaly.v1.WriteResult
 	(*Operation)(nil),                  // 18: tessaly.v1.Operation
 	(*BatchWriteRequest)(nil),          // 19: tessaly.v1.BatchWriteRequest
-	(*BatchWriteResponse)(nil),         // 20: tessaly.v1.BatchWriteResponse
-	(*KeyRange)(nil),                   // 21: tessaly.v1.KeyRange
-	(*GetAccountRequest)(nil),          // 22: tessaly.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),        // 23: tessaly.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 24: tessaly.v1.ListAccountsResponse
-	(*GetTokenRequest)(nil),            // 25: tessaly.v1.GetTokenRequest
-	(*ListTokensRequest)(nil),          // 26: tessaly.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 27: tessaly.v1.ListTokensResponse
-	(*timestamppb.Timestamp)(nil),      // 28: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 29: google.protobuf.Duration
+	(*WriteStreamRequest)(nil),         // 20: tessaly.v1.WriteStreamRequest
+	(*WriteCall)(nil),                  // 21: tessaly.v1.WriteCall
+	(*WriteStreamResponse)(nil),        // 22: tessaly.v1.WriteStreamResponse
+	(*WriteReply)(nil),                 // 23: tessaly.v1.WriteReply
+	(*BatchWriteResponse)(nil),         // 24: tessaly.v1.BatchWriteResponse
+	(*KeyRange)(nil),                   // 25: tessaly.v1.KeyRange
+	(*GetAccountRequest)(nil),          // 26: tessaly.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),        // 27: tessaly.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 28: tessaly.v1.ListAccountsResponse
+	(*GetTokenRequest)(nil),            // 29: tessaly.v1.GetTokenRequest
+	(*ListTokensRequest)(nil),          // 30: tessaly.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 31: tessaly.v1.ListTokensResponse
+	(*timestamppb.Timestamp)(nil),      // 32: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 33: google.protobuf.Duration
 }
 var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	0,  // 0: tessaly.v1.Error.reason:type_name -> tessaly.v1.ErrorReason
 	1,  // 1: tessaly.v1.Account.state:type_name -> tessaly.v1.RecordState
-	28, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
-	28, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
+	32, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
+	32, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: tessaly.v1.Token.state:type_name -> tessaly.v1.RecordState
-	28, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	28, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	32, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	32, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
 	5,  // 7: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
-	29, // 8: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	29, // 9: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	28, // 10: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	33, // 8: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
+	33, // 9: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	32, // 10: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
 	2,  // 11: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
 	6,  // 12: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
 	7,  // 13: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
@@ -2335,47 +2567,53 @@ var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	15, // 21: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
 	16, // 22: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
 	18, // 23: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	17, // 24: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	21, // 25: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
-	3,  // 26: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	4,  // 27: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	6,  // 28: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	7,  // 29: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	8,  // 30: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	9,  // 31: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	10, // 32: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	11, // 33: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	12, // 34: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	13, // 35: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	14, // 36: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	15, // 37: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	16, // 38: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	19, // 39: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	22, // 40: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	23, // 41: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	25, // 42: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	26, // 43: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	17, // 44: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	17, // 45: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	17, // 46: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	17, // 47: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	17, // 48: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	17, // 49: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	17, // 50: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	17, // 51: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	17, // 52: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	17, // 53: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	17, // 54: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	20, // 55: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	3,  // 56: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	24, // 57: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	4,  // 58: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	27, // 59: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	44, // [44:60] is the sub-list for method output_type
-	28, // [28:44] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 24: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	18, // 25: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	23, // 26: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	17, // 27: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	17, // 28: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	25, // 29: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	3,  // 30: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
+	4,  // 31: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
+	6,  // 32: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	7,  // 33: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	8,  // 34: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	9,  // 35: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	10, // 36: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	11, // 37: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	12, // 38: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	13, // 39: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	14, // 40: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	15, // 41: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	16, // 42: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	19, // 43: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	20, // 44: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	26, // 45: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	27, // 46: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	29, // 47: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	30, // 48: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	17, // 49: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	17, // 50: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	17, // 51: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	17, // 52: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	17, // 53: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	17, // 54: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	17, // 55: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	17, // 56: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	17, // 57: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	17, // 58: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	17, // 59: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	24, // 60: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	22, // 61: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	3,  // 62: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	28, // 63: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	4,  // 64: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	31, // 65: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	49, // [49:66] is the sub-list for method output_type
+	32, // [32:49] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_registry_proto_init() }
@@ -2403,7 +2641,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_registry_proto_rawDesc), len(file_api_tessaly_v1_registry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	RegistryService_RevokeAccountTokens_FullMethodName = "/tessaly.v1.RegistryService/RevokeAccountTokens"
 	RegistryService_RevokePrefix_FullMethodName        = "/tessaly.v1.RegistryService/RevokePrefix"
 	RegistryService_BatchWrite_FullMethodName          = "/tessaly.v1.RegistryService/BatchWrite"
+	RegistryService_WriteStream_FullMethodName         = "/tessaly.v1.RegistryService/WriteStream"
 	RegistryService_GetAccount_FullMethodName          = "/tessaly.v1.RegistryService/GetAccount"
 	RegistryService_ListAccounts_FullMethodName        = "/tessaly.v1.RegistryService/ListAccounts"
 	RegistryService_GetToken_FullMethodName            = "/tessaly.v1.RegistryService/GetToken"
@@ -72,6 +73,9 @@ type RegistryServiceClient interface {
 	RevokePrefix(ctx context.Context, in *RevokePrefixRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// BatchWrite runs independent operations. Those of one account run in order. It is not atomic.
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
+	// WriteStream carries concurrent writes at a lower cost than one call each. Every write is
+	// authenticated and run by itself, in no particular order. A write without a reply has an unknown outcome.
+	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	GetToken(ctx context.Context, in *GetTokenRequest, opts ...grpc.CallOption) (*Token, error)
@@ -206,6 +210,19 @@ func (c *registryServiceClient) BatchWrite(ctx context.Context, in *BatchWriteRe
 	return out, nil
 }
 
+func (c *registryServiceClient) WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &RegistryService_ServiceDesc.Streams[0], RegistryService_WriteStream_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WriteStreamRequest, WriteStreamResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RegistryService_WriteStreamClient = grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse]
+
 func (c *registryServiceClient) GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
@@ -281,6 +298,9 @@ type RegistryServiceServer interface {
 	RevokePrefix(context.Context, *RevokePrefixRequest) (*WriteResult, error)
 	// BatchWrite runs independent operations. Those of one account run in order. It is not atomic.
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error)
+	// WriteStream carries concurrent writes at a lower cost than one call each. Every write is
+	// authenticated and run by itself, in no particular order. A write without a reply has an unknown outcome.
+	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	GetToken(context.Context, *GetTokenRequest) (*Token, error)
@@ -330,6 +350,9 @@ func (UnimplementedRegistryServiceServer) RevokePrefix(context.Context, *RevokeP
 }
 func (UnimplementedRegistryServiceServer) BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchWrite not implemented")
+}
+func (UnimplementedRegistryServiceServer) WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error {
+	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
 }
 func (UnimplementedRegistryServiceServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
@@ -580,6 +603,13 @@ func _RegistryService_BatchWrite_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RegistryService_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(RegistryServiceServer).WriteStream(&grpc.GenericServerStream[WriteStreamRequest, WriteStreamResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RegistryService_WriteStreamServer = grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]
+
 func _RegistryService_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetAccountRequest)
 	if err := dec(in); err != nil {
@@ -724,6 +754,13 @@ var RegistryService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _RegistryService_ListTokens_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WriteStream",
+			Handler:       _RegistryService_WriteStream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "api/tessaly/v1/registry.proto",
 }

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"google.golang.org/grpc"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/callstream"
+)
+
+// writeInterval is the shortest average time between two messages of a write stream. Writes that are less
+// frequent are sent at once.
+const writeInterval = time.Millisecond
+
+// writeStream carries the single writes of one connection.
+type writeStream = callstream.Client[*tessalyv1.WriteReply]
+
+func newWriteStream(connection *grpc.ClientConn) *writeStream {
+	return callstream.NewClient(writeInterval, func(ctx context.Context) (opened callstream.Stream[*tessalyv1.WriteReply], err error) {
+		stream, err := tessalyv1.NewRegistryServiceClient(connection).WriteStream(ctx)
+		if err != nil {
+			return opened, err
+		}
+		opened.Send, opened.Receive = stream.SendMsg, func() ([]*tessalyv1.WriteReply, error) {
+			message, err := stream.Recv()
+			return message.GetReplies(), err
+		}
+		return opened, nil
+	})
+}
+
+// sendOperation makes one attempt of a write. After an error, mayHaveArrived is false if nothing was sent.
+func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv1.Operation) (result *tessalyv1.WriteResult, mayHaveArrived bool, err error) {
+	if operation.SizeVT() > callstream.MaxItemBytes {
+		result, err = sendLargeOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), operation)
+		return result, connection.mayHaveArrived(), err
+	}
+	g := connection.gateway
+	reply, mayHaveArrived, err := g.writeStreams[connection.ClientConn].Call(ctx, nil, func(callID uint64) callstream.Item {
+		return &tessalyv1.WriteCall{CallId: callID, Operation: operation, SendTimeUnixNanos: g.client.readSendTime(), TimeoutMillis: computeTimeoutMillis(ctx)}
+	})
+	switch result = reply.GetResult(); {
+	case err != nil:
+		return nil, mayHaveArrived, err
+	case result == nil:
+		return nil, true, newError(ReasonUnavailable, "reply to call_id=%d has no result", reply.GetCallId())
+	case result.Error != nil:
+		return nil, true, convertResultError(result.Error)
+	default:
+		return result, true, nil
+	}
+}
+
+// computeTimeoutMillis returns the time until the deadline that every attempt has, rounded up.
+func computeTimeoutMillis(ctx context.Context) uint32 {
+	deadline, _ := ctx.Deadline()
+	return uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
+}
+
+// sendLargeOperation uses a call of its own, which delays no other write. Only a document makes a valid
+// operation that large.
+func sendLargeOperation(ctx context.Context, service tessalyv1.RegistryServiceClient, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
+	switch kind := operation.Kind.(type) {
+	case *tessalyv1.Operation_CreateAccount:
+		return service.CreateAccount(ctx, kind.CreateAccount)
+	case *tessalyv1.Operation_UpdateAccount:
+		return service.UpdateAccount(ctx, kind.UpdateAccount)
+	case *tessalyv1.Operation_IssueToken:
+		return service.IssueToken(ctx, kind.IssueToken)
+	case *tessalyv1.Operation_UpdateToken:
+		return service.UpdateToken(ctx, kind.UpdateToken)
+	default:
+		return nil, newError(ReasonInvalidArgument, "operation has size=%d bytes, expected at most %d without a document", operation.SizeVT(), callstream.MaxItemBytes)
+	}
+}
+
+func convertResultError(failure *tessalyv1.Error) *Error {
+	return &Error{Reason: cmp.Or(failure.Reason, ReasonUnavailable), Message: failure.Message}
+}

@@ -1,0 +1,171 @@
+package callstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var errAbandoned = status.Error(codes.Unavailable, "the call was abandoned, or its stream has ended")
+
+// Reply is the answer to the call with the same ID.
+type Reply interface{ GetCallId() uint64 }
+
+// Stream is the calling side of an open stream.
+type Stream[R Reply] struct {
+	// Send is the stream's SendMsg.
+	Send func(message any) error
+	// Receive returns the replies of the next message.
+	Receive func() ([]R, error)
+}
+
+// Client makes calls on a stream that it opens on first use, and again after a failure. It is safe for
+// concurrent use.
+type Client[R Reply] struct {
+	interval   time.Duration
+	open       func(context.Context) (Stream[R], error)
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex      sync.Mutex
+	current    *connection[R]
+	lastCallID uint64
+}
+
+// connection is one stream and its calls.
+type connection[R Reply] struct {
+	outbox *Outbox
+	// opened is closed once the stream is open, and ended once it has failed with err.
+	opened, ended chan struct{}
+	err           error
+	// replies has a channel of capacity one for each waiting call. Client.mutex guards it.
+	replies map[uint64]chan R
+}
+
+// NewClient returns a client whose streams come from open, and must end with the context passed to it.
+// NewOutbox describes interval. The caller must call Close.
+func NewClient[R Reply](interval time.Duration, open func(context.Context) (Stream[R], error)) *Client[R] {
+	c := &Client[R]{interval: interval, open: open}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// Close fails the calls in progress and all later ones, and waits for the client's goroutines.
+func (c *Client[R]) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+}
+
+// Call sends the item that build returns for a new call ID, and waits for its reply until ctx ends or
+// abandoned is closed. The peer is not told that the caller has stopped waiting.
+//
+// After an error, mayHaveArrived is false if the item was certainly not sent. The failure of an open stream
+// is UNAVAILABLE, because it says nothing about each call. UNAUTHENTICATED and PERMISSION_DENIED are kept,
+// so a server may end a stream with those only before it reads a call.
+func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build func(callID uint64) Item) (reply R, mayHaveArrived bool, err error) {
+	replied := make(chan R, 1)
+	current, callID := c.registerCall(replied)
+	if current == nil {
+		return reply, false, status.Error(codes.Unavailable, "the call stream is closed")
+	}
+	if mayHaveArrived = current.waitUntilOpen(ctx, abandoned) && current.outbox.WaitForSpace(ctx, abandoned); mayHaveArrived {
+		current.outbox.Add(build(callID))
+		select {
+		case reply, isReplied := <-replied:
+			if isReplied {
+				return reply, true, nil
+			}
+		case <-abandoned:
+		case <-ctx.Done():
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(current.replies, callID)
+	return reply, mayHaveArrived, cmp.Or(current.err, status.FromContextError(ctx.Err()).Err(), errAbandoned)
+}
+
+// registerCall returns a nil connection after Close.
+func (c *Client[R]) registerCall(replied chan R) (*connection[R], uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == nil {
+		if c.lifetime.Err() != nil {
+			return nil, 0
+		}
+		created := &connection[R]{outbox: NewOutbox(c.interval), opened: make(chan struct{}), ended: make(chan struct{}), replies: make(map[uint64]chan R)}
+		c.current = created
+		c.goroutines.Go(func() { c.endConnection(created, c.runConnection(created)) })
+	}
+	c.lastCallID++
+	c.current.replies[c.lastCallID] = replied
+	return c.current, c.lastCallID
+}
+
+func (c *connection[R]) waitUntilOpen(ctx context.Context, abandoned <-chan struct{}) bool {
+	select {
+	case <-c.opened:
+		return ctx.Err() == nil
+	default:
+	}
+	select {
+	case <-c.opened:
+		return true
+	case <-c.ended:
+	case <-abandoned:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// runConnection delivers replies until the stream fails.
+func (c *Client[R]) runConnection(current *connection[R]) error {
+	ctx, cancel := context.WithCancel(c.lifetime)
+	defer cancel()
+	stream, err := c.open(ctx)
+	if err != nil {
+		return err
+	}
+	close(current.opened)
+	c.goroutines.Go(func() {
+		// After io.EOF, Receive returns the stream's status.
+		if !errors.Is(current.outbox.Run(ctx, stream.Send), io.EOF) {
+			cancel()
+		}
+	})
+	for {
+		replies, err := stream.Receive()
+		if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+			return err
+		} else if err != nil {
+			return status.Errorf(codes.Unavailable, "the call stream ended: %s", status.Convert(err).Message())
+		}
+		c.mutex.Lock()
+		for _, reply := range replies {
+			if replied, isWaiting := current.replies[reply.GetCallId()]; isWaiting {
+				delete(current.replies, reply.GetCallId())
+				replied <- reply
+			}
+		}
+		c.mutex.Unlock()
+	}
+}
+
+func (c *Client[R]) endConnection(current *connection[R], cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current, current.err = nil, cause
+	close(current.ended)
+	for _, replied := range current.replies {
+		close(replied)
+	}
+}

@@ -1,0 +1,185 @@
+// Package callstream carries many concurrent calls on one bidirectional gRPC stream, so that calls which
+// overlap share messages, system calls and wake-ups. Replies may come in any order.
+//
+// In both directions a message must have the calls or replies as its only field, `repeated T items = 1`.
+package callstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	// MaxItemBytes is the size above which a call should be unary, so that it delays no other call.
+	MaxItemBytes = 128 << 10
+	// A message takes further items up to targetMessageBytes.
+	targetMessageBytes = 128 << 10
+	// maxUnsentBytes is the backlog at which WaitForSpace blocks.
+	maxUnsentBytes = 2 << 20
+	// burstCount is how many sends may be ahead of an outbox's average interval.
+	burstCount = 8
+	// maxSpareCount bounds the sent messages whose buffers are kept for reuse.
+	maxSpareCount = 4
+
+	itemFieldNumber = 1
+)
+
+// Item is a call or a reply.
+type Item interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// Outbox encodes items into messages, which one goroutine sends in order. It is safe for concurrent use.
+type Outbox struct {
+	interval time.Duration
+	added    chan struct{}
+	// ended is closed when Run returns.
+	ended chan struct{}
+
+	mutex            sync.Mutex
+	messages, spares []*encodedMessage
+	// unsentBytes includes the messages that are being sent.
+	unsentBytes int
+	// sent is closed when a send ends. It is nil while nobody waits for that.
+	sent chan struct{}
+}
+
+// NewOutbox returns an outbox that sends at most once per interval on average. Items that arrive less
+// often are sent at once.
+func NewOutbox(interval time.Duration) *Outbox {
+	return &Outbox{interval: interval, added: make(chan struct{}, 1), ended: make(chan struct{})}
+}
+
+// Add encodes item, which the caller may change afterwards. It never waits for the stream.
+func (o *Outbox) Add(item Item) {
+	size := item.SizeVT()
+	o.mutex.Lock()
+	message := o.getOpenMessage()
+	startSize := len(message.data)
+	data := protowire.AppendVarint(protowire.AppendTag(message.data, itemFieldNumber, protowire.BytesType), uint64(size))
+	message.data = slices.Grow(data, size)[:len(data)+size]
+	_, err := item.MarshalToSizedBufferVT(message.data[len(data):])
+	o.unsentBytes += len(message.data) - startSize
+	o.mutex.Unlock()
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: size=%d: %v", item, size, err))
+	}
+	select {
+	case o.added <- struct{}{}:
+	default:
+	}
+}
+
+// getOpenMessage requires o.mutex.
+func (o *Outbox) getOpenMessage() *encodedMessage {
+	if count := len(o.messages); count == 0 || len(o.messages[count-1].data) >= targetMessageBytes {
+		if last := len(o.spares) - 1; last >= 0 {
+			o.messages, o.spares = append(o.messages, o.spares[last]), o.spares[:last]
+		} else {
+			o.messages = append(o.messages, new(encodedMessage))
+		}
+	}
+	return o.messages[len(o.messages)-1]
+}
+
+// WaitForSpace blocks while the peer is maxUnsentBytes behind. Whoever causes calls of Add uses it to bound
+// the outbox. It returns false if Run returns, ctx ends or abandoned is closed first.
+func (o *Outbox) WaitForSpace(ctx context.Context, abandoned <-chan struct{}) bool {
+	return o.waitForBacklog(ctx, abandoned, maxUnsentBytes)
+}
+
+// WaitUntilSent blocks until the outbox is empty. It returns false if Run returns or ctx ends first.
+func (o *Outbox) WaitUntilSent(ctx context.Context) bool { return o.waitForBacklog(ctx, nil, 0) }
+
+func (o *Outbox) waitForBacklog(ctx context.Context, abandoned <-chan struct{}, maxBytes int) bool {
+	for {
+		o.mutex.Lock()
+		if o.unsentBytes <= maxBytes {
+			o.mutex.Unlock()
+			return true
+		}
+		if o.sent == nil {
+			o.sent = make(chan struct{})
+		}
+		sent := o.sent
+		o.mutex.Unlock()
+		select {
+		case <-sent:
+		case <-o.ended:
+			return false
+		case <-abandoned:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// Run passes each message to send, which is the SendMsg of a stream that uses codec.Codec. It returns the
+// first error of send, or the cause of the end of ctx.
+func (o *Outbox) Run(ctx context.Context, send func(message any) error) error {
+	defer close(o.ended)
+	var nextSendTime time.Time
+	var messages []*encodedMessage
+	for {
+		select {
+		case <-o.added:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		now := time.Now()
+		if earliest := now.Add(-burstCount * o.interval); nextSendTime.Before(earliest) {
+			nextSendTime = earliest
+		}
+		time.Sleep(nextSendTime.Sub(now))
+		o.mutex.Lock()
+		messages, o.messages = o.messages, messages[:0]
+		o.mutex.Unlock()
+		if len(messages) > 0 {
+			nextSendTime = nextSendTime.Add(o.interval)
+		}
+		for _, message := range messages {
+			if err := send(message); err != nil {
+				return err
+			}
+			o.recycleMessage(message)
+		}
+		clear(messages)
+	}
+}
+
+func (o *Outbox) recycleMessage(message *encodedMessage) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.unsentBytes -= len(message.data)
+	if len(o.spares) < maxSpareCount {
+		message.Reset()
+		o.spares = append(o.spares, message)
+	}
+	if o.sent != nil {
+		close(o.sent)
+		o.sent = nil
+	}
+}
+
+// encodedMessage is a message in wire form, with the methods by which codec.Codec encodes a generated one.
+type encodedMessage struct{ data []byte }
+
+func (m *encodedMessage) Reset() { m.data = m.data[:0] }
+
+func (m *encodedMessage) SizeVT() int { return len(m.data) }
+
+func (m *encodedMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer[len(buffer)-len(m.data):], m.data), nil
+}
+
+func (*encodedMessage) UnmarshalVT([]byte) error {
+	return errors.New("an outbox's message can only be sent")
+}

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+// forwardInterval is the shortest average time between two messages with writes to one store.
+const forwardInterval = 500 * time.Microsecond
+
+// LocalStore is the store in the gateway's process.
+type LocalStore interface {
+	ID() uint64
+	// StartWrite is ShardService.Write. It does not wait, and calls done once.
+	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
+}
+
+// newWriteClient returns the client of the stream that carries the small writes to one store.
+func newWriteClient(dialer Dialer, storeID uint64) *callstream.Client[*nodepb.WriteReply] {
+	return callstream.NewClient(forwardInterval, func(ctx context.Context) (opened callstream.Stream[*nodepb.WriteReply], err error) {
+		connection, err := dialer.DialStore(storeID, transport.LaneRequest)
+		if err != nil {
+			return opened, status.Error(codes.Unavailable, err.Error())
+		}
+		stream, err := nodepb.NewShardServiceClient(connection).WriteStream(ctx, transport.DirectStream)
+		if err != nil {
+			return opened, err
+		}
+		opened.Send, opened.Receive = stream.SendMsg, func() ([]*nodepb.WriteReply, error) {
+			message, err := stream.Recv()
+			return message.GetReplies(), err
+		}
+		return opened, nil
+	})
+}
+
+// write is one attempt of ShardService.Write, by the cheapest way that the store and the request allow.
+func (r *route) write(ctx context.Context, request *nodepb.WriteRequest) (results []*tessalyv1.WriteResult, err error) {
+	if local := r.session.gateway.options.LocalStore; local != nil && local.ID() == r.session.storeID {
+		return r.writeLocally(ctx, local, request)
+	}
+	if request.SizeVT() <= callstream.MaxItemBytes {
+		reply, _, err := r.session.writes.Call(ctx, r.abandoned.Done(), func(callID uint64) callstream.Item {
+			return &nodepb.WriteCall{CallId: callID, Request: request}
+		})
+		if err == nil && reply.GetStatusCode() != 0 {
+			err = status.Error(codes.Code(reply.GetStatusCode()), reply.GetStatusMessage())
+		}
+		return reply.GetResults(), err
+	}
+	err = r.call(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		response, err := nodepb.NewShardServiceClient(connection).Write(ctx, request)
+		results = response.GetResults()
+		return err
+	})
+	return results, err
+}
+
+func (r *route) writeLocally(ctx context.Context, local LocalStore, request *nodepb.WriteRequest) ([]*tessalyv1.WriteResult, error) {
+	var results []*tessalyv1.WriteResult
+	finished := make(chan error, 1)
+	local.StartWrite(ctx, request, func(received []*tessalyv1.WriteResult, err error) {
+		results = received
+		finished <- err
+	})
+	select {
+	case err := <-finished:
+		return results, err
+	case <-r.abandoned.Done():
+		return nil, status.Error(codes.Unavailable, "the call to the local store was abandoned")
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}

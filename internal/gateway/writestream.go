@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// maxStreamWrites bounds the running writes of one stream. Beyond it the gateway stops reading the stream.
+	maxStreamWrites = transport.MaxPublicStreams
+	// writeReplyInterval is the shortest average time between two messages with replies on one stream.
+	writeReplyInterval = 500 * time.Microsecond
+	// maxIdleWriteWorkers bounds the goroutines of a gateway that wait for a write. They are reused, because
+	// growing the stack of a new one costs about as much as the rest of a small write.
+	maxIdleWriteWorkers = 512
+)
+
+func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStreamServer) error {
+	caller, err := s.gateway.identifyGRPCCaller(stream.Context())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	served := &writeStream{caller: caller, ctx: ctx, replies: callstream.NewOutbox(writeReplyInterval), slots: semaphore.NewWeighted(maxStreamWrites)}
+	go func() { cancel(served.receiveCalls(stream)) }()
+	go func() {
+		select {
+		case <-s.gateway.stopped:
+			cancel(errStopping)
+		case <-ctx.Done():
+		}
+	}()
+	if err := served.replies.Run(ctx, stream.SendMsg); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// writeStream serves one WriteStream call.
+type writeStream struct {
+	caller  *caller
+	ctx     context.Context
+	replies *callstream.Outbox
+	slots   *semaphore.Weighted
+}
+
+// receiveCalls returns io.EOF once the caller has closed its side and every reply is sent.
+func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamServer) error {
+	for s.replies.WaitForSpace(s.ctx, nil) {
+		message, err := stream.Recv()
+		if errors.Is(err, io.EOF) && s.slots.Acquire(s.ctx, maxStreamWrites) == nil {
+			s.replies.WaitUntilSent(s.ctx)
+		}
+		if err != nil {
+			return err
+		}
+		for _, call := range message.GetCalls() {
+			if err := s.slots.Acquire(s.ctx, 1); err != nil {
+				return err
+			}
+			s.caller.gateway.writeWorkers.start(s.caller.gateway.stopped, func() { s.serveCall(call) })
+		}
+	}
+	return s.ctx.Err()
+}
+
+// serveCall authenticates the caller again, since its credential may have been revoked.
+func (s *writeStream) serveCall(call *tessalyv1.WriteCall) {
+	defer s.slots.Release(1)
+	ctx, cancel := context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, leaderTimeout))
+	defer cancel()
+	var result *tessalyv1.WriteResult
+	principal, err := s.caller.authenticate(ctx, s.caller.filterSendTime(call.GetSendTimeUnixNanos()))
+	if err == nil {
+		result, err = s.caller.gateway.writeOne(ctx, principal, call.GetOperation())
+	}
+	if err != nil {
+		result = &tessalyv1.WriteResult{Error: apierror.ToProto(err)}
+	}
+	s.replies.Add(&tessalyv1.WriteReply{CallId: call.GetCallId(), Result: result})
+}
+
+// workerPool runs each task on a goroutine of its own, which is an idle one if possible.
+type workerPool struct {
+	tasks     chan func()
+	idleCount atomic.Int32
+}
+
+func newWorkerPool() *workerPool { return &workerPool{tasks: make(chan func())} }
+
+// start runs task without waiting for it. Idle goroutines end when stopped is closed.
+func (p *workerPool) start(stopped <-chan struct{}, task func()) {
+	select {
+	case p.tasks <- task:
+	default:
+		go p.runWorker(stopped, task)
+	}
+}
+
+func (p *workerPool) runWorker(stopped <-chan struct{}, task func()) {
+	for task != nil {
+		task()
+		task = nil
+		if p.idleCount.Add(1) <= maxIdleWriteWorkers {
+			select {
+			case task = <-p.tasks:
+			case <-stopped:
+			}
+		}
+		p.idleCount.Add(-1)
+	}
+}

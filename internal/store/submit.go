@@ -1,0 +1,134 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/registry"
+)
+
+// Task is one entry for a shard's leader to evaluate and commit.
+type Task struct {
+	Priority Priority
+	// Principal and RequestID are recorded in the entry.
+	Principal string
+	RequestID string
+	// ObservedCommitTime is a commit time that the entry's should exceed, in Unix nanoseconds.
+	ObservedCommitTime int64
+	// ByteCount is the memory that the task retains, for admission.
+	ByteCount int
+	// Evaluate is called at most once, after every earlier task of the shard and before every later one.
+	// The call can outlast a cancelled Submit. An error fails only this task, and creates no entry.
+	Evaluate func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error)
+}
+
+// Submit evaluates a task on the shard's leader and returns its outcome once the entry is released. An
+// outcome without mutations gets an entry too: its release proves that the evaluation saw current state.
+//
+// The error is RESOURCE_EXHAUSTED if the task was refused and has no effect. After UNAVAILABLE or the end
+// of ctx, the entry may still commit.
+func (s *Store) Submit(ctx context.Context, shard uint32, task Task) (registry.Outcome, error) {
+	return waitForResult(ctx, func(done func(registry.Outcome, error)) { s.submitParts(ctx, shard, []Task{task}, done) })
+}
+
+// waitForResult calls start, and returns what it passes to done unless ctx ends first.
+func waitForResult[Result any](ctx context.Context, start func(done func(Result, error))) (zero Result, err error) {
+	var result Result
+	finished := make(chan error, 1)
+	start(func(value Result, err error) {
+		result = value
+		finished <- err
+	})
+	select {
+	case err := <-finished:
+		return result, err
+	case <-ctx.Done():
+		return zero, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// submitParts is Submit for tasks of one priority that are admitted together. Each is queued when the one
+// before it has entered the log, so more urgent tasks can come between them, and none commits unless all
+// earlier ones do.
+//
+// It does not wait. It calls done once, with the first task's outcome and the results of all tasks. done must
+// neither block nor call the store. A task whose ctx has ended is not evaluated.
+func (s *Store) submitParts(ctx context.Context, shard uint32, tasks []Task, done func(registry.Outcome, error)) {
+	running, err := s.findLeader(shard)
+	if err != nil {
+		done(registry.Outcome{}, err)
+		return
+	}
+	submitted := &submission{
+		store: s, ctx: ctx, done: done, jobs: make([]job, len(tasks)), startTime: s.options.Clock.Monotonic(), byteCount: taskOverheadBytes,
+	}
+	for index, task := range tasks {
+		submitted.jobs[index] = job{Task: task, submission: submitted}
+		submitted.byteCount += int64(task.ByteCount)
+		if index > 0 {
+			submitted.jobs[index-1].next = &submitted.jobs[index]
+		}
+	}
+	first := &submitted.jobs[0]
+	if err = s.checkCapacity(shard, first.Priority, s.admittedBytes.Add(submitted.byteCount)-submitted.byteCount); err == nil {
+		err = running.queue.push(first)
+	}
+	if err != nil {
+		first.finish(err)
+		return
+	}
+	s.rounds.schedule(running)
+}
+
+// submission is the jobs of one call of submitParts.
+type submission struct {
+	store      *Store
+	ctx        context.Context
+	done       func(registry.Outcome, error)
+	jobs       []job
+	startTime  time.Duration
+	byteCount  int64
+	isFinished atomic.Bool
+}
+
+// job is a submitted task. Once it is queued, finish is called exactly once.
+type job struct {
+	Task
+	submission *submission
+	// next is queued when this job has entered the log.
+	next    *job
+	outcome registry.Outcome
+}
+
+// finish records the job's release or failure. The submission ends with its first failure, or with the release
+// of its last job, which implies that of the earlier ones.
+func (j *job) finish(err error) {
+	submitted := j.submission
+	if (err == nil && j.next != nil) || submitted.isFinished.Swap(true) {
+		return
+	}
+	var outcome registry.Outcome
+	if err == nil {
+		outcome = submitted.jobs[0].outcome
+		for part := submitted.jobs[0].next; part != nil; part = part.next {
+			outcome.Results = append(outcome.Results, part.outcome.Results...)
+		}
+	} else if j != &submitted.jobs[0] && status.Code(err) == codes.ResourceExhausted {
+		// That code promises that nothing took effect.
+		err = status.Errorf(codes.Unavailable, "a later part was refused: %s", status.Convert(err).Message())
+	}
+	store := submitted.store
+	store.admittedBytes.Add(-submitted.byteCount)
+	store.metrics.recordTask(j.Priority, store.options.Clock.Monotonic()-submitted.startTime, err)
+	submitted.done(outcome, err)
+}
+
+func finishJobs(jobs []*job, err error) {
+	for _, finished := range jobs {
+		finished.finish(err)
+	}
+}
