@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,9 +23,9 @@ const (
 	minProbeInterval = 200 * time.Millisecond
 	// intervalPerPeer lengthens the interval in a large cluster, to at most 100 probes per second.
 	intervalPerPeer = 10 * time.Millisecond
-	// bootstrapProbeInterval applies until the node has a topology.
-	bootstrapProbeInterval = 50 * time.Millisecond
-	probeTimeout           = time.Second
+	// minBootstrapProbeInterval replaces minProbeInterval until the node has a topology.
+	minBootstrapProbeInterval = 50 * time.Millisecond
+	probeTimeout              = time.Second
 )
 
 // Dialer is implemented by transport.Pool.
@@ -92,11 +93,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	for {
 		current, replaced := m.options.Topology.Watch()
 		names := m.listTargets(current)
-		interval := max(minProbeInterval, time.Duration(len(names))*intervalPerPeer)
-		if current == nil {
-			interval = bootstrapProbeInterval
-		}
-		m.interval.Store(int64(interval))
+		m.interval.Store(int64(computeProbeInterval(len(names), current != nil)))
 		for name := range names {
 			if cancels[name] == nil {
 				proberContext, cancel := context.WithCancel(ctx)
@@ -118,6 +115,17 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
+func computeProbeInterval(peerCount int, hasTopology bool) time.Duration {
+	interval := time.Duration(peerCount) * intervalPerPeer
+	if hasTopology {
+		return max(interval, minProbeInterval)
+	}
+	return max(interval, minBootstrapProbeInterval)
+}
+
+// GetProbeInterval returns the longest pause between two probes of one peer. It grows with the number of peers.
+func (m *Monitor) GetProbeInterval() time.Duration { return time.Duration(m.interval.Load()) }
+
 func (m *Monitor) listTargets(current *nodepb.Topology) map[string]bool {
 	names := map[string]bool{}
 	for _, name := range m.options.ConfiguredPeers {
@@ -131,15 +139,17 @@ func (m *Monitor) listTargets(current *nodepb.Topology) map[string]bool {
 	return names
 }
 
+// probeRepeatedly probes at once, because a store cannot lead until it has probed every other. It shortens the first
+// pause at random, so that the later probes of a large cluster do not arrive in bursts.
 func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
-	for ctx.Err() == nil {
+	for pause := rand.N(m.GetProbeInterval()); ctx.Err() == nil; pause = m.GetProbeInterval() {
 		sent := m.options.Clock.Monotonic()
 		report, err := m.Probe(ctx, name)
 		if ctx.Err() == nil {
 			m.recordProbe(name, sent, report, err)
 		}
 		select {
-		case <-time.After(time.Duration(m.interval.Load())):
+		case <-time.After(pause):
 		case <-ctx.Done():
 		}
 	}
@@ -200,7 +210,7 @@ func (m *Monitor) IsTopologyRecent() bool {
 // GetMaxTopologyAge returns how long IsTopologyRecent stays true without a probe. While every probe of a store times
 // out, the age reaches three timeouts and two intervals, which leaves one timeout for scheduling delays.
 func (m *Monitor) GetMaxTopologyAge() time.Duration {
-	return 4*probeTimeout + 2*time.Duration(m.interval.Load())
+	return 4*probeTimeout + 2*m.GetProbeInterval()
 }
 
 // updateCheckedThrough requires m.mutex. A store that has just joined does not lower the result.

@@ -126,7 +126,8 @@ func (m *Manager) repeatStep(ctx context.Context, task string, step func(context
 }
 
 func (m *Manager) buildView() *clusterView {
-	return newClusterView(m.options.Topology.Get(), m.options.Monitor.Peers(), m.options.Clock.Monotonic())
+	monitor := m.options.Monitor
+	return newClusterView(m.options.Topology.Get(), monitor.Peers(), m.options.Clock.Monotonic(), monitor.GetProbeInterval())
 }
 
 // listLedReplicas returns the status of the replicas that lead their groups.

@@ -61,7 +61,7 @@ func buildSettledView(current *nodepb.Topology, downFor map[uint64]time.Duration
 			reports[live[0]].LedGroups = append(reports[live[0]].LedGroups, describeLedGroup(status, placed.StoreIds))
 		}
 	}
-	return newClusterView(current, probed, testNow)
+	return newClusterView(current, probed, testNow, 0)
 }
 
 func countReplicas(current *nodepb.Topology) map[uint64]int {
@@ -366,4 +366,14 @@ func TestMetadataState(t *testing.T) {
 
 	require.NoError(t, state.Destroy())
 	require.Zero(t, open(cache, path).AppliedState().Index)
+}
+
+func TestReportCountsUntilItsSuccessorIsOverdue(t *testing.T) {
+	const probeInterval = 5 * time.Second // That of 500 stores.
+	current := buildTopology(t, 1, 1, 1, 1)
+	node := current.Nodes[0]
+	for age, expected := range map[time.Duration]bool{probeInterval + maxReportDelay: true, probeInterval + maxReportDelay + 1: false} {
+		probed := map[string]peers.Peer{node.Name: {Report: &nodepb.ProbeResponse{Node: node}, ProbedAt: testNow - age}}
+		require.Equal(t, expected, newClusterView(current, probed, testNow, probeInterval).stores[node.StoreId].stable, "age=%s", age)
+	}
 }

@@ -70,7 +70,7 @@ func admitNodes(next *nodepb.Topology, nodes []*nodepb.Node) (members []*nodepb.
 		if findNode(next, node.Name) == nil {
 			err = addNode(next, node)
 		} else {
-			err = updateNode(newClusterView(next, nil, 0), next, node)
+			err = updateNode(newClusterView(next, nil, 0, 0), next, node)
 		}
 		if err != nil {
 			return nil, err

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxReportAge discards the reports that a process held when it was paused.
-	maxReportAge = 3 * time.Second
+	// maxReportDelay is how long after its next probe was due a report still counts. It discards the reports that a
+	// process held when it was paused.
+	maxReportDelay = 3 * time.Second
 	// minReachableDuration keeps leaders and replicas away from a store that restarts repeatedly.
 	minReachableDuration = 3 * time.Second
 )
@@ -37,7 +38,7 @@ type storeView struct {
 	leaderCount int
 }
 
-func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now time.Duration) *clusterView {
+func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now, probeInterval time.Duration) *clusterView {
 	view := &clusterView{topology: current, groups: ListGroups(current), stores: map[uint64]storeView{}, leaders: map[uint32]*nodepb.LedGroup{}}
 	for _, node := range current.GetNodes() {
 		if node.StoreId == 0 {
@@ -46,7 +47,7 @@ func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now 
 		store := storeView{node: node}
 		peer, found := probed[node.Name]
 		switch {
-		case !found || now-peer.ProbedAt > maxReportAge:
+		case !found || now-peer.ProbedAt > probeInterval+maxReportDelay:
 		case peer.Report == nil:
 			store.unreachableFor = now - peer.Since
 		case peer.Report.Node.GetStoreId() == node.StoreId:
