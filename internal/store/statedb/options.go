@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/tessaly/registry/internal/yieldfs"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 
 func buildPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
-		FS:                          options.FS,
+		FS:                          yieldfs.Wrap(options.FS),
 		Logger:                      pebbleLogger{options.Logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/yieldfs"
 )
 
 // An index key is the shard (2 bytes), one of these tables, and the table's own key.
@@ -81,7 +82,7 @@ func (s stamp) isImage() bool          { return ^s&1 == 1 }
 func openIndex(options Options) (*index, error) {
 	directory := path.Join(options.Directory, indexDirectory)
 	pebbleOptions := &pebble.Options{
-		FS: options.FS, DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
+		FS: yieldfs.Wrap(options.FS), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger},
 		L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
