@@ -60,6 +60,7 @@ func TestRestoreKeepsRevocationThatTheVaultLacks(t *testing.T) {
 	c := startRestoreCluster(t, devcluster.Options{})
 	i := c.prepareIncident()
 	c.fillVaultDisks()
+	c.waitForAlarm("disk_full", true)
 	revokeTime := c.causeIncident(i)
 
 	c.requireRefusedTime(formatTime(revokeTime))
