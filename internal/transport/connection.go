@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
@@ -35,7 +36,7 @@ var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multipli
 type Connection struct {
 	*grpc.ClientConn
 	// socket is that of ClientConn. Each direct stream has its own.
-	socket            atomic.Pointer[socket]
+	socket            atomic.Pointer[nonblocking.Socket]
 	authority         string
 	resolveAddress    func() (string, error)
 	directCredentials credentials.TransportCredentials
@@ -82,7 +83,7 @@ func (c *Connection) Close() error {
 	return c.ClientConn.Close()
 }
 
-func (c *Connection) openSocket(ctx context.Context) (*socket, error) {
+func (c *Connection) openSocket(ctx context.Context) (*nonblocking.Socket, error) {
 	address, err := c.resolveAddress()
 	if err != nil {
 		return nil, err
@@ -91,7 +92,7 @@ func (c *Connection) openSocket(ctx context.Context) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(raw), nil
+	return nonblocking.NewSocket(raw), nil
 }
 
 func (c *Connection) openSharedSocket(ctx context.Context, _ string) (net.Conn, error) {
@@ -118,7 +119,7 @@ func (c *Connection) monitorSocket(ctx context.Context) {
 		if socket == nil || c.GetState() != connectivity.Ready {
 			continue
 		}
-		switch silentIntervals := socket.countSilentInterval(); {
+		switch silentIntervals := socket.CountSilentInterval(); {
 		case silentIntervals >= maxSilentIntervals:
 			_ = socket.Close()
 		case silentIntervals > 0:

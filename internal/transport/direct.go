@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
 
@@ -32,7 +33,7 @@ type directStreamOption struct{ grpc.EmptyCallOption }
 // false for an HTTP/2 stream, whose context must not derive from that of a direct stream.
 func IsWritable(streamContext context.Context) bool {
 	stream, isDirect := streamContext.Value(directStreamKey{}).(*directStream)
-	return isDirect && stream.socket.isDrained()
+	return isDirect && stream.socket.IsDrained()
 }
 
 type directStreamKey struct{}
@@ -64,7 +65,7 @@ type directStream struct {
 	// ctx ends with the stream. Its cause is a status error, or that of a parent context.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	socket *socket
+	socket *nonblocking.Socket
 	// connection is the TLS connection on socket.
 	connection net.Conn
 
@@ -78,10 +79,10 @@ type directStream struct {
 	receiveErr error
 }
 
-func newDirectStream(ctx context.Context, socket *socket, connection net.Conn) *directStream {
+func newDirectStream(ctx context.Context, socket *nonblocking.Socket, connection net.Conn) *directStream {
 	s := &directStream{socket: socket, connection: connection}
 	s.ctx, s.cancel = context.WithCancelCause(context.WithValue(ctx, directStreamKey{}, s))
-	socket.enableBacklog()
+	socket.EnableBacklog()
 	return s
 }
 
@@ -116,7 +117,7 @@ func (s *directStream) monitorPeer() {
 			return
 		case <-ticker.C:
 		}
-		if s.socket.countSilentInterval() >= maxSilentIntervals {
+		if s.socket.CountSilentInterval() >= maxSilentIntervals {
 			_ = s.fail(fmt.Errorf("nothing received for %s", maxSilentIntervals*probeInterval))
 		} else {
 			s.sendProbe()
@@ -130,7 +131,7 @@ func (s *directStream) sendProbe() {
 		return
 	}
 	defer s.sendMutex.Unlock()
-	if !s.hasSent && s.socket.isDrained() {
+	if !s.hasSent && s.socket.IsDrained() {
 		_ = s.writeFrame(frameProbe, make([]byte, frameHeaderSize)) // An error has ended the stream.
 	}
 	s.hasSent = false
@@ -159,9 +160,9 @@ func (s *directStream) writeFrame(kind frameKind, frame []byte) error {
 	}
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
 	frame[frameHeaderSize-1], s.hasSent = byte(kind), true
-	s.socket.cork()
+	s.socket.Cork()
 	_, err := s.connection.Write(frame)
-	if err = errors.Join(err, s.socket.uncork()); err != nil {
+	if err = errors.Join(err, s.socket.Uncork()); err != nil {
 		return s.fail(err)
 	}
 	return nil

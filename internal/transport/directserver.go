@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
 )
 
@@ -63,7 +64,7 @@ type dispatchingCredentials struct {
 }
 
 func (d dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	socket := newSocket(raw)
+	socket := nonblocking.NewSocket(raw)
 	connection, info, err := d.TransportCredentials.ServerHandshake(socket)
 	if err != nil || getProtocol(info) != directProtocol {
 		return connection, info, err

@@ -1,4 +1,4 @@
-package transport
+package nonblocking
 
 import (
 	"errors"
@@ -6,8 +6,6 @@ import (
 	"net"
 	"os"
 	"syscall"
-
-	"github.com/tessaly/registry/internal/nonblocking"
 )
 
 // descriptor performs a socket's system calls. Each method may be called by one goroutine at a time.
@@ -28,11 +26,11 @@ func newDescriptor(connection net.Conn) descriptor {
 	}
 	d := &rawDescriptor{connection: raw}
 	d.reader.run = func(fileDescriptor uintptr) bool {
-		d.reader.count, d.reader.err = nonblocking.Read(fileDescriptor, d.reader.buffer)
+		d.reader.count, d.reader.err = Read(fileDescriptor, d.reader.buffer)
 		return !errors.Is(d.reader.err, syscall.EAGAIN)
 	}
 	d.writer.run = func(fileDescriptor uintptr) bool {
-		d.writer.count, d.writer.err = nonblocking.Write(fileDescriptor, d.writer.buffer)
+		d.writer.count, d.writer.err = Write(fileDescriptor, d.writer.buffer)
 		return true
 	}
 	return d

@@ -1,4 +1,4 @@
-package transport
+package nonblocking
 
 import (
 	"net"
@@ -7,15 +7,15 @@ import (
 )
 
 const (
-	// maxBacklogBytes that the kernel has not accepted make a direct stream's sender wait.
+	// maxBacklogBytes that the kernel has not accepted make Cork wait.
 	maxBacklogBytes = 256 << 10
 	// maxRetainedBacklogBytes bounds the capacity of a socket's empty backlog.
 	maxRetainedBacklogBytes = 2 << 20
 )
 
-// socket is the TCP connection beneath TLS. After enableBacklog its Write never blocks: what the
+// Socket is the TCP connection beneath TLS. After EnableBacklog its Write never blocks: what the
 // kernel does not accept at once is written by a temporary goroutine.
-type socket struct {
+type Socket struct {
 	net.Conn
 	descriptor descriptor
 	// silentIntervals is reset whenever data arrives.
@@ -32,11 +32,12 @@ type socket struct {
 	writeErr      error
 }
 
-func newSocket(connection net.Conn) *socket {
-	return &socket{Conn: connection, descriptor: newDescriptor(connection)}
+// NewSocket wraps connection, which must not be used otherwise.
+func NewSocket(connection net.Conn) *Socket {
+	return &Socket{Conn: connection, descriptor: newDescriptor(connection)}
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
+func (s *Socket) Read(buffer []byte) (int, error) {
 	count, err := s.descriptor.read(buffer)
 	if count > 0 {
 		s.silentIntervals.Store(0)
@@ -44,17 +45,18 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// countSilentInterval is called once per probeInterval, and returns the number of whole intervals
+// CountSilentInterval is called once per probeInterval, and returns the number of whole intervals
 // without received data.
-func (s *socket) countSilentInterval() int32 { return s.silentIntervals.Add(1) - 1 }
+func (s *Socket) CountSilentInterval() int32 { return s.silentIntervals.Add(1) - 1 }
 
-func (s *socket) enableBacklog() {
+// EnableBacklog makes later writes non-blocking. A handshake needs blocking ones.
+func (s *Socket) EnableBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasBacklog = true
 }
 
-func (s *socket) Write(data []byte) (int, error) {
+func (s *Socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.hasBacklog {
 		s.mutex.Unlock()
@@ -71,8 +73,8 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// cork waits until the backlog is within its limit, and then holds all writes back until uncork.
-func (s *socket) cork() {
+// Cork waits until the backlog is within its limit, and then holds all writes back until Uncork.
+func (s *Socket) Cork() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.drained != nil && len(s.backlog)+s.drainingBytes > maxBacklogBytes {
@@ -84,7 +86,8 @@ func (s *socket) cork() {
 	s.isCorked = true
 }
 
-func (s *socket) uncork() error {
+// Uncork writes what was held back.
+func (s *Socket) Uncork() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isCorked = false
@@ -92,15 +95,15 @@ func (s *socket) uncork() error {
 	return s.writeErr
 }
 
-// isDrained reports whether the kernel has accepted everything that was flushed.
-func (s *socket) isDrained() bool {
+// IsDrained reports whether the kernel has accepted everything that was flushed.
+func (s *Socket) IsDrained() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.drained == nil
 }
 
 // flush requires s.mutex. It never blocks.
-func (s *socket) flush() {
+func (s *Socket) flush() {
 	if s.isCorked || s.drained != nil || s.writeErr != nil || len(s.backlog) == 0 {
 		return
 	}
@@ -115,7 +118,7 @@ func (s *socket) flush() {
 }
 
 // drain ends when data is written or the socket is closed.
-func (s *socket) drain(data []byte) {
+func (s *Socket) drain(data []byte) {
 	_, err := s.Conn.Write(data)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
