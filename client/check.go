@@ -86,9 +86,8 @@ func (c *Client) CheckAsync(token string, handler CheckHandler) {
 		handler.HandleCheck(CheckResult{Reason: InvalidMalformed}, nil)
 		return
 	}
-	if limit := int64(c.options.MaxOutstandingChecks); c.outstandingCheckCount.Add(1) > limit {
-		c.outstandingCheckCount.Add(-1)
-		handler.HandleCheck(CheckResult{}, newError(ReasonOverloaded, "the client has MaxOutstandingChecks=%d unanswered checks", limit))
+	if err := c.admitCheck(); err != nil {
+		handler.HandleCheck(CheckResult{}, err)
 		return
 	}
 	now := c.readElapsed()

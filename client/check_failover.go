@@ -115,6 +115,7 @@ func (c *Client) runScanner() {
 		if wasPostponed = !wasPostponed && now-previousTime > 2*scanInterval; wasPostponed {
 			continue
 		}
+		c.backlog.update(now)
 		for _, g := range c.routing.Load().gateways {
 			for _, stream := range g.streams {
 				c.scanStream(stream, now)
@@ -156,7 +157,8 @@ func (s *checkStream) takeOverdueChecks(now time.Duration) (expired, hedges []pe
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now-s.lastReceiveTime < hedgeDelay {
-		hedgeDelay *= slowAnswerFactor
+		// If no gateway answers promptly, a second copy only lengthens another queue.
+		canHedge, hedgeDelay = canHedge && !s.client.backlog.hasStandingQueue(), hedgeDelay*slowAnswerFactor
 	}
 	for _, batch := range s.batches {
 		age := now - batch.createTime

@@ -251,6 +251,7 @@ func (s *checkStream) receiveAnswers(stream grpc.ClientStream) error {
 		now := s.client.readElapsed()
 		checks = s.takeAnsweredChecks(response.checkIDs, now, checks[:0])
 		var completedCount int64
+		var latestDeadline time.Duration
 		for index := range checks {
 			check := &checks[index]
 			switch {
@@ -259,11 +260,12 @@ func (s *checkStream) receiveAnswers(stream grpc.ClientStream) error {
 				s.handleUnavailable(check, now)
 				check.handler = nil
 			case check.claim():
-				completedCount++
+				completedCount, latestDeadline = completedCount+1, max(latestDeadline, check.deadline)
 			default:
 				check.handler = nil
 			}
 		}
+		s.client.backlog.observeAnswers(completedCount, now-(latestDeadline-s.client.options.CheckTimeout))
 		// Capacity is released first, because a handler may start the next check.
 		s.client.outstandingCheckCount.Add(-completedCount)
 		for index := range checks {

@@ -43,8 +43,10 @@ type Client struct {
 	streamCursor atomic.Uint32
 
 	outstandingCheckCount atomic.Int64
+	backlog               backlogLimiter
 	retries               retryQueue
 	overloadRetries       *rate.Limiter
+	throttle              writeThrottle
 }
 
 // New returns a client. It does not wait for the network: connections open on first use.
@@ -54,6 +56,7 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	c := &Client{options: options, startTime: time.Now(), overloadRetries: rate.NewLimiter(overloadRetriesPerSecond, overloadRetriesPerSecond)}
+	c.backlog.checkTimeout = options.CheckTimeout
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.adminToken.Store(&options.AdminToken)
 	c.routing.Store(&routing{})

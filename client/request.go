@@ -8,8 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
-
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 const (
@@ -35,18 +33,7 @@ type attempt struct {
 	peer    peer.Peer
 }
 
-// selectWriteConnection moves the attempt to the revocation connection if every operation is a revocation.
-func (a *attempt) selectWriteConnection(operations ...*tessalyv1.Operation) {
-	for _, operation := range operations {
-		switch operation.GetKind().(type) {
-		case *tessalyv1.Operation_RevokeToken, *tessalyv1.Operation_RevokeAccount, *tessalyv1.Operation_RevokeAccountTokens,
-			*tessalyv1.Operation_RevokePrefix, *tessalyv1.Operation_RotateToken:
-		default:
-			return
-		}
-	}
-	a.ClientConn = a.gateway.revocationConnection
-}
+func (a *attempt) useRevocationConnection() { a.ClientConn = a.gateway.revocationConnection }
 
 // Invoke makes a unary call and records whether it reached a connection.
 func (a *attempt) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {

@@ -62,8 +62,7 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	requestID := selectRequestID(options)
 	setRequestID(prepared.message, requestID)
 	state := writeState{prepared: prepared}
-	failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
-		connection.selectWriteConnection(prepared.message)
+	failure := c.runWrite(ctx, []*tessalyv1.Operation{prepared.message}, func(ctx context.Context, connection *attempt) error {
 		result, mayHaveArrived, err := sendOperation(ctx, connection, prepared.message)
 		if err != nil {
 			state.recordFailure(convertError(err), mayHaveArrived)
@@ -97,8 +96,7 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 	if len(operations) == 0 {
 		return results, nil
 	}
-	failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
-		connection.selectWriteConnection(request.Operations...)
+	failure := c.runWrite(ctx, request.Operations, func(ctx context.Context, connection *attempt) error {
 		return sendBatch(ctx, connection, request, states)
 	})
 	var firstErr error

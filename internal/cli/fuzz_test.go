@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,20 @@ func FuzzParseNodeDescription(f *testing.F) {
 		}
 		if nodes, err := parseVaultNodes([]string{description}, nil); err == nil {
 			require.Len(t, nodes, 1)
+		}
+	})
+}
+
+func FuzzParseConfigSettings(f *testing.F) {
+	f.Add("lease.duration=0s")
+	f.Add("store.cache_size=[1, {a = 2}]\nother = 3")
+	f.Add("=")
+	f.Fuzz(func(t *testing.T, setting string) {
+		overrides, err := parseConfigSettings([]string{setting})
+		key, _, hasValue := strings.Cut(setting, "=")
+		require.Equal(t, hasValue, err == nil)
+		if hasValue {
+			require.NotNil(t, overrides[key])
 		}
 	})
 }

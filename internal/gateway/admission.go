@@ -24,10 +24,9 @@ const (
 
 // budget bounds the memory of the requests in progress.
 type budget struct {
-	name  string
-	bytes *semaphore.Weighted
-	// cpu is nil for revocations, which never wait.
-	cpu *overload.Limiter
+	name     string
+	bytes    *semaphore.Weighted
+	priority overload.Priority
 }
 
 type admission struct {
@@ -36,12 +35,11 @@ type admission struct {
 }
 
 func newAdmission() admission {
-	cpu := overload.NewLimiter(runtime.GOMAXPROCS(0))
 	return admission{
-		revocations: budget{"revocations", semaphore.NewWeighted(revocationBudgetBytes), nil},
-		writes:      budget{"writes", semaphore.NewWeighted(writeBudgetBytes), cpu},
-		reads:       budget{"reads", semaphore.NewWeighted(readBudgetBytes), cpu},
-		cpu:         cpu,
+		revocations: budget{"revocations", semaphore.NewWeighted(revocationBudgetBytes), overload.PriorityUrgent},
+		writes:      budget{"writes", semaphore.NewWeighted(writeBudgetBytes), overload.PriorityNormal},
+		reads:       budget{"reads", semaphore.NewWeighted(readBudgetBytes), overload.PriorityNormal},
+		cpu:         overload.NewLimiter(runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -51,15 +49,12 @@ func (g *Gateway) admit(ctx context.Context, class budget, size int) (release fu
 	if err := g.reserveBytes(class, byteCount); err != nil {
 		return nil, err
 	}
-	if class.cpu == nil {
-		return func() { class.bytes.Release(byteCount) }, nil
-	}
-	if err := class.cpu.Acquire(ctx, weight); err != nil {
+	if err := g.admission.cpu.Acquire(ctx, class.priority, weight); err != nil {
 		class.bytes.Release(byteCount)
 		return nil, g.refuseRequest(class, err.Error())
 	}
 	return func() {
-		class.cpu.Release(weight)
+		g.admission.cpu.Release(weight)
 		class.bytes.Release(byteCount)
 	}, nil
 }

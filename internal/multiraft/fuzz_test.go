@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -45,5 +46,18 @@ func FuzzUnmarshalAppliedState(f *testing.F) {
 		require.NoError(t, again.UnmarshalBinary(encoded))
 		require.Equal(t, []uint64{state.Index, state.Term}, []uint64{again.Index, again.Term})
 		require.True(t, state.Configuration.equals(again.Configuration))
+	})
+}
+
+// FuzzReadMark requires that only an intact mark of this boot vouches for a disk.
+func FuzzReadMark(f *testing.F) {
+	intact := (&highWaterMark{bootIDHash: 1}).encode(2, 3)
+	f.Add(intact)
+	f.Add(intact[:markSize-1])
+	f.Add((&highWaterMark{bootIDHash: 4}).encode(2, 3))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		mark := &highWaterMark{file: vfs.NewMemFile(content), bootIDHash: 1}
+		_, _, isValid := mark.read()
+		require.Equal(t, string(content[:min(len(content), markSize)]) == string(intact), isValid)
 	})
 }

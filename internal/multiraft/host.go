@@ -216,14 +216,20 @@ func (h *Host) repeatTask(interval time.Duration, signal <-chan struct{}, task f
 }
 
 func (h *Host) runTicker() {
+	var probe runQueueProbe
 	tickCount := 0
 	h.repeatTask(h.tickInterval, nil, func() {
 		h.measureHealth()
 		if tickCount++; tickCount%healthReportTicks == 0 {
 			h.broadcastHealth()
 		}
+		isCounted := probe.restart()
 		for _, r := range h.getReplicaMap() {
-			r.tick()
+			if isCounted {
+				r.tick()
+			} else if tickCount%heartbeatTicks == 0 {
+				r.sendHeartbeats()
+			}
 		}
 	})
 }

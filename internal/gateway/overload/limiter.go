@@ -29,11 +29,26 @@ const (
 	// start of an overload cannot fill the run queue before the next sample.
 	headroomFactor = 4
 
-	// A request is refused on arrival while the oldest one has waited for maxQueueAge, and otherwise after
-	// maxWait.
-	maxQueueAge = 500 * time.Millisecond
-	maxWait     = time.Second
+	// Urgent requests may exceed the limit by urgentReserveFactor times the lowest limit.
+	urgentReserveFactor = 3
+	// waitFactor multiplies a priority's entry in maxQueueAges to give the longest wait.
+	waitFactor = 2
 )
+
+// Priority decides which requests run when the CPUs are saturated. All count toward one limit, so each
+// urgent request that runs displaces a normal one.
+type Priority int
+
+// The priorities.
+const (
+	PriorityUrgent Priority = iota
+	PriorityNormal
+
+	priorityCount
+)
+
+// A request is refused on arrival while the oldest one of its priority has waited this long.
+var maxQueueAges = [priorityCount]time.Duration{time.Second, 250 * time.Millisecond}
 
 // ErrOverloaded reports a refused request.
 var ErrOverloaded = errors.New("the CPUs are saturated")
@@ -41,13 +56,12 @@ var ErrOverloaded = errors.New("the CPUs are saturated")
 // Limiter bounds the total weight of the running requests. Run lowers the bound while goroutines wait
 // for a CPU, and raises it otherwise. It is safe for concurrent use.
 type Limiter struct {
-	minLimit float64
-
 	mutex         sync.Mutex
+	minLimit      float64
 	limit         float64
 	runningWeight int
 	// waiters holds a *waiter for each parked request, oldest first.
-	waiters list.List
+	waiters [priorityCount]list.List
 }
 
 type waiter struct {
@@ -75,8 +89,17 @@ func (l *Limiter) Run(ctx context.Context) {
 		// A goroutine that yields joins the global run queue, as one does whose socket has become readable.
 		startTime := time.Now()
 		runtime.Gosched()
-		l.observeDelay(time.Since(startTime))
+		delay := time.Since(startTime)
+		l.setCPUCount(runtime.GOMAXPROCS(0))
+		l.observeDelay(delay)
 	}
+}
+
+// setCPUCount follows the runtime, which follows the process's CPU affinity and quota.
+func (l *Limiter) setCPUCount(cpuCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.minLimit = float64(minLimitPerCPU * cpuCount)
 }
 
 func (l *Limiter) observeDelay(delay time.Duration) {
@@ -100,8 +123,8 @@ func (l *Limiter) GetLimit() float64 {
 
 // Acquire returns nil once the request may run; the caller then calls Release with the same weight. It
 // fails with ErrOverloaded, also if ctx ends first.
-func (l *Limiter) Acquire(ctx context.Context, weight int) error {
-	queued, err := l.admitOrEnqueue(weight)
+func (l *Limiter) Acquire(ctx context.Context, priority Priority, weight int) error {
+	queued, err := l.admitOrEnqueue(priority, weight)
 	if queued == nil {
 		return err
 	}
@@ -110,7 +133,7 @@ func (l *Limiter) Acquire(ctx context.Context, weight int) error {
 	case <-admitted:
 		return nil
 	case <-ctx.Done():
-	case <-time.After(maxWait):
+	case <-time.After(waitFactor * maxQueueAges[priority]):
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -118,23 +141,32 @@ func (l *Limiter) Acquire(ctx context.Context, weight int) error {
 	case <-admitted:
 		return nil
 	default:
-		l.waiters.Remove(queued)
+		l.waiters[priority].Remove(queued)
 		return ErrOverloaded
 	}
 }
 
 // admitOrEnqueue returns neither an element nor an error if the request may run.
-func (l *Limiter) admitOrEnqueue(weight int) (*list.Element, error) {
+func (l *Limiter) admitOrEnqueue(priority Priority, weight int) (*list.Element, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if float64(l.runningWeight) < l.limit {
+	if l.hasCapacity(priority) {
 		l.runningWeight += weight
 		return nil, nil
 	}
-	if oldest := l.waiters.Front(); oldest != nil && time.Since(oldest.Value.(*waiter).arrivalTime) >= maxQueueAge {
+	waiters := &l.waiters[priority]
+	if oldest := waiters.Front(); oldest != nil && time.Since(oldest.Value.(*waiter).arrivalTime) >= maxQueueAges[priority] {
 		return nil, ErrOverloaded
 	}
-	return l.waiters.PushBack(&waiter{weight: weight, arrivalTime: time.Now(), admitted: make(chan struct{})}), nil
+	return waiters.PushBack(&waiter{weight: weight, arrivalTime: time.Now(), admitted: make(chan struct{})}), nil
+}
+
+// hasCapacity requires l.mutex.
+func (l *Limiter) hasCapacity(priority Priority) bool {
+	if priority == PriorityUrgent {
+		return float64(l.runningWeight) < l.limit+urgentReserveFactor*l.minLimit
+	}
+	return float64(l.runningWeight) < l.limit
 }
 
 // Release ends a request that Acquire has admitted.
@@ -145,11 +177,13 @@ func (l *Limiter) Release(weight int) {
 	l.admitWaiters()
 }
 
-// admitWaiters requires l.mutex. Afterwards there are waiters only if the limit is reached.
+// admitWaiters requires l.mutex. Afterwards a priority has waiters only if it has no capacity.
 func (l *Limiter) admitWaiters() {
-	for l.waiters.Len() > 0 && float64(l.runningWeight) < l.limit {
-		next := l.waiters.Remove(l.waiters.Front()).(*waiter)
-		l.runningWeight += next.weight
-		close(next.admitted)
+	for priority := range priorityCount {
+		for waiters := &l.waiters[priority]; waiters.Len() > 0 && l.hasCapacity(priority); {
+			next := waiters.Remove(waiters.Front()).(*waiter)
+			l.runningWeight += next.weight
+			close(next.admitted)
+		}
 	}
 }
