@@ -105,6 +105,8 @@ type Vault struct {
 	Expected bool `toml:"expected"`
 	// BacklogBudget bounds the log that is kept for that reason.
 	BacklogBudget ByteSize `toml:"backlog_budget"`
+	// MinimumRestoreRate is what a store applies of a restore in a second even while live traffic suffers.
+	MinimumRestoreRate ByteSize `toml:"minimum_restore_rate"`
 }
 
 // Gateway holds the switches of gateway.Options, which documents each of them.
@@ -137,7 +139,7 @@ func DefaultNode() Node {
 			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MinimumFreeSpace: GiB,
 			FlushInterval: Duration{30 * time.Second}, MaxTokenLifetime: Duration{90 * 24 * time.Hour},
 		},
-		Vault: Vault{BacklogBudget: 32 * GiB},
+		Vault: Vault{BacklogBudget: 32 * GiB, MinimumRestoreRate: 32 * MiB},
 
 		Placement: Placement{ReplaceStoreAfter: Duration{5 * time.Minute}},
 	}
@@ -229,6 +231,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("raft.retained_log_size=%s, expected a positive size", n.Raft.RetainedLogSize)
 	case n.Raft.SegmentSize < 64*KiB || n.Raft.SegmentSize > GiB:
 		return fmt.Errorf("raft.segment_size=%s, expected 64KiB to 1GiB", n.Raft.SegmentSize)
+	case n.Vault.MinimumRestoreRate < 16*MiB:
+		return fmt.Errorf("vault.minimum_restore_rate=%s, expected at least 16MiB", n.Vault.MinimumRestoreRate)
 	case n.Raft.SnapshotRate < 64*KiB:
 		return fmt.Errorf("raft.snapshot_rate=%s, expected at least 64KiB", n.Raft.SnapshotRate)
 	case n.Lease.Margin.Duration <= clock.MaxSkew:

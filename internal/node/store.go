@@ -77,6 +77,7 @@ func (n *node) buildStoreOptions() store.Options {
 		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration},
 		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
+		MinRestoreRate:     int64(n.config.Vault.MinimumRestoreRate),
 		IsShortOfSpace:     func(group uint32) bool { return n.placement.IsShortOfSpace(group) },
 		CacheBytes:         int64(n.config.Store.BlockCacheSize),
 		MemTableBytes:      int64(n.config.Store.MemtableSize),

@@ -270,8 +270,11 @@ type PullEntriesRequest struct {
 	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// If set, the stream skips to the lowest sequence from which the source has every entry through this one.
 	RequiredSequence uint64 `protobuf:"varint,3,opt,name=required_sequence,json=requiredSequence,proto3" json:"required_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The longest time, in nanoseconds, between two looks for new entries once the stream has caught up. A store
+	// keeps it within 5 to 500 ms.
+	PollInterval  int64 `protobuf:"varint,4,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullEntriesRequest) Reset() {
@@ -321,6 +324,13 @@ func (x *PullEntriesRequest) GetFirstSequence() uint64 {
 func (x *PullEntriesRequest) GetRequiredSequence() uint64 {
 	if x != nil {
 		return x.RequiredSequence
+	}
+	return 0
+}
+
+func (x *PullEntriesRequest) GetPollInterval() int64 {
+	if x != nil {
+		return x.PollInterval
 	}
 	return 0
 }
@@ -473,11 +483,12 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x127\n" +
-	"\aapplied\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\aapplied\"~\n" +
+	"\aapplied\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\aapplied\"\xa3\x01\n" +
 	"\x12PullEntriesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12+\n" +
-	"\x11required_sequence\x18\x03 \x01(\x04R\x10requiredSequence\"&\n" +
+	"\x11required_sequence\x18\x03 \x01(\x04R\x10requiredSequence\x12#\n" +
+	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"&\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"\xb2\x01\n" +

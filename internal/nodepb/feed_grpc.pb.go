@@ -34,7 +34,8 @@ type FeedServiceClient interface {
 	// DescribeFeed reports the cluster's identity, its stores and this store's replicas.
 	DescribeFeed(ctx context.Context, in *DescribeFeedRequest, opts ...grpc.CallOption) (*DescribeFeedResponse, error)
 	// PullEntries streams a replica's committed entries from first_sequence on, and follows the log.
-	// It fails with OUT_OF_RANGE if the replica no longer has the next entry.
+	// It fails with OUT_OF_RANGE if the replica no longer has the next entry. Old entries are paced: they
+	// come at least seven times as fast as they were committed, and faster while live traffic does not suffer.
 	PullEntries(ctx context.Context, in *PullEntriesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
 	// ReadImage streams every row of a replica at one position, in key order.
 	ReadImage(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
@@ -118,7 +119,8 @@ type FeedServiceServer interface {
 	// DescribeFeed reports the cluster's identity, its stores and this store's replicas.
 	DescribeFeed(context.Context, *DescribeFeedRequest) (*DescribeFeedResponse, error)
 	// PullEntries streams a replica's committed entries from first_sequence on, and follows the log.
-	// It fails with OUT_OF_RANGE if the replica no longer has the next entry.
+	// It fails with OUT_OF_RANGE if the replica no longer has the next entry. Old entries are paced: they
+	// come at least seven times as fast as they were committed, and faster while live traffic does not suffer.
 	PullEntries(*PullEntriesRequest, grpc.ServerStreamingServer[EntryBatch]) error
 	// ReadImage streams every row of a replica at one position, in key order.
 	ReadImage(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error

@@ -302,6 +302,11 @@ func (m *PullEntriesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PollInterval != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PollInterval))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RequiredSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredSequence))
 		i--
@@ -554,6 +559,9 @@ func (m *PullEntriesRequest) SizeVT() (n int) {
 	}
 	if m.RequiredSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredSequence))
+	}
+	if m.PollInterval != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PollInterval))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1282,6 +1290,25 @@ func (m *PullEntriesRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PollInterval", wireType)
+			}
+			m.PollInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PollInterval |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2287,6 +2314,25 @@ func (m *PullEntriesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PollInterval", wireType)
+			}
+			m.PollInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PollInterval |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -222,8 +222,9 @@ type RestoreApplyServiceClient interface {
 	// replaced by its logentry.ComputeDigest. Streams of different kinds need no common position: what
 	// changes after the fence is protected from the job anyway.
 	ReadLiveRows(ctx context.Context, in *ReadLiveRowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
-	// ApplyRestoreSteps commits a batch as one entry and advances the job's cursor. Steps at or before the
-	// cursor are skipped, so the sender must not send a batch before the previous one has succeeded.
+	// ApplyRestoreSteps commits a batch in paced parts, each of which is an entry and advances the job's cursor.
+	// A call that fails may have committed a prefix. Steps at or before the cursor are skipped, so the sender must
+	// not send a batch before the previous one has succeeded.
 	ApplyRestoreSteps(ctx context.Context, in *ApplyRestoreStepsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(ctx context.Context, in *FinishRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
@@ -309,8 +310,9 @@ type RestoreApplyServiceServer interface {
 	// replaced by its logentry.ComputeDigest. Streams of different kinds need no common position: what
 	// changes after the fence is protected from the job anyway.
 	ReadLiveRows(*ReadLiveRowsRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
-	// ApplyRestoreSteps commits a batch as one entry and advances the job's cursor. Steps at or before the
-	// cursor are skipped, so the sender must not send a batch before the previous one has succeeded.
+	// ApplyRestoreSteps commits a batch in paced parts, each of which is an entry and advances the job's cursor.
+	// A call that fails may have committed a prefix. Steps at or before the cursor are skipped, so the sender must
+	// not send a batch before the previous one has succeeded.
 	ApplyRestoreSteps(context.Context, *ApplyRestoreStepsRequest) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(context.Context, *FinishRestoreJobRequest) (*RestoreJobsResponse, error)

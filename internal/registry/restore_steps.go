@@ -12,7 +12,6 @@ import (
 )
 
 // The limits of one nodepb.ApplyRestoreStepsRequest. The size is the sum of the steps' encoded sizes.
-// The shard's other writes wait while a batch is evaluated, so a batch is smaller than a client's.
 const (
 	MaxRestoreBatchSteps = 1000
 	MaxRestoreBatchSize  = 4 << 20

@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,10 +10,6 @@ import (
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/token"
 )
-
-// pullInterval is how often a feed that has caught up looks for new entries. Polling batches them, and
-// keeps the vault off the commit path.
-const pullInterval = 20 * time.Millisecond
 
 // feedService serves the vault. feed.proto states the contract of each method.
 type feedService struct {
@@ -56,58 +50,6 @@ func (s *feedService) DescribeFeed(context.Context, *nodepb.DescribeFeedRequest)
 		})
 	}
 	return response, nil
-}
-
-func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nodepb.FeedService_PullEntriesServer) error {
-	if request.GetFirstSequence() == 0 {
-		return status.Error(codes.InvalidArgument, "first_sequence=0, expected at least 1")
-	}
-	replica, err := s.store.findReplica(request.GetShard())
-	if err != nil {
-		return err
-	}
-	cursor := &logCursor{replica: replica, sequence: request.GetFirstSequence()}
-	if required := request.GetRequiredSequence(); required != 0 {
-		start, err := replica.findRunStart(required)
-		if err != nil {
-			return convertReadError(err)
-		} else if start > required {
-			return status.Errorf(codes.OutOfRange, "shard=%d lacks required_sequence=%d", replica.shard, required)
-		}
-		cursor.sequence = max(cursor.sequence, start)
-	}
-	ticker := time.NewTicker(pullInterval)
-	defer ticker.Stop()
-	for {
-		err := sendCommittedEntries(cursor, stream)
-		if replica.applier.running.Err() != nil {
-			return status.Errorf(codes.Unavailable, "shard=%d replica has stopped", replica.shard)
-		}
-		if errors.Is(err, errTruncated) {
-			return status.Error(codes.OutOfRange, err.Error())
-		} else if err != nil {
-			return convertReadError(err)
-		}
-		select {
-		case <-ticker.C:
-		case <-stream.Context().Done():
-			return status.FromContextError(stream.Context().Err()).Err()
-		}
-	}
-}
-
-// sendCommittedEntries sends the entries that had committed when it was called, and possibly more.
-func sendCommittedEntries(cursor *logCursor, stream nodepb.FeedService_PullEntriesServer) error {
-	for last := cursor.replica.committed.Load().GetPosition().GetSequence(); cursor.sequence <= last; {
-		entries, err := cursor.readNextOrSaved()
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(&nodepb.EntryBatch{Entries: entries}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *feedService) ReadImage(request *nodepb.SnapshotRequest, stream nodepb.FeedService_ReadImageServer) error {

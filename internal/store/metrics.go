@@ -67,6 +67,7 @@ type storeSample struct {
 	statedb.Statistics
 	admittedBytes      int64
 	backlogBudgetBytes int64
+	pacing             *backgroundPacing
 }
 
 func newStoreGauge(name, help string, read func(storeSample) float64) gauge[storeSample] {
@@ -87,6 +88,8 @@ var storeGauges = []gauge[storeSample]{
 	newStoreGauge("gateways", "Open Follow streams.", func(s storeSample) float64 { return float64(s.GatewayCount) }),
 	newStoreGauge("admitted_bytes", "Writes that wait for evaluation or release.", func(s storeSample) float64 { return float64(s.admittedBytes) }),
 	newStoreGauge("backlog_budget_bytes", "Log that may be kept for the vault.", func(s storeSample) float64 { return float64(s.backlogBudgetBytes) }),
+	newStoreGauge("restore_rate_bytes", "Bytes per second that the pacer allows restores.", func(s storeSample) float64 { return s.pacing.restore.GetRate() }),
+	newStoreGauge("catch_up_rate_bytes", "Bytes per second that the pacer allows the vault's catch-up.", func(s storeSample) float64 { return s.pacing.catchUp.GetRate() }),
 	newStoreGauge("state_disk_bytes", "Disk space of the state database.", func(s storeSample) float64 { return float64(s.DiskBytes) }),
 	newStoreGauge("state_compaction_debt_bytes", "Compaction work that is due.", func(s storeSample) float64 { return float64(s.CompactionDebtBytes) }),
 	newStoreGauge("state_read_amplification", "Sorted runs that a look-up may consult.", func(s storeSample) float64 { return float64(s.ReadAmplification) }),
@@ -110,7 +113,7 @@ func (c statusCollector) Collect(samples chan<- prometheus.Metric) {
 		return
 	}
 	defer c.store.openViews.Release(1)
-	sample := storeSample{c.store.Status(), c.store.db.GetStatistics(), c.store.admittedBytes.Load(), c.store.backlogBudgetBytes.Load()}
+	sample := storeSample{c.store.Status(), c.store.db.GetStatistics(), c.store.admittedBytes.Load(), c.store.backlogBudgetBytes.Load(), &c.store.pacing}
 	for _, metric := range storeGauges {
 		samples <- prometheus.MustNewConstMetric(metric.description, prometheus.GaugeValue, metric.read(sample))
 	}

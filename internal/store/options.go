@@ -26,6 +26,7 @@ const (
 	DefaultFlushInterval = 30 * time.Second
 	// DefaultBacklogBudgetBytes holds 30 minutes of 6,000 writes per second with 3 KB documents.
 	DefaultBacklogBudgetBytes = 32 << 30
+	DefaultMinRestoreRate     = 32 << 20
 )
 
 // Options configures a Store. The fields through Raft are required.
@@ -53,6 +54,8 @@ type Options struct {
 	ArchiveCopyCount int
 	// BacklogBudgetBytes bounds the log that is kept for the vault. Low free disk space lowers it.
 	BacklogBudgetBytes int64
+	// MinRestoreRate is the bytes per second at which the store applies a restore even while live traffic suffers.
+	MinRestoreRate int64
 	// IsShortOfSpace, if set, reports whether a group's shard must refuse everything but revocations. It
 	// must not block.
 	IsShortOfSpace func(group uint32) bool
@@ -81,6 +84,7 @@ func (o *Options) normalize() error {
 			o.ArchiveCopyCount, o.BacklogBudgetBytes, o.CacheBytes, o.MemTableBytes, o.FlushInterval)
 	}
 	o.BacklogBudgetBytes = cmp.Or(o.BacklogBudgetBytes, DefaultBacklogBudgetBytes)
+	o.MinRestoreRate = cmp.Or(max(o.MinRestoreRate, 0), DefaultMinRestoreRate)
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, DefaultMemTableBytes)
 	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)

@@ -103,12 +103,7 @@ func (s *restoreApplyService) ApplyRestoreSteps(ctx context.Context, request *no
 	if err := registry.ValidateRestoreSteps(request, shardCount); err != nil {
 		return &nodepb.RestoreJobsResponse{Error: apierror.ToProto(err)}, nil
 	}
-	task := Task{
-		Priority:  PriorityBackground,
-		Principal: registry.GetRestorePrincipal(request.GetJobId()),
-		ByteCount: len(request.GetSteps()) * operationOverheadBytes,
-	}
-	return submitRestoreCall(ctx, s.store, task, request, registry.ApplyRestoreSteps)
+	return s.store.applyRestoreParts(ctx, request)
 }
 
 func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, stream nodepb.RestoreApplyService_ReadLiveRowsServer) error {

@@ -67,6 +67,7 @@ type Store struct {
 	applyQueueBytes *semaphore.Weighted
 	openViews       *semaphore.Weighted
 	applyDelay      observable[time.Duration]
+	pacing          backgroundPacing
 
 	// running ends when the store shuts down or fails. stop gives the cause.
 	running context.Context
@@ -101,6 +102,7 @@ func Open(options Options) (*Store, error) {
 		db:              db,
 		metrics:         newMetrics(options.Metrics),
 		rounds:          newRoundScheduler(),
+		pacing:          newBackgroundPacing(&options),
 		applyQueueBytes: semaphore.NewWeighted(maxApplyQueueBytes),
 		openViews:       semaphore.NewWeighted(maxOpenViews),
 		replicas:        make(map[uint32]*replica),
@@ -184,6 +186,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
 	group.Go(func() { s.rounds.run(s.running) })
+	group.Go(func() { s.pacing.controller.Run(s.running) })
 	s.stop(s.runMaintenance())
 	group.Wait()
 	if cause := context.Cause(s.running); !errors.Is(cause, errStopped) {

@@ -123,7 +123,10 @@ func (j *job) finish(err error) {
 	}
 	store := submitted.store
 	store.admittedBytes.Add(-submitted.byteCount)
-	store.metrics.recordTask(j.Priority, store.options.Clock.Monotonic()-submitted.startTime, err)
+	latency := store.options.Clock.Monotonic() - submitted.startTime
+	if store.metrics.recordTask(j.Priority, latency, err); err == nil {
+		store.pacing.recordTask(&j.Task, latency)
+	}
 	submitted.done(outcome, err)
 }
 

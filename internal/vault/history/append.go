@@ -13,6 +13,8 @@ import (
 const (
 	// sealInterval is how long a segment stays open, and so how long entries are on the local disk only.
 	sealInterval = 15 * time.Second
+	// sealJitter shortens that at random, so that the shards do not seal together.
+	sealJitter = 3 * time.Second
 	// maxSequence leaves room for the flag in a stamp.
 	maxSequence = math.MaxInt64 >> 1
 )
@@ -46,7 +48,7 @@ func (s *Shard) Append(ctx context.Context, encodedEntries [][]byte) error {
 
 // SealIfDue seals the open segment if it is large or old, or a write to it has failed.
 func (s *Shard) SealIfDue(ctx context.Context) error {
-	if s.head != nil && (s.head.file == nil || s.head.isFull() || s.options.Clock.Monotonic()-s.head.openTime >= sealInterval) {
+	if s.head != nil && (s.head.file == nil || s.head.isFull() || s.options.Clock.Monotonic() >= s.head.sealTime) {
 		return s.Seal(ctx)
 	}
 	return nil

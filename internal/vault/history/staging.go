@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
+	"math/rand/v2"
 	"path"
 	"time"
 
@@ -37,13 +39,30 @@ type stagedSegment struct {
 	shard *Shard
 	path  string
 	// file is nil once the segment accepts no more frames.
-	file     vfs.File
-	writer   *segment.Writer
-	openTime time.Duration
+	file   vfs.File
+	writer *segment.Writer
+	// output is nil if the file's content is unknown: after an error, or in a recovered segment.
+	output   *hashingWriter
+	sealTime time.Duration
 	// descriptor covers the frames that are written and indexed.
 	descriptor *vaultpb.Segment
 	originTime int64
 	flags      vaultpb.CommitTimeFlags
+}
+
+// hashingWriter hashes what it writes, so that sealing need not read the file again.
+type hashingWriter struct {
+	file io.Writer
+	hash hash.Hash
+	size int64
+}
+
+func (w *hashingWriter) Write(data []byte) (int, error) {
+	// A vfs.File may modify the buffer.
+	w.hash.Write(data)
+	count, err := w.file.Write(data)
+	w.size += int64(count)
+	return count, err
 }
 
 func (s *Shard) formatSegmentPath(id uint64, suffix string) string {
@@ -53,14 +72,15 @@ func (s *Shard) formatSegmentPath(id uint64, suffix string) string {
 func (s *Shard) createSegment(after *logentry.Position, suffix string) (*stagedSegment, error) {
 	header := &vaultpb.SegmentHeader{Id: s.archive.allocateSegmentID(), Shard: s.number, After: after}
 	staged := &stagedSegment{
-		shard: s, path: s.formatSegmentPath(header.GetId(), suffix), openTime: s.options.Clock.Monotonic(),
+		shard: s, path: s.formatSegmentPath(header.GetId(), suffix), sealTime: s.options.Clock.Monotonic() + sealInterval - rand.N(sealJitter),
 		descriptor: &vaultpb.Segment{Header: header, Last: after},
 	}
 	var err error
 	if staged.file, err = s.options.FS.Create(staged.path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, fmt.Errorf("create segment: %w", err)
 	}
-	if staged.writer, err = segment.NewWriter(staged.file, s.options.Keys, header); err == nil && suffix == headSuffix {
+	staged.output = &hashingWriter{file: staged.file, hash: sha256.New()}
+	if staged.writer, err = segment.NewWriter(staged.output, s.options.Keys, header); err == nil && suffix == headSuffix {
 		err = errors.Join(objectstore.SyncDirectory(s.options.FS, path.Dir(staged.path)), s.putDescriptor(staged.descriptor))
 	}
 	if err != nil {
@@ -88,6 +108,7 @@ func (g *stagedSegment) writeFrame(items [][]byte) (segment.Frame, error) {
 	frame, err := g.writer.AppendFrame(g.shard.options.Clock.Now().UnixNano(), items)
 	// The manifest's hash will cover a torn frame too, so it is synced as well.
 	if err = errors.Join(err, g.file.SyncData()); err != nil {
+		g.output = nil
 		g.closeFile()
 	}
 	return frame, err
@@ -142,14 +163,20 @@ func (g *stagedSegment) seal(ctx context.Context) error {
 	return nil
 }
 
-func (g *stagedSegment) upload(ctx context.Context) error {
-	options, hash := g.shard.options, sha256.New()
-	file, err := options.FS.Open(g.path)
-	if err != nil {
-		return err
+// computeHash returns the size and SHA-256 of the closed file.
+func (g *stagedSegment) computeHash() (size int64, sum []byte, err error) {
+	if g.output != nil {
+		return g.output.size, g.output.hash.Sum(nil), nil
 	}
-	size, err := io.CopyBuffer(hash, file, make([]byte, 128<<10))
-	if err := errors.Join(err, file.Close()); err != nil {
+	content, err := readFile(g.shard.options.FS, g.path)
+	contentSum := sha256.Sum256(content)
+	return int64(len(content)), contentSum[:], err
+}
+
+func (g *stagedSegment) upload(ctx context.Context) error {
+	options := g.shard.options
+	size, sum, err := g.computeHash()
+	if err != nil {
 		return err
 	}
 	// The lock must not end before that of the manifest, which is written a little later.
@@ -157,7 +184,7 @@ func (g *stagedSegment) upload(ctx context.Context) error {
 	retainUntil := retention.ComputeLockTime(now, now, time.Duration(g.shard.GetState().GetRetention())).Add(time.Hour)
 	object := locateSegmentObject(g.descriptor)
 	object.Version, err = options.Store.Create(ctx, object.Name, objectstore.Source{FS: options.FS, Path: g.path, Size: size}, retainUntil)
-	g.descriptor.Size, g.descriptor.Sha256 = size, hash.Sum(nil)
+	g.descriptor.Size, g.descriptor.Sha256 = size, sum
 	if errors.Is(err, objectstore.ErrExists) {
 		// An earlier attempt stored it, or this object is not the vault's.
 		if object, _, err = options.Store.Stat(ctx, object); err == nil {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -22,6 +24,8 @@ const (
 	// A frame ends at either limit. Each costs one fsync.
 	maxFrameBytes   = 4 << 20
 	maxFrameEntries = 4096
+	// pollsPerFlush trades the lag that a store's polling adds for the CPU that each message costs on both sides.
+	pollsPerFlush = 4
 	// entryTimeout ends a silent stream. Even an idle shard commits an entry every second.
 	entryTimeout = 3 * time.Second
 	imageTimeout = time.Minute
@@ -111,6 +115,8 @@ func (b *frameBuffer) take() (entries [][]byte) {
 func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEntriesRequest, flushInterval time.Duration) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
+		request := proto.CloneOf(request)
+		request.PollInterval = int64(flushInterval / pollsPerFlush)
 		buffer := &frameBuffer{full: make(chan struct{}), drained: make(chan struct{})}
 		done := make(chan struct{})
 		defer func() { cancel(); <-done }()
@@ -125,7 +131,8 @@ func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEnt
 				}
 			}
 		}()
-		ticker := time.NewTicker(flushInterval)
+		// The streams of all shards and copies start together. A random phase keeps them from flushing together.
+		ticker := time.NewTicker(flushInterval - rand.N(flushInterval))
 		defer ticker.Stop()
 		for more := true; more; {
 			select {
@@ -134,6 +141,7 @@ func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEnt
 				buffer.drained <- struct{}{}
 				more = yield(entries, nil)
 			case <-ticker.C:
+				ticker.Reset(flushInterval)
 				more = yield(buffer.take(), nil)
 			case <-done:
 				if yield(buffer.take(), nil) && receiveErr != nil {

@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// maxBatchSize ends a batch. With one more document it is still below registry.MaxRestoreBatchSize. A shard's
-	// other writes queue behind a batch, so a larger one trades their latency for throughput.
-	maxBatchSize = 1 << 20
+	// maxBatchSize ends a batch. With one more document it is still below registry.MaxRestoreBatchSize. The leader
+	// commits a batch in smaller parts, so a large one only saves round trips.
+	maxBatchSize = 2 << 20
 	// readAheadBatchCount is the number of batches that wait between two stages of a transfer.
-	readAheadBatchCount = 2
+	readAheadBatchCount = 1
 )
 
 // errOvertaken ends a transfer when another copy is ahead of it on the same shard.

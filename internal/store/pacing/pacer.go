@@ -1,0 +1,90 @@
+package pacing
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// The rate is multiplied by one of these once per sample. It settles where a fifth of the samples are too slow.
+	rateIncrease = 1.1
+	rateDecrease = 0.7
+	// maxBytesPerSecond keeps the rate finite. No store reaches it.
+	maxBytesPerSecond = 16 << 30
+	// maxBurst is the unused time that a caller may make up for, as after a late timer.
+	maxBurst = 5 * time.Millisecond
+	// idleTimeout is the time without work after which the rate returns to its minimum.
+	idleTimeout = 2 * time.Second
+)
+
+// Pacer spaces one class of background work. It is safe for concurrent use.
+type Pacer struct {
+	minRate           float64
+	toleratedSlowdown float64
+	readClock         func() time.Duration
+
+	mutex sync.Mutex
+	rate  float64
+	// nextTime is when the next reservation may start, and idleTime is when the last one stops counting as work.
+	nextTime, idleTime time.Duration
+	// hasDelayed is set if the rate has delayed a caller since the last sample.
+	hasDelayed bool
+}
+
+// GetRate returns the current bytes per second.
+func (p *Pacer) GetRate() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.rate
+}
+
+// Wait returns when work of byteCount may start, or after maxDelay if that is earlier. Work that starts because of
+// maxDelay does not delay other callers.
+func (p *Pacer) Wait(ctx context.Context, byteCount int, maxDelay time.Duration) error {
+	delay := p.reserve(byteCount, maxDelay)
+	if delay <= 0 {
+		return ctx.Err()
+	}
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *Pacer) reserve(byteCount int, maxDelay time.Duration) (delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.readClock()
+	startTime := max(p.nextTime, now-maxBurst)
+	if delay = startTime - now; delay <= maxDelay {
+		p.nextTime = startTime + time.Duration(float64(byteCount)/p.rate*float64(time.Second))
+	}
+	delay = min(delay, maxDelay)
+	p.idleTime, p.hasDelayed = max(p.idleTime, now+delay+idleTimeout), p.hasDelayed || startTime > now
+	return delay
+}
+
+func (p *Pacer) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.readClock() >= p.idleTime
+}
+
+// adjustRate raises the rate only while it is the limit, so that it stays near the actual throughput and a
+// decrease takes effect at once.
+func (p *Pacer) adjustRate(slowdown float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.readClock() >= p.idleTime:
+		p.rate = p.minRate
+	case slowdown > p.toleratedSlowdown:
+		p.rate = max(p.rate*rateDecrease, p.minRate)
+	case p.hasDelayed:
+		p.rate = max(min(p.rate*rateIncrease, maxBytesPerSecond), p.minRate)
+	}
+	p.hasDelayed = false
+}
