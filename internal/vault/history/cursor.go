@@ -29,16 +29,24 @@ type snapshot struct {
 	base, sequence uint64
 	// imageID is the ID of the image at base.
 	imageID uint64
+	// extent holds sequence.
+	extent *vaultpb.Extent
 }
 
 // cursor moves forward over rows, and within a row from the newest version to the oldest.
 type cursor struct {
 	index    *index
 	iterator *pebble.Iterator
+	// start and end are the bounds of iterator.
+	start, end []byte
 	// row is the prefix of the current row's keys.
 	row       []byte
 	seekKey   []byte
 	bytesRead int64
+	// writes is nil until skipUnwrittenRows needs it.
+	writes *pebble.Iterator
+	// unwrittenRowCount counts the rows since the last one that was written between the snapshots.
+	unwrittenRowCount int
 }
 
 // scanRows calls visit at the first version of each row in [start, end). The rows are those of one instant,
@@ -51,10 +59,12 @@ func (s *Shard) scanRows(ctx context.Context, start, end []byte, sequences []uin
 	if err != nil {
 		return err
 	}
-	c := &cursor{index: s.archive.index, iterator: iterator}
+	c := &cursor{index: s.archive.index, iterator: iterator, start: start, end: end}
 	defer func() {
 		c.index.bytesRead.Add(c.bytesRead)
-		_ = iterator.Close()
+		if _ = iterator.Close(); c.writes != nil {
+			_ = c.writes.Close()
+		}
 	}()
 	snapshots, floor := make([]snapshot, len(sequences)), getFloor(s.GetState()).GetSequence()
 	for index, sequence := range sequences {
@@ -62,7 +72,7 @@ func (s *Shard) scanRows(ctx context.Context, start, end []byte, sequences []uin
 		if err != nil || base.GetPosition().GetSequence() < floor {
 			return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
 		}
-		snapshots[index] = snapshot{base: base.GetPosition().GetSequence(), sequence: sequence, imageID: base.GetId()}
+		snapshots[index] = snapshot{base: base.GetPosition().GetSequence(), sequence: sequence, imageID: base.GetId(), extent: findExtent(before, sequence)}
 	}
 	iterator.First()
 	for rowCount := 0; iterator.Valid(); rowCount++ {
@@ -78,7 +88,11 @@ func (s *Shard) scanRows(ctx context.Context, start, end []byte, sequences []uin
 			return err
 		}
 		// No version has this stamp, because no entry has sequence 0.
-		c.advanceTo(math.MaxUint64)
+		if c.advanceTo(math.MaxUint64); c.unwrittenRowCount >= maxUnwrittenRows && iterator.Valid() {
+			if err := c.skipUnwrittenRows(ctx, snapshots[0], snapshots[1]); err != nil {
+				return err
+			}
+		}
 	}
 	return iterator.Error()
 }

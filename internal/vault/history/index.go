@@ -26,6 +26,9 @@ const (
 	tableAccountVersions byte = 1 + iota
 	// tableOtherVersions is keyed by kind, key length (2 bytes), row key and stamp.
 	tableOtherVersions
+	// tableRevocations is keyed by account name, a zero byte, row key and stamp. It has an empty record for each
+	// write of a revocation that concerns one account.
+	tableRevocations
 	// tableFrames and tableActivity are keyed by a frame's last sequence.
 	tableFrames
 	tableActivity
@@ -45,7 +48,7 @@ const (
 )
 
 const (
-	indexKeyContext = "tessaly index 1"
+	indexKeyContext = "tessaly index 2"
 	indexCacheSize  = 64 << 20
 	memTableSize    = 32 << 20
 	tablePrefixSize = 3
@@ -86,6 +89,7 @@ func openIndex(options Options) (*index, error) {
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger},
 		L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newSequenceCollector},
 	}
 	pebbleOptions.TargetFileSizes[0] = 16 << 20
 	// Most bytes are ciphertext, and keys are prefix-compressed anyway.

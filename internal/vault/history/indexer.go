@@ -139,20 +139,23 @@ func (f *frameIndexer) deriveFrameRecords(frame decodedFrame) error {
 }
 
 func (f *frameIndexer) deriveEntryRecords(entry *logentry.Entry, item segment.Item, receiptTime int64) {
-	operations, remaining := entry.GetOperations(), uint32(0)
+	operations, remaining, name := entry.GetOperations(), uint32(0), ""
 	record := &vaultpb.VersionRecord{CommitTime: entry.GetCommitTime(), ReceiptDelay: receiptTime - entry.GetCommitTime(), Principal: entry.GetPrincipal()}
 	for _, mutation := range entry.GetMutations() {
 		for ; remaining == 0 && len(operations) > 0; operations = operations[1:] {
-			record.Operation, remaining = operations[0].GetType(), operations[0].GetMutationCount()
+			record.Operation, remaining, name = operations[0].GetType(), operations[0].GetMutationCount(), operations[0].GetName()
 		}
 		if remaining == 0 {
-			record.Operation = logentry.OperationType_OPERATION_TYPE_UNSPECIFIED
+			record.Operation, name = logentry.OperationType_OPERATION_TYPE_UNSPECIFIED, ""
 		} else {
 			remaining--
 		}
 		if mutation.GetType() != logentry.MutationType_MUTATION_TYPE_DELETE_RANGE {
 			record.Deleted = mutation.GetType() == logentry.MutationType_MUTATION_TYPE_DELETE
 			f.emitVersion(item, mutation.GetKey(), mutation.GetValue(), stampEntry(entry.GetSequence()), record)
+		}
+		if mutation.GetType() == logentry.MutationType_MUTATION_TYPE_PUT {
+			f.emitRevocation(item, mutation.GetKey(), name, stampEntry(entry.GetSequence()))
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (s *Shard) ReadRowsInKeyOrder(ctx context.Context, sequence uint64) RowBatc
 }
 
 func (s *Shard) scanRestorableKind(ctx context.Context, kind logentry.Kind, sequence uint64, emit func(*Version) error) error {
-	start, end := s.encodeNameBounds(NameRange{})
+	start, end := s.encodeNameBounds(tableAccountVersions, NameRange{})
 	return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
 		if key, _ := decodeRowPrefix(c.row); logentry.KindOf(key) != kind {
 			return nil

@@ -70,20 +70,25 @@ func (c *Change) IsIdentical() bool {
 }
 
 // ScanChanges yields the restorable rows of names that changed in (from, to], in the order of ScanState. Both
-// sequences must be restorable; gaps between them are allowed. It reads no document.
+// sequences must be restorable; gaps between them are allowed. It reads no document. Without a gap its cost
+// follows the rows that changed, not those of the range.
 func (s *Shard) ScanChanges(ctx context.Context, names NameRange, from, to uint64) iter.Seq2[*Change, error] {
 	return NewScan(func(emit func(*Change) error) error {
-		if from > to {
-			return fmt.Errorf("scan changes: from=%d is above to=%d", from, to)
+		start, end := s.encodeNameBounds(tableAccountVersions, names)
+		return s.scanChanges(ctx, start, end, from, to, emit)
+	})
+}
+
+func (s *Shard) scanChanges(ctx context.Context, start, end []byte, from, to uint64, emit func(*Change) error) error {
+	if from > to {
+		return fmt.Errorf("scan changes: from=%d is above to=%d", from, to)
+	}
+	return s.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
+		change, changed, err := readChange(c, snapshots[0], snapshots[1])
+		if c.recordRow(changed, snapshots[0], snapshots[1]); err != nil || !changed {
+			return err
 		}
-		start, end := s.encodeNameBounds(names)
-		return s.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
-			change, changed, err := readChange(c, snapshots[0], snapshots[1])
-			if err != nil || !changed {
-				return err
-			}
-			return emit(change)
-		})
+		return emit(change)
 	})
 }
 
@@ -95,6 +100,10 @@ func readChange(c *cursor, from, to snapshot) (change *Change, changed bool, err
 	change = new(Change)
 	if change.After, err = c.readSnapshot(to); err != nil {
 		return nil, false, err
+	}
+	if after := change.After; after != nil && !after.FromImage && after.Sequence > from.sequence {
+		change.countWrite(after.Principal)
+		c.step()
 	}
 	for current, inRow := c.getStamp(); inRow && current.getSequence() > from.sequence; current, inRow = c.getStamp() {
 		if !current.isImage() {
@@ -126,7 +135,7 @@ func (c *Change) countWrite(principal string) {
 // ScanState yields the restorable rows of names that exist at sequence, ordered by name, then kind (account,
 // tokens, account documents, token documents), then UID and token ID. It reads no document.
 func (s *Shard) ScanState(ctx context.Context, names NameRange, sequence uint64) iter.Seq2[*Version, error] {
-	start, end := s.encodeNameBounds(names)
+	start, end := s.encodeNameBounds(tableAccountVersions, names)
 	return s.scanVersions(ctx, start, end, sequence)
 }
 
@@ -197,10 +206,10 @@ func (s *Shard) scanVersions(ctx context.Context, start, end []byte, sequence ui
 	})
 }
 
-func (s *Shard) encodeNameBounds(names NameRange) (start, end []byte) {
-	start, end = s.encodeNameBound(names.Start), s.encodeNameBound(names.End)
+func (s *Shard) encodeNameBounds(table byte, names NameRange) (start, end []byte) {
+	start, end = s.encodeNameBound(table, names.Start), s.encodeNameBound(table, names.End)
 	if len(names.End) == 0 {
-		end = appendTablePrefix(nil, s.number, tableAccountVersions+1)
+		end = appendTablePrefix(nil, s.number, table+1)
 	}
 	if bytes.Compare(start, end) > 0 {
 		return start, start
@@ -210,9 +219,9 @@ func (s *Shard) encodeNameBounds(names NameRange) (start, end []byte) {
 
 // encodeNameBound returns the lowest index key of the names at or above bound. Names contain no zero byte, so
 // a bound that has one selects the names above its part before that byte.
-func (s *Shard) encodeNameBound(bound []byte) []byte {
+func (s *Shard) encodeNameBound(table byte, bound []byte) []byte {
 	name, _, hasZero := bytes.Cut(bound, []byte{0})
-	key := append(appendTablePrefix(nil, s.number, tableAccountVersions), name...)
+	key := append(appendTablePrefix(nil, s.number, table), name...)
 	if hasZero {
 		return append(key, 1)
 	}

@@ -1,11 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,37 +23,72 @@ const (
 	// maxParallelReads is the number of reads that one LoadValues call keeps in flight.
 	maxParallelReads = 16
 	maxCachedReaders = 1024
+	// maxJoinedReadSize keeps a read in a core's cache until it is decrypted.
+	maxJoinedReadSize = 256 << 10
 	// maxRowBatchSize is the size of keys and values at which ReadAllRows ends a batch.
 	maxRowBatchSize = 1 << 20
 )
 
 // LoadValues sets Value of each version that lacks it; nil elements are skipped. It reads only the blocks of
-// those documents, in parallel, so pass a megabyte or more at a time for throughput.
+// those documents, in parallel, and neighbors together, so pass a megabyte or more at a time for throughput.
 func (s *Shard) LoadValues(ctx context.Context, versions []*Version) error {
-	var missing []*Version
-	for _, version := range versions {
-		if version != nil && len(version.Value) < version.Size {
-			missing = append(missing, version)
-		}
-	}
+	reads := planReads(versions)
 	var next atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(maxParallelReads, len(missing)) {
+	for range min(maxParallelReads, len(reads)) {
 		group.Go(func() error {
-			for index := next.Add(1) - 1; index < int64(len(missing)) && ctx.Err() == nil; index = next.Add(1) - 1 {
-				version := missing[index]
-				reader, err := s.getReader(version.document.segmentID)
-				if err == nil {
-					version.Value, err = reader.ReadRange(ctx, version.document.offset, uint32(version.Size))
-				}
-				if err != nil {
-					return fmt.Errorf("read document: shard=%d sequence=%d: %w", s.number, version.Sequence, err)
+			for index := next.Add(1) - 1; index < int64(len(reads)) && ctx.Err() == nil; index = next.Add(1) - 1 {
+				if err := s.loadDocuments(ctx, reads[index]); err != nil {
+					return fmt.Errorf("read document: shard=%d sequence=%d: %w", s.number, reads[index].versions[0].Sequence, err)
 				}
 			}
 			return ctx.Err()
 		})
 	}
 	return group.Wait()
+}
+
+// documentRead is one range of a segment, and the documents in it.
+type documentRead struct {
+	start    location
+	size     uint32
+	versions []*Version
+}
+
+// planReads joins a document to the previous read if the bytes between them are at most half its size. Those of an
+// image, or of one batch of writes, then take few requests.
+func planReads(versions []*Version) (reads []documentRead) {
+	missing := slices.DeleteFunc(slices.Clone(versions), func(version *Version) bool { return version == nil || len(version.Value) >= version.Size })
+	slices.SortFunc(missing, func(left, right *Version) int {
+		return cmp.Or(cmp.Compare(left.document.segmentID, right.document.segmentID), cmp.Compare(left.document.offset, right.document.offset))
+	})
+	for index, version := range missing {
+		if len(reads) > 0 {
+			read := &reads[len(reads)-1]
+			size := int(version.document.offset-read.start.offset) + version.Size
+			if version.document.segmentID == read.start.segmentID && size <= min(int(read.size)+version.Size*3/2, maxJoinedReadSize) {
+				read.size, read.versions = uint32(size), read.versions[:len(read.versions)+1]
+				continue
+			}
+		}
+		reads = append(reads, documentRead{start: version.document, size: uint32(version.Size), versions: missing[index : index+1]})
+	}
+	return reads
+}
+
+func (s *Shard) loadDocuments(ctx context.Context, read documentRead) error {
+	reader, err := s.getReader(read.start.segmentID)
+	if err != nil {
+		return err
+	}
+	content, err := reader.ReadRange(ctx, read.start.offset, read.size)
+	if err != nil {
+		return err
+	}
+	for _, version := range read.versions {
+		version.Value = content[version.document.offset-read.start.offset:][:version.Size:version.Size]
+	}
+	return nil
 }
 
 // ReadAllRows yields the rows of ScanAllRows with their values, in batches of about a megabyte.

@@ -19,10 +19,6 @@ import (
 // otherPrincipals sums the undone writes of the principals beyond registry.MaxReportEntries.
 const otherPrincipals = "(others)"
 
-var revocationKinds = [...]logentry.Kind{
-	logentry.KindPrefixRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation, logentry.KindTokenRevocation,
-}
-
 // PlanRestore counts what a restore would change on this node's shards. It reads no document. The error wraps
 // history.ErrNotCovered if the history of a shard does not cover the target time.
 func (m *Manager) PlanRestore(ctx context.Context, specification *tessalyv1.RestoreSpecification) (*vaultv1.RestorePlan, error) {
@@ -136,41 +132,22 @@ func (s *step) addTo(report *tessalyv1.RestoreReport) {
 	}
 }
 
-// countRevocations counts the range's revocations that were archived after the target time.
+// countRevocations counts the range's revocations in the archived entries after the target time.
 func (c *comparison) countRevocations(ctx context.Context) (count uint64, err error) {
 	last := c.getLastSequence()
-	for _, kind := range revocationKinds {
-		for change, err := range c.shard.ScanKindChanges(ctx, kind, c.targetSequence, last) {
-			isInRange := false
-			if err == nil && change.After != nil {
-				isInRange, err = c.isRevocationInRange(ctx, change.Key, last)
-			}
-			if err != nil {
-				return 0, fmt.Errorf("count revocations: shard=%d: %w", c.shard.GetNumber(), err)
-			}
-			if isInRange {
-				count++
-			}
+	if count, err = c.shard.CountRevocations(ctx, convertNameRange(c.names), c.targetSequence, last); err != nil || c.shard.GetNumber() != 0 {
+		return count, err
+	}
+	// Every shard has the revocations by prefix.
+	for change, err := range c.shard.ScanKindChanges(ctx, logentry.KindPrefixRevocation, c.targetSequence, last) {
+		if err != nil {
+			return 0, fmt.Errorf("count revocations by prefix: %w", err)
+		}
+		if change.After != nil && registry.PrefixRange(string(change.Key[1:])).Overlaps(c.names) {
+			count++
 		}
 	}
 	return count, nil
-}
-
-func (c *comparison) isRevocationInRange(ctx context.Context, encodedKey []byte, sequence uint64) (bool, error) {
-	key, err := logentry.ParseKey(encodedKey)
-	switch {
-	case err != nil:
-		return false, err
-	case key.Kind == logentry.KindPrefixRevocation:
-		// Every shard has this row.
-		return c.shard.GetNumber() == 0 && registry.PrefixRange(string(key.Name)).Overlaps(c.names), nil
-	case key.Kind == logentry.KindTokenRevocation:
-		var marker logentry.TokenMarkerRow
-		err := c.readRow(ctx, logentry.IDKey(logentry.KindTokenMarker, key.TokenID), sequence, &marker)
-		return marker.GetAccount() != "" && c.names.Contains(marker.GetAccount()), err
-	default:
-		return c.names.Contains(string(key.Name)), nil
-	}
 }
 
 // MergePlans returns the sum of the plans of disjoint sets of shards.
