@@ -17,10 +17,15 @@ type applyTask struct {
 	finished chan bool
 }
 
-// queueTask requires r.mutex and a running replica. maxApplyingBytes bounds the queued entries.
+// queueTask stages a task. It requires r.mutex and a running replica. maxApplyingBytes bounds the queued entries.
 func (r *Replica) queueTask(task applyTask) {
 	r.applyQueue = append(r.applyQueue, task)
-	sendSignal(r.applierSignal)
+	if !r.isApplying {
+		r.isApplying = true
+		r.tasks.Add(1)
+		r.host.applyWorkers.addReplica(r)
+		r.host.output.isStaged.Store(true)
+	}
 }
 
 // queueCommittedEntries requires r.mutex. Entries that arrive while Apply runs form one batch.
@@ -42,18 +47,16 @@ func (r *Replica) takeTasks() []applyTask {
 	return tasks
 }
 
-// runApplier makes all ordered calls to the state machine.
-func (r *Replica) runApplier() {
-	for isRunning := r.host.waitUntilStarted(r.ctx); isRunning; {
-		select {
-		case <-r.applierSignal:
-			r.runTasks(r.takeTasks())
-		case <-r.ctx.Done():
-			isRunning = false
-		}
-	}
-	r.stop()
+// runQueuedTasks makes all ordered calls to the state machine. An apply worker calls it.
+func (r *Replica) runQueuedTasks() {
 	r.runTasks(r.takeTasks())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isApplying = len(r.applyQueue) > 0; r.isApplying {
+		r.host.applyWorkers.addReplica(r)
+	} else {
+		r.tasks.Done()
+	}
 }
 
 // runTasks skips the tasks that remain when the replica stops.
@@ -97,7 +100,7 @@ func (r *Replica) runTask(task applyTask) error {
 	r.applied = applied
 	if r.node != nil {
 		r.deliverResponses(task.responses)
-		r.flush()
+		r.stageOutput()
 	}
 	return nil
 }

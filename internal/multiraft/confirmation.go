@@ -13,8 +13,6 @@ import (
 const (
 	// MaxPendingClaims bounds the claims that await their outcome.
 	MaxPendingClaims = 1 << 16
-	// maxQueuedResponses bounds the responses that wait while a report callback runs.
-	maxQueuedResponses = 1 << 16
 	// roundTimeoutFactor election timeouts end a round. A late confirmation is as valid as a prompt one, and a
 	// leader can outlast a round trip of several election timeouts.
 	roundTimeoutFactor = 10
@@ -24,6 +22,10 @@ const (
 type Claim struct {
 	Group uint32
 	Term  uint64
+	// WitnessID, if not zero, is a store whose ReadConfirmableTerm returned between 1 and Term. If it forms
+	// a quorum with this store, the claim is decided at once. The outcome then holds for the earlier of that
+	// reading and the ConfirmLeadership call.
+	WitnessID uint64
 }
 
 // Confirmation is the outcome of one Claim.
@@ -37,43 +39,43 @@ type Confirmation struct {
 }
 
 // ConfirmLeadership checks claims with a quorum round that starts after the call. One message per
-// peer covers all groups, concurrent calls share a round, and rounds do not wait for each other.
+// peer covers all groups, and rounds do not wait for each other.
 //
 // Unless ConfirmLeadership returns an error, report is called until each claim has been reported
-// exactly once; a group without a quorum does not delay the others. All calls' callbacks run on one
-// goroutine, so report must return quickly. Neither claims nor report's argument is retained.
+// exactly once; a group without a quorum does not delay the others. report may be called before
+// ConfirmLeadership returns, concurrently, and on goroutines that handle heartbeats, so it must not
+// block. Neither claims nor report's argument is retained.
 func (h *Host) ConfirmLeadership(claims []Claim, report func([]Confirmation)) error {
-	c := h.confirmer
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if h.ctx.Err() != nil {
-		return ErrStopped
+	outcomes, err := h.confirmer.startRound(claims, report)
+	if len(outcomes) < len(claims) {
+		h.Flush()
 	}
-	if c.pendingCount+len(claims) > MaxPendingClaims {
-		return ErrOverloaded
+	if len(outcomes) > 0 {
+		report(outcomes)
 	}
-	c.pendingCount += len(claims)
-	c.queuedClaims = slices.Grow(c.queuedClaims, len(claims))
-	for i, claim := range claims {
-		c.queuedClaims = append(c.queuedClaims, pendingClaim{Confirmation: Confirmation{Claim: claim, Index: i}, report: &report})
-	}
-	sendSignal(c.signal)
-	return nil
+	return err
 }
 
-// answerConfirmation reads only the published terms. A term is published before the vote that could
-// elect its leader leaves, so a quorum of confirmations excludes any later leader.
+// ReadConfirmableTerm returns the store's term in group, or zero if it has no verified replica. A term is
+// published before the vote that could elect its leader leaves, so a quorum of readings that are at most
+// a given term excludes any later leader.
+func (h *Host) ReadConfirmableTerm(group uint32) uint64 {
+	if r := h.Replica(group); r != nil {
+		if view := r.view.Load(); view != nil {
+			return max(view.Term, bootstrapPosition.Term)
+		}
+	}
+	return 0
+}
+
 func (h *Host) answerConfirmation(request *nodepb.ConfirmationRequest) (*nodepb.ConfirmationResponse, error) {
 	if len(request.Terms) != len(request.Groups) {
 		return nil, fmt.Errorf("confirmation request has term_count=%d, expected %d", len(request.Terms), len(request.Groups))
 	}
 	response := &nodepb.ConfirmationResponse{Round: request.Round, Confirmed: make([]bool, len(request.Groups))}
-	replicas := h.getReplicaMap()
 	for i, group := range request.Groups {
-		if r := replicas[group]; r != nil {
-			view := r.view.Load()
-			response.Confirmed[i] = view != nil && view.Term <= request.Terms[i]
-		}
+		term := h.ReadConfirmableTerm(group)
+		response.Confirmed[i] = term != 0 && term <= request.Terms[i]
 	}
 	return response, nil
 }
@@ -83,128 +85,103 @@ type voterMask uint64
 
 type pendingClaim struct {
 	Confirmation
-	// report identifies the call. It is nil once the claim has been reported.
-	report *func([]Confirmation)
+	isReported bool
 	// view is the replica's state when the round started.
 	view                  *termView
 	confirmers, rejecters voterMask
 }
 
+// getVoterBit returns zero for a store that is no voter.
 func (p *pendingClaim) getVoterBit(storeID uint64) voterMask {
-	return 1 << slices.Index(p.view.voters, storeID)
+	if index := slices.Index(p.view.voters, storeID); index >= 0 {
+		return 1 << index
+	}
+	return 0
 }
 
 func (p *pendingClaim) HasQuorum(mask voterMask) bool {
 	return p.view.configuration.HasQuorum(func(storeID uint64) bool { return mask&p.getVoterBit(storeID) != 0 })
 }
 
+// confirmationRound holds the claims of one call that need a peer's answer.
 type confirmationRound struct {
 	deadline        time.Time
+	report          func([]Confirmation)
 	claims          []pendingClaim
 	unreportedCount int
-	// claimsByPeer lists the claims in each peer's request.
-	claimsByPeer map[uint64][]*pendingClaim
 }
 
-type peerResponse struct {
-	storeID  uint64
-	response *nodepb.ConfirmationResponse
-}
-
-// confirmer runs the rounds. It has its own goroutine so that callbacks cannot delay heartbeats.
+// confirmer runs the rounds on the goroutines of its callers. It calls no callback under its mutex.
 type confirmer struct {
-	host   *Host
-	signal chan struct{}
+	host *Host
 
-	mutex           sync.Mutex
-	queuedClaims    []pendingClaim
-	queuedResponses []peerResponse
-	pendingCount    int
-
-	// The remaining fields belong to run. Round numbers start at random, so that a response meant for
-	// an earlier process matches no round.
+	mutex        sync.Mutex
+	pendingCount int
+	// Round numbers start at random, so that a response meant for an earlier process matches no round.
 	nextNumber uint64
 	rounds     map[uint64]*confirmationRound
-	outcomes   []Confirmation
 }
 
 func newConfirmer(h *Host) *confirmer {
-	return &confirmer{host: h, signal: make(chan struct{}, 1), nextNumber: rand.Uint64(), rounds: map[uint64]*confirmationRound{}}
+	return &confirmer{host: h, nextNumber: rand.Uint64(), rounds: map[uint64]*confirmationRound{}}
 }
 
-func (c *confirmer) receiveResponse(storeID uint64, response *nodepb.ConfirmationResponse) {
+// startRound returns the outcomes that need no round, and stages the requests for the other claims.
+func (c *confirmer) startRound(claims []Claim, report func([]Confirmation)) ([]Confirmation, error) {
+	h := c.host
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.queuedResponses) < maxQueuedResponses {
-		c.queuedResponses = append(c.queuedResponses, peerResponse{storeID, response})
-		sendSignal(c.signal)
+	if h.ctx.Err() != nil {
+		return nil, ErrStopped
 	}
-}
-
-func (c *confirmer) run() {
-	var nextExpiry time.Time
-	c.host.repeatTask(c.host.tickInterval, c.signal, func() {
-		c.processQueues()
-		if now := time.Now(); now.After(nextExpiry) {
-			nextExpiry = now.Add(c.host.tickInterval / 2)
-			for number, round := range c.rounds {
-				c.reportOutcomes(number, round, now.After(round.deadline))
-			}
+	if c.pendingCount+len(claims) > MaxPendingClaims {
+		return nil, ErrOverloaded
+	}
+	var outcomes []Confirmation
+	var undecided []pendingClaim
+	for i, claim := range claims {
+		pending := pendingClaim{Confirmation: Confirmation{Claim: claim, Index: i}, view: c.findLeaderView(claim)}
+		if pending.view != nil {
+			pending.confirmers = pending.getVoterBit(h.options.StoreID) | pending.getVoterBit(claim.WitnessID)
 		}
-	})
+		if c.decideClaim(&pending, false) {
+			outcomes = append(slices.Grow(outcomes, len(claims)-i), pending.Confirmation)
+		} else {
+			undecided = append(slices.Grow(undecided, len(claims)-i), pending)
+		}
+	}
+	if len(undecided) > 0 {
+		c.rounds[c.nextNumber] = &confirmationRound{
+			deadline: time.Now().Add(roundTimeoutFactor * h.options.ElectionTimeout),
+			report:   report, claims: undecided, unreportedCount: len(undecided),
+		}
+		c.stageRequests(c.nextNumber, undecided)
+		c.nextNumber++
+		c.pendingCount += len(undecided)
+		h.metrics.confirmationRounds.Inc()
+	}
+	return outcomes, nil
 }
 
-// failClaims reports the remaining claims once the host has stopped and run has returned.
-func (c *confirmer) failClaims() {
-	c.processQueues()
-	for number, round := range c.rounds {
-		c.reportOutcomes(number, round, true)
-	}
-}
-
-func (c *confirmer) processQueues() {
-	c.mutex.Lock()
-	claims, responses := c.queuedClaims, c.queuedResponses
-	c.queuedClaims, c.queuedResponses = nil, nil
-	c.mutex.Unlock()
-	if len(claims) > 0 {
-		c.startRound(claims)
-	}
-	for _, response := range responses {
-		c.countResponse(response.storeID, response.response)
-	}
-}
-
-func (c *confirmer) startRound(claims []pendingClaim) {
-	h, number := c.host, c.nextNumber
-	c.nextNumber++
-	round := &confirmationRound{
-		deadline: time.Now().Add(roundTimeoutFactor * h.options.ElectionTimeout), claims: claims,
-		unreportedCount: len(claims), claimsByPeer: map[uint64][]*pendingClaim{},
-	}
-	c.rounds[number] = round
+// stageRequests asks each peer about the claims in whose groups it votes, in the order of claims.
+func (c *confirmer) stageRequests(number uint64, claims []pendingClaim) {
+	requests := map[uint64]*nodepb.ConfirmationRequest{}
 	for i := range claims {
-		claim := &claims[i]
-		if claim.view = c.findLeaderView(claim.Claim); claim.view == nil {
-			continue
-		}
-		for _, storeID := range claim.view.voters {
-			if storeID == h.options.StoreID {
-				claim.confirmers = claim.getVoterBit(storeID)
-			} else {
-				round.claimsByPeer[storeID] = append(round.claimsByPeer[storeID], claim)
+		for _, storeID := range claims[i].view.voters {
+			if storeID == c.host.options.StoreID {
+				continue
 			}
+			request := requests[storeID]
+			if request == nil {
+				request = &nodepb.ConfirmationRequest{Round: number, Groups: make([]uint32, 0, len(claims)-i), Terms: make([]uint64, 0, len(claims)-i)}
+				requests[storeID] = request
+			}
+			request.Groups, request.Terms = append(request.Groups, claims[i].Group), append(request.Terms, claims[i].Term)
 		}
 	}
-	for storeID, peerClaims := range round.claimsByPeer {
-		request := &nodepb.ConfirmationRequest{Round: number, Groups: make([]uint32, len(peerClaims)), Terms: make([]uint64, len(peerClaims))}
-		for i, claim := range peerClaims {
-			request.Groups[i], request.Terms[i] = claim.Group, claim.Term
-		}
-		h.getPeer(storeID).controlLink.enqueue(outgoing{request: request})
+	for storeID, request := range requests {
+		c.host.getPeer(storeID).controlLink.enqueue(outgoing{request: request})
 	}
-	h.metrics.confirmationRounds.Inc()
-	c.reportOutcomes(number, round, false)
 }
 
 // findLeaderView returns nil unless the store currently leads the claimed term.
@@ -217,62 +194,90 @@ func (c *confirmer) findLeaderView(claim Claim) *termView {
 	return nil
 }
 
-func (c *confirmer) countResponse(storeID uint64, response *nodepb.ConfirmationResponse) {
+func (c *confirmer) receiveResponse(storeID uint64, response *nodepb.ConfirmationResponse) {
+	var outcomes []Confirmation
+	c.mutex.Lock()
 	round := c.rounds[response.Round]
-	if round == nil || len(response.Confirmed) != len(round.claimsByPeer[storeID]) {
-		return
+	if round != nil && round.countAnswers(storeID, response.Confirmed) {
+		outcomes = c.takeOutcomes(response.Round, round, false)
 	}
-	for i, claim := range round.claimsByPeer[storeID] {
-		if response.Confirmed[i] {
-			claim.confirmers |= claim.getVoterBit(storeID)
-		} else {
-			claim.rejecters |= claim.getVoterBit(storeID)
+	c.mutex.Unlock()
+	if len(outcomes) > 0 {
+		round.report(outcomes)
+	}
+}
+
+// countAnswers ignores, and returns false for, answers whose number is not that of the peer's request.
+func (r *confirmationRound) countAnswers(storeID uint64, answers []bool) bool {
+	expectedCount := 0
+	for i := range r.claims {
+		if r.claims[i].getVoterBit(storeID) != 0 {
+			expectedCount++
 		}
 	}
-	c.reportOutcomes(response.Round, round, false)
+	if len(answers) != expectedCount {
+		return false
+	}
+	for i := range r.claims {
+		claim := &r.claims[i]
+		bit := claim.getVoterBit(storeID)
+		if bit == 0 {
+			continue
+		}
+		if answers[0] {
+			claim.confirmers |= bit
+		} else {
+			claim.rejecters |= bit
+		}
+		answers = answers[1:]
+	}
+	return true
+}
+
+func (c *confirmer) runExpiry() {
+	c.host.repeatTask(c.host.options.ElectionTimeout/2, nil, func() { c.expireRounds(false) })
+}
+
+// expireRounds reports the claims whose term has ended or whose deadline has passed, or all of them.
+func (c *confirmer) expireRounds(isStopping bool) {
+	now, outcomesByRound := time.Now(), map[*confirmationRound][]Confirmation{}
+	c.mutex.Lock()
+	for number, round := range c.rounds {
+		if outcomes := c.takeOutcomes(number, round, isStopping || now.After(round.deadline)); len(outcomes) > 0 {
+			outcomesByRound[round] = outcomes
+		}
+	}
+	c.mutex.Unlock()
+	for round, outcomes := range outcomesByRound {
+		round.report(outcomes)
+	}
 }
 
 // decideClaim sets claim.Confirmed, and reports whether that outcome is final.
-func (c *confirmer) decideClaim(claim *pendingClaim) bool {
-	if claim.view == nil || c.findLeaderView(claim.Claim) == nil {
+func (c *confirmer) decideClaim(claim *pendingClaim, isExpired bool) bool {
+	isLeading := claim.view != nil && c.findLeaderView(claim.Claim) != nil
+	if claim.Confirmed = isLeading && claim.HasQuorum(claim.confirmers); claim.Confirmed {
 		return true
 	}
-	claim.Confirmed = claim.HasQuorum(claim.confirmers)
-	return claim.Confirmed || !claim.HasQuorum(^claim.rejecters)
+	if isLeading && !isExpired && claim.HasQuorum(^claim.rejecters) {
+		return false
+	}
+	c.host.metrics.unconfirmedClaims.Inc()
+	return true
 }
 
-// reportOutcomes reports the decided claims, or all if the round has expired, with one callback for
-// each call. A call's claims are adjacent.
-func (c *confirmer) reportOutcomes(number uint64, round *confirmationRound, isExpired bool) {
-	var report *func([]Confirmation)
+// takeOutcomes returns the newly decided claims, which the caller must report. It requires c.mutex.
+func (c *confirmer) takeOutcomes(number uint64, round *confirmationRound, isExpired bool) []Confirmation {
+	var outcomes []Confirmation
 	for i := range round.claims {
-		claim := &round.claims[i]
-		if claim.report == nil || !c.decideClaim(claim) && !isExpired {
-			continue
+		if claim := &round.claims[i]; !claim.isReported && c.decideClaim(claim, isExpired) {
+			claim.isReported = true
+			outcomes = append(slices.Grow(outcomes, len(round.claims)-i), claim.Confirmation)
 		}
-		if claim.report != report {
-			c.flushOutcomes(report)
-		}
-		if !claim.Confirmed {
-			c.host.metrics.unconfirmedClaims.Inc()
-		}
-		c.outcomes = append(c.outcomes, claim.Confirmation)
-		report, claim.report = claim.report, nil
-		round.unreportedCount--
 	}
-	c.flushOutcomes(report)
-	if round.unreportedCount == 0 {
+	c.pendingCount -= len(outcomes)
+	if round.unreportedCount -= len(outcomes); round.unreportedCount == 0 {
 		delete(c.rounds, number)
 	}
-}
-
-func (c *confirmer) flushOutcomes(report *func([]Confirmation)) {
-	if len(c.outcomes) == 0 {
-		return
-	}
-	c.mutex.Lock()
-	c.pendingCount -= len(c.outcomes)
-	c.mutex.Unlock()
-	(*report)(c.outcomes)
-	c.outcomes = c.outcomes[:0]
+	return outcomes
 }

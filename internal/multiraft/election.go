@@ -86,7 +86,7 @@ func (r *Replica) TransferLeadership(storeID uint64) error {
 func (r *Replica) tick() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.flush(); r.node == nil {
+	if r.stageOutput(); r.node == nil {
 		return
 	}
 	r.election.tickCount++
@@ -100,7 +100,7 @@ func (r *Replica) tick() {
 	default:
 		r.tickWithoutLeader()
 	}
-	r.flush()
+	r.stageOutput()
 }
 
 // The remaining methods require r.mutex.

@@ -2,8 +2,8 @@
 // ticker and two streams per peer. docs/replication.md describes the design.
 //
 // A group has no event loop. Whichever goroutine has an input for it (a proposer, a stream's
-// receiver, the log's writer, the ticker) locks it, steps Raft and queues the outputs. That lock is
-// never held during I/O or a call to the state machine.
+// receiver, the log's writer, the ticker) locks it, steps Raft and stages the outputs, which it then
+// starts with Flush. That lock is never held during I/O or a call to the state machine.
 package multiraft
 
 import (
@@ -41,6 +41,8 @@ type Host struct {
 	mark         *highWaterMark
 	metrics      *metrics
 	confirmer    *confirmer
+	output       stagedOutput
+	applyWorkers applyWorkers
 
 	// ctx ends with cause ErrStopped on Close, or with the error that stopped the host.
 	ctx       context.Context
@@ -92,10 +94,12 @@ func Open(options Options) (*Host, error) {
 		outgoingSnapshotBytes: newSnapshotLimiter(options.SnapshotBytesPerSecond),
 		incomingSnapshotBytes: newSnapshotLimiter(options.SnapshotBytesPerSecond),
 	}
+	h.output.signal = make(chan struct{}, 1)
+	h.applyWorkers.host, h.applyWorkers.wake = h, make(chan struct{})
 	var err error
 	h.log, err = raftlog.Open(raftlog.Options{
 		FS: options.FS, Directory: options.Directory, SegmentSize: options.SegmentSize,
-		AfterSync: h.mark.advance, Metrics: options.Metrics,
+		AfterSync: h.mark.advance, AfterCallbacks: h.Flush, Metrics: options.Metrics,
 	})
 	if err != nil {
 		return nil, err
@@ -118,10 +122,11 @@ func Open(options Options) (*Host, error) {
 // Run operates the groups until ctx ends or Close is called, and then returns nil, or until the disk
 // or a state machine fails. It closes the host before it returns, and may be called once.
 func (h *Host) Run(ctx context.Context) error {
-	for _, loop := range []func(){h.runTicker, h.runMaintenance, h.runVerifier, h.runReplicaCreator, h.confirmer.run} {
+	for _, loop := range []func(){h.runTicker, h.runMaintenance, h.runVerifier, h.runReplicaCreator, h.runFlusher, h.confirmer.runExpiry} {
 		h.startTask(loop)
 	}
 	close(h.started)
+	h.Flush()
 	select {
 	case <-ctx.Done():
 	case <-h.ctx.Done():
@@ -149,9 +154,10 @@ func (h *Host) shutDown() error {
 	for _, r := range replicas {
 		r.stop()
 	}
+	h.applyWorkers.startWork() // The workers skip the tasks of stopped replicas.
 	errs := []error{h.log.Close()}
 	h.tasks.Wait()
-	h.confirmer.failClaims()
+	h.confirmer.expireRounds(true)
 	for _, r := range replicas {
 		r.tasks.Wait()
 		errs = append(errs, r.machine.Close())
@@ -168,6 +174,15 @@ func (h *Host) startTask(task func()) {
 	defer h.tasksMutex.Unlock()
 	if h.ctx.Err() == nil {
 		h.tasks.Go(task)
+	}
+}
+
+func (h *Host) hasStarted() bool {
+	select {
+	case <-h.started:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -231,6 +246,7 @@ func (h *Host) runTicker() {
 				r.sendHeartbeats()
 			}
 		}
+		h.Flush()
 	})
 }
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -167,7 +168,7 @@ func (r *Replica) start() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.applied, r.configuration, r.readableIndex = applied, applied.Configuration, applied.Index
-	r.tasks.Go(r.runApplier)
+	context.AfterFunc(r.ctx, r.stop)
 	if r.record.VerifiedEpoch == r.host.mark.epoch {
 		r.startRaft()
 	} else {

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raftlog"
@@ -26,11 +24,6 @@ const (
 	messageOverhead = 96
 	entryOverhead   = 24
 	claimOverhead   = 16
-
-	// deferralTimeout is how long a message that no write waits for may wait for another to travel with.
-	deferralTimeout = 4 * time.Millisecond
-
-	streamErrorLogInterval = 10 * time.Second
 )
 
 // peer is what this store keeps about another.
@@ -60,7 +53,7 @@ func (h *Host) getPeer(storeID uint64) *peer {
 	return h.peers[storeID]
 }
 
-// sendMessage never blocks. Appends keep their order, and so do all other messages.
+// sendMessage stages a message for the next Flush. Appends keep their order, and so do all other messages.
 func (h *Host) sendMessage(log *raftlog.Group, message *raftpb.Message, isDeferrable bool) {
 	p, item := h.getPeer(message.GetTo()), outgoing{log: log, message: message, isDeferrable: isDeferrable}
 	if message.GetType() == raftpb.MsgApp {
@@ -98,89 +91,6 @@ func (o outgoing) estimateSize() int {
 	return size
 }
 
-// link is the stream of one lane to one peer. What is queued during one send forms the next batch.
-type link struct {
-	host          *Host
-	storeID       uint64
-	lane          transport.Lane
-	maxQueueBytes int
-	signal        chan struct{}
-
-	mutex      sync.Mutex
-	queue      []outgoing
-	queueBytes int
-	// deferralTimer is left running when the queue is sent, which is cheaper than moving it.
-	deferralTimer     *time.Timer
-	isDeferralPending bool
-}
-
-func (h *Host) startLink(storeID uint64, lane transport.Lane, maxQueueBytes int) *link {
-	l := &link{host: h, storeID: storeID, lane: lane, maxQueueBytes: maxQueueBytes, signal: make(chan struct{}, 1)}
-	l.deferralTimer = time.AfterFunc(deferralTimeout, l.endDeferral)
-	h.startTask(l.run)
-	return l
-}
-
-func (l *link) enqueue(item outgoing) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.queueBytes >= l.maxQueueBytes {
-		l.host.metrics.droppedMessages.Inc()
-		return
-	}
-	l.queue = append(l.queue, item)
-	l.queueBytes += item.estimateSize()
-	if !item.isDeferrable {
-		sendSignal(l.signal)
-	} else if !l.isDeferralPending {
-		l.isDeferralPending = true
-		l.deferralTimer.Reset(deferralTimeout)
-	}
-}
-
-func (l *link) endDeferral() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isDeferralPending = false; len(l.queue) > 0 {
-		sendSignal(l.signal)
-	}
-}
-
-// swapQueue returns the queued items, and reuses the array of previous.
-func (l *link) swapQueue(previous []outgoing) []outgoing {
-	clear(previous)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	items := l.queue
-	l.queue, l.queueBytes = previous[:0], 0
-	return items
-}
-
-func (l *link) waitForItems() bool {
-	select {
-	case <-l.signal:
-		return true
-	case <-l.host.ctx.Done():
-		return false
-	}
-}
-
-// run opens a stream whenever there is something to send, at most once per tick.
-func (l *link) run() {
-	h := l.host
-	errorLog := rate.Sometimes{Interval: streamErrorLogInterval}
-	for h.waitUntilStarted(h.ctx) && l.waitForItems() {
-		err := l.runStream()
-		h.metrics.droppedMessages.Add(float64(len(l.swapQueue(nil))))
-		if !sleepContext(h.ctx, h.tickInterval) {
-			return
-		}
-		errorLog.Do(func() {
-			h.logger.Warn("raft stream failed", "peer", formatStoreID(l.storeID), "lane", l.lane, "error", err)
-		})
-	}
-}
-
 // sleepContext reports whether the whole duration passed before ctx ended.
 func sleepContext(ctx context.Context, duration time.Duration) bool {
 	select {
@@ -188,35 +98,6 @@ func sleepContext(ctx context.Context, duration time.Duration) bool {
 		return true
 	case <-ctx.Done():
 		return false
-	}
-}
-
-func (l *link) runStream() error {
-	ctx, cancel := context.WithCancel(l.host.ctx)
-	defer cancel()
-	client, err := l.host.dialPeer(l.storeID, l.lane)
-	if err != nil {
-		return err
-	}
-	stream, err := client.SendMessages(ctx)
-	if err != nil {
-		return err
-	}
-	header := l.host.newHeader(l.storeID)
-	latestAppends := map[uint32]*nodepb.RaftMessage{}
-	for items := l.swapQueue(nil); ; items = l.swapQueue(items) {
-		for remaining := items; len(remaining) > 0; header = nil {
-			batch := &nodepb.RaftBatch{Header: header}
-			remaining = fillBatch(batch, remaining, latestAppends)
-			if err := stream.Send(batch); err != nil {
-				return explainSendError(err, stream.CloseAndRecv)
-			}
-			l.host.metrics.sentBatches.Inc()
-		}
-		clear(items) // Releases the entries while the link is idle.
-		if !l.waitForItems() {
-			return nil
-		}
 	}
 }
 

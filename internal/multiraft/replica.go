@@ -42,10 +42,9 @@ type Replica struct {
 	logger  *slog.Logger
 
 	// ctx ends when the replica stops. tasks grows only under mutex, and not after that.
-	ctx           context.Context
-	cancel        context.CancelFunc
-	tasks         sync.WaitGroup
-	applierSignal chan struct{}
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
 	// view is nil while node is. It is stored before any message of a higher term is sent.
 	view atomic.Pointer[termView]
 
@@ -65,11 +64,14 @@ type Replica struct {
 	configuration Configuration
 	// unsyncedWriteCount counts the log writes whose responses have not been delivered.
 	unsyncedWriteCount int
-	// lastAcknowledged is the index and term of the last append response.
-	lastAcknowledged raftlog.Position
+	// lastAcknowledged is the index and term of the last append response, sent in acknowledgementTick.
+	lastAcknowledged    raftlog.Position
+	acknowledgementTick int64
 
 	applied    AppliedState
 	applyQueue []applyTask
+	// isApplying is set while the replica is queued for or run by an apply worker, and counts in tasks.
+	isApplying bool
 	// readableIndex is the last entry that was queued for Apply, and so is committed and durable.
 	readableIndex uint64
 	// changeIndex is the index of this leader's latest configuration change, or of its first entry.
@@ -86,7 +88,6 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 	r := &Replica{
 		host: h, group: log.ID(), log: log, record: record,
 		logger:              h.logger.With("group", log.ID()),
-		applierSignal:       make(chan struct{}, 1),
 		configurationSignal: make(chan struct{}),
 		election:            electionState{responseTicks: map[uint64]int64{}},
 	}
@@ -162,6 +163,13 @@ func (r *Replica) Group() uint32 { return r.group }
 // After an error nothing entered the log. Otherwise the entry is either applied at that index with
 // that term, or lost together with all later proposals of the term.
 func (r *Replica) Propose(term uint64, data []byte) (uint64, error) {
+	defer r.host.Flush()
+	return r.QueueProposal(term, data)
+}
+
+// QueueProposal is Propose for a caller that calls Host.Flush after several proposals, of any groups, so
+// that they share one message per peer and one log write.
+func (r *Replica) QueueProposal(term uint64, data []byte) (uint64, error) {
 	if len(data) > MaxProposalSize {
 		return 0, fmt.Errorf("propose: group=%d size=%d, expected at most %d", r.group, len(data), MaxProposalSize)
 	}
@@ -176,16 +184,16 @@ func (r *Replica) Propose(term uint64, data []byte) (uint64, error) {
 	if r.host.log.QueuedBytes() > maxQueuedLogBytes || r.node.Propose(data) != nil {
 		return 0, ErrOverloaded
 	}
-	r.flush()
+	r.stageOutput()
 	return r.lastIndex, nil
 }
 
-// checkLeader requires r.mutex. It first flushes, so that the mirrored fields are current.
+// checkLeader requires r.mutex. It first brings the mirrored fields up to date; whoever stepped Raft flushes.
 func (r *Replica) checkLeader() error {
 	if r.ctx.Err() != nil {
 		return ErrStopped
 	}
-	if r.flush(); !r.leadership.IsLeader {
+	if r.stageOutput(); !r.leadership.IsLeader {
 		return ErrNotLeader
 	}
 	return nil

@@ -20,12 +20,8 @@ type service struct {
 }
 
 func (h *Host) checkRunning() error {
-	select {
-	case <-h.started:
-		if h.ctx.Err() == nil {
-			return nil
-		}
-	default:
+	if h.hasStarted() && h.ctx.Err() == nil {
+		return nil
 	}
 	return status.Errorf(codes.Unavailable, "store_id=%016x is not running", h.options.StoreID)
 }
@@ -48,7 +44,7 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	return h.checkRunning()
 }
 
-func (s *service) SendMessages(stream grpc.ClientStreamingServer[nodepb.RaftBatch, nodepb.RaftStreamEnd]) error {
+func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch, nodepb.RaftStreamEnd]) error {
 	batch, err := stream.Recv()
 	if err != nil {
 		return err
@@ -67,7 +63,7 @@ func (s *service) SendMessages(stream grpc.ClientStreamingServer[nodepb.RaftBatc
 		}
 	}
 	if errors.Is(err, io.EOF) {
-		return stream.SendAndClose(&nodepb.RaftStreamEnd{})
+		return nil
 	}
 	return err
 }
@@ -81,6 +77,7 @@ type batchReceiver struct {
 }
 
 func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
+	defer b.flushReplicas()
 	for _, request := range batch.ConfirmationRequests {
 		response, err := b.host.answerConfirmation(request)
 		if err != nil {
@@ -94,7 +91,6 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 	if health := batch.Health; health != nil {
 		b.peer.health.Store(decodeHealth(health))
 	}
-	defer b.flushReplicas()
 	for _, encoded := range batch.Messages {
 		message, err := decodeMessage(b.header, encoded)
 		if err != nil {
@@ -115,9 +111,12 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 
 func (b *batchReceiver) flushReplicas() {
 	for r := range b.stepped {
-		r.flushLocking()
+		r.mutex.Lock()
+		r.stageOutput()
+		r.mutex.Unlock()
 	}
 	clear(b.stepped)
+	b.host.Flush()
 }
 
 func (s *service) SendSnapshot(stream grpc.ClientStreamingServer[nodepb.RaftSnapshotChunk, nodepb.RaftStreamEnd]) error {

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"errors"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +45,10 @@ func TestServiceRefusesInvalidBatches(t *testing.T) {
 		stream, err := client.SendMessages(t.Context())
 		require.NoError(t, err)
 		require.NoError(t, stream.Send(batch))
-		_, err = stream.CloseAndRecv()
+		require.NoError(t, stream.CloseSend())
+		if _, err = stream.Recv(); errors.Is(err, io.EOF) {
+			err = nil
+		}
 		require.Equal(t, test.expected, status.Code(err), "%s: %v", name, err)
 	}
 	c.waitForConvergence(testGroup, 1, 2, 3)

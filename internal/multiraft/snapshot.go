@@ -101,6 +101,7 @@ func (r *Replica) openSnapshot(term uint64) (source SnapshotSource, applied Appl
 		return nil
 	}})
 	r.mutex.Unlock()
+	r.host.Flush()
 	if !<-finished {
 		return nil, applied, ErrStopped
 	}
@@ -266,6 +267,7 @@ func (r *Replica) offerSnapshot(first *nodepb.RaftSnapshotChunk, applied Applied
 		return finished
 	}
 	r.queueTask(applyTask{finished: finished, run: func() error { return r.installSnapshot(applied, sink) }})
+	r.host.requestFlush()
 	return finished
 }
 

@@ -2,9 +2,9 @@ package multiraft
 
 // StateMachine is the replicated state of one group on one store.
 //
-// Apply, ObserveLeadership, OpenSnapshot and SnapshotSink.Commit are called on one goroutine per
-// group, without any lock of the host. They may block and may call the Replica; a slow call delays
-// only that group's later calls. An error from Apply or Commit stops the host.
+// Apply, ObserveLeadership, OpenSnapshot and SnapshotSink.Commit are called one at a time per group,
+// without any lock of the host. They may block and may call the Replica; a slow call delays other
+// groups' calls by at most a tick. An error from Apply or Commit stops the host.
 type StateMachine interface {
 	// AppliedState returns the value that was stored with the current data by Apply or by a
 	// snapshot, or the zero value for an empty state. It is called once, before any other method.

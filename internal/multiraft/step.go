@@ -62,8 +62,14 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 // stepMessage ignores Raft's only error for such messages: a response from a store that is no member.
 func (r *Replica) stepMessage(message *raftpb.Message) { _ = r.node.Step(message) }
 
-// flush queues everything that Raft has produced. It never blocks.
+// flush stages everything that Raft has produced, and has another goroutine start it. It never blocks.
 func (r *Replica) flush() {
+	r.stageOutput()
+	r.host.requestFlush()
+}
+
+// stageOutput is flush for a caller that calls Host.Flush once it has released r.mutex.
+func (r *Replica) stageOutput() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		r.mirrorState(&ready)
@@ -130,23 +136,22 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgHeartbeat:
 		annotateHeartbeat(message, r.log.Term)
 		r.host.sendMessage(r.log, message, false)
+	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
+		r.sendAcknowledgement(message)
 	default:
-		r.host.sendMessage(r.log, message, r.isDeferrable(message))
+		// No write waits for an append that only carries a new commit index.
+		r.host.sendMessage(r.log, message, message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0)
 	}
 }
 
-// isDeferrable reports whether a message only carries a new commit index to a follower, or repeats an
-// acknowledgement. These are half of all messages, and no write waits for them.
-func (r *Replica) isDeferrable(message *raftpb.Message) bool {
-	switch message.GetType() {
-	case raftpb.MsgApp:
-		return len(message.GetEntries()) == 0
-	case raftpb.MsgAppResp:
-		previous := r.lastAcknowledged
-		r.lastAcknowledged = raftlog.Position{Index: message.GetIndex(), Term: message.GetTerm()}
-		return !message.GetReject() && r.lastAcknowledged == previous
-	default:
-		return false
+// sendAcknowledgement omits most repetitions, which answer the appends that only carry a commit index.
+// One per tick remains, in case the original was lost.
+func (r *Replica) sendAcknowledgement(message *raftpb.Message) {
+	position := raftlog.Position{Index: message.GetIndex(), Term: message.GetTerm()}
+	isRepeated := position == r.lastAcknowledged
+	if !isRepeated || r.acknowledgementTick != r.election.tickCount {
+		r.lastAcknowledged, r.acknowledgementTick = position, r.election.tickCount
+		r.host.sendMessage(r.log, message, isRepeated)
 	}
 }
 
@@ -175,14 +180,15 @@ func (r *Replica) submitAppend(pending storageAppend) {
 		return
 	}
 	r.unsyncedWriteCount++
-	err := r.log.Enqueue(pending.write, func(err error) { r.finishAppend(pending.responses, err) })
+	err := r.log.Stage(pending.write, func(err error) { r.finishAppend(pending.responses, err) })
 	if err != nil {
 		r.host.fail(err)
 	}
+	r.host.output.isStaged.Store(true)
 }
 
-// finishAppend runs on the log's writer. After a failure the count of unsynced writes stays above
-// zero, so no later response is delivered either.
+// finishAppend runs on the log's writer, which then calls Host.Flush. After a failure the count of
+// unsynced writes stays above zero, so no later response is delivered either.
 func (r *Replica) finishAppend(responses []*raftpb.Message, err error) {
 	if err != nil {
 		r.host.fail(err)
@@ -193,7 +199,7 @@ func (r *Replica) finishAppend(responses []*raftpb.Message, err error) {
 	r.unsyncedWriteCount--
 	if r.node != nil {
 		r.deliverResponses(responses)
-		r.flush()
+		r.stageOutput()
 	}
 }
 

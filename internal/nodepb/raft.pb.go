@@ -1248,9 +1248,9 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x1dREPLICA_LIFECYCLE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_LIFECYCLE_ACTIVE\x10\x01\x12\x1e\n" +
 	"\x1aREPLICA_LIFECYCLE_REMOVING\x10\x02\x12\x1d\n" +
-	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\x97\x02\n" +
-	"\vRaftService\x12L\n" +
-	"\fSendMessages\x12\x1a.tessaly.node.v1.RaftBatch\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x01\x12T\n" +
+	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\x99\x02\n" +
+	"\vRaftService\x12N\n" +
+	"\fSendMessages\x12\x1a.tessaly.node.v1.RaftBatch\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x010\x01\x12T\n" +
 	"\fSendSnapshot\x12\".tessaly.node.v1.RaftSnapshotChunk\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x01\x12d\n" +
 	"\x0fInspectReplicas\x12'.tessaly.node.v1.InspectReplicasRequest\x1a(.tessaly.node.v1.InspectReplicasResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 

@@ -30,8 +30,9 @@ const (
 //
 // RaftService connects the Raft hosts of two stores. It accepts node certificates only.
 type RaftServiceClient interface {
-	// SendMessages carries one direction of one lane between two stores, for all their groups.
-	SendMessages(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, RaftStreamEnd], error)
+	// SendMessages carries one direction of one lane between two stores, for all their groups. It
+	// is bidirectional only so that it can be a direct stream: the receiver sends no message.
+	SendMessages(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftBatch, RaftStreamEnd], error)
 	// SendSnapshot transfers one group's state. It returns once the receiver has installed or
 	// discarded the snapshot.
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftStreamEnd], error)
@@ -47,7 +48,7 @@ func NewRaftServiceClient(cc grpc.ClientConnInterface) RaftServiceClient {
 	return &raftServiceClient{cc}
 }
 
-func (c *raftServiceClient) SendMessages(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, RaftStreamEnd], error) {
+func (c *raftServiceClient) SendMessages(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftBatch, RaftStreamEnd], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &RaftService_ServiceDesc.Streams[0], RaftService_SendMessages_FullMethodName, cOpts...)
 	if err != nil {
@@ -58,7 +59,7 @@ func (c *raftServiceClient) SendMessages(ctx context.Context, opts ...grpc.CallO
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type RaftService_SendMessagesClient = grpc.ClientStreamingClient[RaftBatch, RaftStreamEnd]
+type RaftService_SendMessagesClient = grpc.BidiStreamingClient[RaftBatch, RaftStreamEnd]
 
 func (c *raftServiceClient) SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftStreamEnd], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -89,8 +90,9 @@ func (c *raftServiceClient) InspectReplicas(ctx context.Context, in *InspectRepl
 //
 // RaftService connects the Raft hosts of two stores. It accepts node certificates only.
 type RaftServiceServer interface {
-	// SendMessages carries one direction of one lane between two stores, for all their groups.
-	SendMessages(grpc.ClientStreamingServer[RaftBatch, RaftStreamEnd]) error
+	// SendMessages carries one direction of one lane between two stores, for all their groups. It
+	// is bidirectional only so that it can be a direct stream: the receiver sends no message.
+	SendMessages(grpc.BidiStreamingServer[RaftBatch, RaftStreamEnd]) error
 	// SendSnapshot transfers one group's state. It returns once the receiver has installed or
 	// discarded the snapshot.
 	SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftStreamEnd]) error
@@ -106,7 +108,7 @@ type RaftServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRaftServiceServer struct{}
 
-func (UnimplementedRaftServiceServer) SendMessages(grpc.ClientStreamingServer[RaftBatch, RaftStreamEnd]) error {
+func (UnimplementedRaftServiceServer) SendMessages(grpc.BidiStreamingServer[RaftBatch, RaftStreamEnd]) error {
 	return status.Error(codes.Unimplemented, "method SendMessages not implemented")
 }
 func (UnimplementedRaftServiceServer) SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftStreamEnd]) error {
@@ -141,7 +143,7 @@ func _RaftService_SendMessages_Handler(srv interface{}, stream grpc.ServerStream
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type RaftService_SendMessagesServer = grpc.ClientStreamingServer[RaftBatch, RaftStreamEnd]
+type RaftService_SendMessagesServer = grpc.BidiStreamingServer[RaftBatch, RaftStreamEnd]
 
 func _RaftService_SendSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(RaftServiceServer).SendSnapshot(&grpc.GenericServerStream[RaftSnapshotChunk, RaftStreamEnd]{ServerStream: stream})
@@ -184,6 +186,7 @@ var RaftService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "SendMessages",
 			Handler:       _RaftService_SendMessages_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{
