@@ -3,13 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/requestid"
 )
 
 // WriteResult describes a committed write.
@@ -49,7 +49,10 @@ func selectRequestID(options []WriteOption) string {
 	for _, option := range options {
 		option(&settings)
 	}
-	return cmp.Or(settings.requestID, rand.Text())
+	if settings.requestID == "" {
+		return requestid.Generate()
+	}
+	return settings.requestID
 }
 
 // Write runs one operation. It retries across gateways until the end of ctx or of

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"sync"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/requestid"
 )
 
 // writeOne runs one operation and turns its rejection into an error.
@@ -39,7 +39,7 @@ func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, reques
 
 	// The gateway repeats a write after a change of leader, so every write needs a request ID.
 	if requestID == "" {
-		requestID = rand.Text()
+		requestID = requestid.Generate()
 	}
 	fingerprint := registry.ComputeFingerprint(operations)
 	prepared, err := prepareOperations(operations, g.readExpiryTime())

@@ -43,7 +43,8 @@ const (
 	// KindDeletedAccount is keyed by the 8-byte deletion time and owner, and is empty. It schedules the
 	// sweep of the account's remaining rows.
 	KindDeletedAccount Kind = 0x21
-	// KindRequest is keyed by time bucket and a digest of principal and request ID, and holds a RequestRow.
+	// KindRequest is keyed by time bucket, the first bytes of the request ID and a digest of principal and
+	// request ID, and holds a RequestRow.
 	KindRequest Kind = 0x22
 	// KindQuota is keyed by time bucket and a digest of the principal, and holds a QuotaRow.
 	KindQuota Kind = 0x23

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,18 +26,21 @@ type Prepared struct {
 	TokenID string
 }
 
+var fingerprintBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // ComputeFingerprint returns the hash for nodepb.WriteRequest.fingerprint. It must be called before
 // PrepareOperation, which generates different token IDs on each attempt.
 func ComputeFingerprint(operations []*tessalyv1.Operation) uint64 {
 	digest := xxhash.New()
-	var buffer []byte
+	buffer, _ := fingerprintBuffers.Get().(*[]byte)
+	defer fingerprintBuffers.Put(buffer)
 	for _, operation := range operations {
 		size := operation.SizeVT()
-		buffer = slices.Grow(buffer[:0], size)[:size]
-		if _, err := operation.MarshalToSizedBufferVT(buffer); err != nil {
+		*buffer = slices.Grow((*buffer)[:0], size)[:size]
+		if _, err := operation.MarshalToSizedBufferVT(*buffer); err != nil {
 			panic(fmt.Sprintf("encode operation: size=%d: %v", size, err))
 		}
-		_, _ = digest.Write(buffer) // A hash never returns an error.
+		_, _ = digest.Write(*buffer) // A hash never returns an error.
 	}
 	return digest.Sum64()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/requestid"
 )
 
 // Request and quota rows are keyed by time bucket first, so that one range delete expires a bucket.
@@ -37,10 +38,14 @@ func computeKeyDigest(principalName, requestID string) [keyDigestSize]byte {
 // Rejections are stored too: otherwise a delayed first attempt could commit after the caller was told
 // that its retry was rejected.
 func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
+	// The ID's own prefix precedes the digest, so that the rows of time-ordered IDs are neighbors.
+	var suffix [requestid.OrderedPrefixLength + keyDigestSize]byte
 	digest := computeKeyDigest(request.GetPrincipal().GetName(), request.GetRequestId())
+	copy(suffix[:], request.GetRequestId())
+	copy(suffix[requestid.OrderedPrefixLength:], digest[:])
 	var key []byte
 	for bucket := computeOldestRequestBucket(e.CommitTime); bucket <= computeBucket(e.CommitTime, requestBucketWidth); bucket++ {
-		key = logentry.BucketKey(logentry.KindRequest, bucket, digest[:])
+		key = logentry.BucketKey(logentry.KindRequest, bucket, suffix[:])
 		if value, found := e.getValue(key); found {
 			var row logentry.RequestRow
 			e.decodeRow(key, value, &row)

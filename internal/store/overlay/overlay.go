@@ -12,6 +12,8 @@ type Overlay struct {
 	byteCount int
 	// rows holds the newest in-flight put or delete of each key.
 	rows map[string]*logentry.Mutation
+	// cache saves reads of the base. It agrees with every base for the keys that are not in rows.
+	cache *rowCache
 }
 
 type sizedEntry struct {
@@ -44,6 +46,7 @@ func (o *Overlay) RemoveApplied(sequence uint64) {
 			if o.rows[string(mutation.GetKey())] == mutation {
 				delete(o.rows, string(mutation.GetKey()))
 			}
+			o.updateCache(mutation)
 		}
 		o.byteCount -= o.entries[0].byteCount
 		o.entries[0] = sizedEntry{}
@@ -51,10 +54,16 @@ func (o *Overlay) RemoveApplied(sequence uint64) {
 	}
 }
 
+func (o *Overlay) updateCache(applied *logentry.Mutation) {
+	if key := applied.GetKey(); o.cache != nil && isCacheable(key) {
+		o.cache.findSlot(key).setRow(key, applied.GetValue(), applied.GetType() == logentry.MutationType_MUTATION_TYPE_PUT)
+	}
+}
+
 // DiscardAfter drops the entries above sequence, which never entered the log.
 func (o *Overlay) DiscardAfter(sequence uint64) {
 	entries := o.entries
-	*o = Overlay{}
+	*o = Overlay{cache: o.cache}
 	for _, held := range entries {
 		if held.entry.GetSequence() <= sequence {
 			o.Add(held.entry, held.byteCount)
@@ -64,8 +73,13 @@ func (o *Overlay) DiscardAfter(sequence uint64) {
 
 // NewReader returns a reader whose Get sees the overlay's puts and deletes, including later ones, on top
 // of base, which may already contain any prefix of the entries. As registry.Reader permits, Scan and
-// range deletions reflect base only.
-func (o *Overlay) NewReader(base registry.Reader) registry.Reader { return reader{base, o} }
+// range deletions reflect base only. Only the overlay's entries may change the rows from one base to the next.
+func (o *Overlay) NewReader(base registry.Reader) registry.Reader {
+	if o.cache == nil {
+		o.cache = new(rowCache)
+	}
+	return reader{base, o}
+}
 
 type reader struct {
 	registry.Reader
@@ -76,5 +90,15 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 	if row, isInFlight := r.overlay.rows[string(key)]; isInFlight {
 		return row.GetValue(), row.GetType() == logentry.MutationType_MUTATION_TYPE_PUT, nil
 	}
-	return r.Reader.Get(key)
+	if !isCacheable(key) {
+		return r.Reader.Get(key)
+	}
+	slot := r.overlay.cache.findSlot(key)
+	if slot.hasKey(key) {
+		return slot.copyValue(), slot.isFound, nil
+	}
+	if value, found, err = r.Reader.Get(key); err == nil {
+		slot.setRow(key, value, found)
+	}
+	return value, found, err
 }

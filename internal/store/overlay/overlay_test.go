@@ -39,12 +39,17 @@ func replayEntries(entries []*logentry.Entry) mapReader {
 
 // The base may be ahead of what the overlay has dropped, as it is while the applier runs concurrently.
 func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
-	keys := rapid.SliceOfN(rapid.ByteRange('a', 'd'), 1, 1)
+	// The first three keys are cached, unless their value is the long one.
+	keys := rapid.SampledFrom([][]byte{
+		logentry.SingletonKey(logentry.KindWatermark), logentry.NameKey(logentry.KindAccount, "a"),
+		logentry.NameKey(logentry.KindAccountRevocation, "a"), logentry.NameKey(logentry.KindToken, "a"),
+	})
+	values := rapid.SampledFrom([][]byte{nil, []byte("x"), []byte("yz"), make([]byte, 300)})
 	mutations := rapid.Custom(func(t *rapid.T) *logentry.Mutation {
 		return &logentry.Mutation{
 			Type:  logentry.MutationType(rapid.Int32Range(0, 1).Draw(t, "type")),
 			Key:   keys.Draw(t, "key"),
-			Value: keys.Draw(t, "value"),
+			Value: values.Draw(t, "value"),
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {

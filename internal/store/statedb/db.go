@@ -56,8 +56,10 @@ type DB struct {
 }
 
 // Open opens or creates the database, and deletes the files of unfinished imports.
-func Open(options Options) (*DB, error) {
-	db := &DB{pebbleOptions: buildPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+func Open(options Options) (*DB, error) { return openPebble(options, buildPebbleOptions(options)) }
+
+func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
+	db := &DB{pebbleOptions: pebbleOptions, stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
 	db.watchFailures()
 	var err error
 	if db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions); err != nil {
