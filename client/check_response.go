@@ -5,11 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/transport/codec"
 )
 
 // The field numbers of CheckStreamResponse.
@@ -37,18 +35,6 @@ type streamAnswer struct {
 	result CheckResult
 	// isDefinite is false for unavailable and for any result that this version does not know.
 	isDefinite bool
-}
-
-// clientCodec is the standard codec with an added case for streamResponse.
-type clientCodec struct {
-	codec.Codec
-}
-
-func (c clientCodec) Unmarshal(data mem.BufferSlice, value any) error {
-	if response, ok := value.(*streamResponse); ok {
-		return response.decode(data.Materialize())
-	}
-	return c.Codec.Unmarshal(data, value)
 }
 
 // decode replaces the content of r. The decoded strings refer to data, which must never change.

@@ -1,16 +1,12 @@
 package client
 
 import (
-	"context"
-	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/transport/grpcstream"
 )
 
 const (
@@ -36,18 +32,21 @@ type checkBatch struct {
 
 // checkStream sends checks to one gateway. Callers append to the open batch. It is sent at once if the
 // previous batch has been answered, and otherwise batchSpacing after that one, so batches grow with the
-// load. The gRPC stream opens when there is a check to send, and again after it ends.
+// load. The goroutine that makes a batch due also sends it.
 type checkStream struct {
-	client     *Client
-	gateway    *gateway
-	connection *grpc.ClientConn
-	// sendSignal has a value whenever a batch has become due since the sender last looked.
-	sendSignal chan struct{}
+	client  *Client
+	gateway *gateway
+	// openSignal has a value if a batch has become due while there was no call.
+	openSignal chan struct{}
 	// lastError is the most recent failure, for the message of a check that times out.
 	lastError atomic.Pointer[Error]
 
-	// mutex guards the remaining fields. It is never held during a call of a handler or of gRPC.
+	// mutex guards the remaining fields. It is never held during a call of a handler or a write.
 	mutex sync.Mutex
+	// call is nil while there is none. The goroutine that sets isSending has the use of request.
+	call      *grpcstream.Stream
+	isSending bool
+	request   tessalyv1.CheckStreamRequest
 	// batches holds every batch with a remaining check. IDs from nextSendID on have not been sent.
 	batches         map[uint64]*checkBatch
 	openBatch       *checkBatch
@@ -65,12 +64,11 @@ type checkStream struct {
 	isHoldTimerRunning bool
 }
 
-func newCheckStream(g *gateway, connection *grpc.ClientConn) *checkStream {
+func newCheckStream(g *gateway) *checkStream {
 	s := &checkStream{
 		client:     g.client,
 		gateway:    g,
-		connection: connection,
-		sendSignal: make(chan struct{}, 1),
+		openSignal: make(chan struct{}, 1),
 		batches:    make(map[uint64]*checkBatch),
 	}
 	s.holdTimer = time.AfterFunc(holdTimeout, s.endHold)
@@ -101,20 +99,19 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 		s.isHoldTimerRunning = true
 		s.holdTimer.Reset(holdTimeout)
 	}
-	s.mutex.Unlock()
+	s.sendAndUnlock()
 }
 
-// markBatchesDue lets the sender take every batch that exists. It requires s.mutex.
+// markBatchesDue lets sendAndUnlock take every batch that exists. It requires s.mutex.
 func (s *checkStream) markBatchesDue(now time.Duration) {
 	if s.dueEndID < s.nextBatchID {
 		s.dueEndID, s.lastDueTime, s.isAwaitingAnswer = s.nextBatchID, now, true
-		sendSignal(s.sendSignal)
 	}
 }
 
 func (s *checkStream) endHold() {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.sendAndUnlock()
 	s.isHoldTimerRunning = false
 	s.markBatchesDue(s.client.readElapsed())
 }
@@ -154,126 +151,6 @@ func (s *checkStream) removeCheck(batch *checkBatch, index int) pendingCheck {
 		}
 	}
 	return check
-}
-
-// run serves gRPC streams, one after another, until the gateway's lifetime ends.
-func (s *checkStream) run() {
-	lifetime := s.gateway.lifetime
-	for waitForSignal(lifetime, s.sendSignal) {
-		err := s.serveStream(lifetime)
-		if lifetime.Err() != nil {
-			break
-		}
-		if errors.Is(err, io.EOF) {
-			err = newError(ReasonUnavailable, "the gateway ended the stream")
-		}
-		failure := convertError(err)
-		s.lastError.Store(failure)
-		if failure.isRetryable() {
-			s.gateway.markUnhealthy(disconnected)
-		}
-		s.evictChecks(failure)
-	}
-	s.mutex.Lock()
-	s.isClosed = true
-	s.mutex.Unlock()
-	s.evictChecks(newClosedError())
-}
-
-// serveStream opens one gRPC stream and sends on it. It returns the stream's final error once the
-// receiver has stopped.
-func (s *checkStream) serveStream(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := tessalyv1.NewCheckServiceClient(s.connection).CheckStream(ctx)
-	if err != nil {
-		return err
-	}
-	receiveErrors := make(chan error, 1)
-	go func() { receiveErrors <- s.receiveAnswers(stream) }()
-
-	// gRPC encodes a message before SendMsg returns, so one request serves for all batches.
-	request := &tessalyv1.CheckStreamRequest{}
-	for {
-		for s.takeBatch(request) {
-			request.SendTimeUnixNanos = s.client.readSendTime()
-			if stream.SendMsg(request) != nil {
-				return <-receiveErrors // Only the receiver learns the stream's status.
-			}
-		}
-		select {
-		case <-s.sendSignal:
-		case err := <-receiveErrors:
-			return err
-		}
-	}
-}
-
-// takeBatch fills request from the oldest unsent batch, which no check can join afterwards.
-func (s *checkStream) takeBatch(request *tessalyv1.CheckStreamRequest) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for s.nextSendID < s.dueEndID {
-		batch := s.batches[s.nextSendID]
-		s.nextSendID++
-		if batch == nil {
-			continue
-		}
-		if batch == s.openBatch {
-			s.closeOpenBatch()
-		}
-		request.FirstCheckId, request.Tokens = batch.id*maxBatchSize, request.Tokens[:0]
-		for index := range batch.checks {
-			// A removed check leaves an empty token, which keeps the IDs consecutive.
-			request.Tokens = append(request.Tokens, batch.checks[index].token)
-		}
-		return true
-	}
-	return false
-}
-
-// readSendTime returns the send time of a request. It must be read after the request's last token
-// has joined: a gateway takes it as proof that every check began before its lease ended.
-func (c *Client) readSendTime() int64 {
-	if c.options.OmitSendTime {
-		return 0
-	}
-	return time.Now().UnixNano()
-}
-
-func (s *checkStream) receiveAnswers(stream grpc.ClientStream) error {
-	var response streamResponse
-	var checks []pendingCheck
-	for {
-		if err := stream.RecvMsg(&response); err != nil {
-			return err
-		}
-		now := s.client.readElapsed()
-		checks = s.takeAnsweredChecks(response.checkIDs, now, checks[:0])
-		var completedCount int64
-		var latestDeadline time.Duration
-		for index := range checks {
-			check := &checks[index]
-			switch {
-			case check.handler == nil:
-			case !response.answers[index].isDefinite:
-				s.handleUnavailable(check, now)
-				check.handler = nil
-			case check.claim():
-				completedCount, latestDeadline = completedCount+1, max(latestDeadline, check.deadline)
-			default:
-				check.handler = nil
-			}
-		}
-		s.client.backlog.observeAnswers(completedCount, now-(latestDeadline-s.client.options.CheckTimeout))
-		// Capacity is released first, because a handler may start the next check.
-		s.client.outstandingCheckCount.Add(-completedCount)
-		for index := range checks {
-			if handler := checks[index].handler; handler != nil {
-				handler.HandleCheck(response.answers[index].result, nil)
-			}
-		}
-	}
 }
 
 // takeAnsweredChecks appends one element per ID to checks: the check, or the zero value if it is no

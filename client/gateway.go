@@ -15,6 +15,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/transport/codec"
 )
 
 const (
@@ -64,7 +65,9 @@ type gateway struct {
 	revocationConnection *grpc.ClientConn
 	// writeStreams has one element for each of those two connections.
 	writeStreams map[*grpc.ClientConn]*writeStream
-	streams      []*checkStream
+	// probeConnection carries nothing else, so a probe cannot queue behind a document.
+	probeConnection *grpc.ClientConn
+	streams         []*checkStream
 
 	health      atomic.Int32
 	probeSignal chan struct{}
@@ -77,7 +80,7 @@ type gateway struct {
 
 // startGateway creates a gateway and starts its goroutines. The caller holds routingMutex.
 func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
-	connections := make([]*grpc.ClientConn, 0, 2+c.options.StreamsPerGateway)
+	connections := make([]*grpc.ClientConn, 0, 3)
 	closeConnections := func() {
 		for _, connection := range connections {
 			_ = connection.Close() // It fails only if it is already closed.
@@ -98,6 +101,7 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 		bit:                  1 << (index % 64),
 		requestConnection:    connections[0],
 		revocationConnection: connections[1],
+		probeConnection:      connections[2],
 		writeStreams:         make(map[*grpc.ClientConn]*writeStream),
 		probeSignal:          make(chan struct{}, 1),
 	}
@@ -105,8 +109,8 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 	for _, connection := range connections[:2] {
 		g.writeStreams[connection] = newWriteStream(connection)
 	}
-	for _, connection := range connections[2:] {
-		g.streams = append(g.streams, newCheckStream(g, connection))
+	for range c.options.StreamsPerGateway {
+		g.streams = append(g.streams, newCheckStream(g))
 	}
 	for _, stream := range g.streams {
 		c.goroutines.Go(stream.run)
@@ -126,7 +130,7 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 func (c *Client) buildDialOptions() []grpc.DialOption {
 	dialOptions := []grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(c.options.TLS)),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(clientCodec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
@@ -180,7 +184,7 @@ func (g *gateway) sendProbe() bool {
 	defer cancel()
 	secret, _ := token.Generate(token.Slot(rand.Uint32()), token.ExpiryAt(time.Now().Add(DefaultTTL)))
 	request := &tessalyv1.CheckRequest{Token: secret, SendTimeUnixNanos: g.client.readSendTime()}
-	_, err := tessalyv1.NewCheckServiceClient(g.streams[0].connection).Check(ctx, request)
+	_, err := tessalyv1.NewCheckServiceClient(g.probeConnection).Check(ctx, request)
 	return err == nil || !convertError(err).isRetryable()
 }
 

@@ -37,12 +37,11 @@ func (g *gateway) waitForSilence(ctx context.Context) bool {
 	}
 }
 
-// probeLiveness returns an error if the gateway did not answer in time. It uses a check connection, where
-// it cannot queue behind a document.
+// probeLiveness returns an error if the gateway did not answer in time.
 func (g *gateway) probeLiveness() error {
 	ctx, cancel := context.WithTimeout(g.lifetime, silenceTimeout)
 	defer cancel()
-	_, err := grpc_health_v1.NewHealthClient(g.streams[0].connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	_, err := grpc_health_v1.NewHealthClient(g.probeConnection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	if status.Code(err) == codes.DeadlineExceeded {
 		return err
 	}

@@ -7,7 +7,7 @@ type Key uint64
 type Table[Change any] interface {
 	// Apply makes a released change visible.
 	Apply(change Change)
-	// KeyOf returns the key that every query whose answer the change can affect depends on.
+	// KeyOf returns a key on which every later query depends if the change can affect its answer.
 	KeyOf(change Change) Key
 }
 
@@ -17,10 +17,15 @@ type SequencedChange[Change any] struct {
 	Change   Change
 }
 
+type keyedChange[Change any] struct {
+	SequencedChange[Change]
+	key Key
+}
+
 // pendingChanges holds the changes that are received but not released.
 type pendingChanges[Change any] struct {
 	table Table[Change]
-	queue []SequencedChange[Change]
+	queue []keyedChange[Change]
 	// sequences lists each pending key's unreleased changes in ascending order.
 	sequences map[Key][]uint64
 }
@@ -36,16 +41,15 @@ func (p *pendingChanges[Change]) add(change SequencedChange[Change], released ui
 		return
 	}
 	key := p.table.KeyOf(change.Change)
-	p.queue = append(p.queue, change)
+	p.queue = append(p.queue, keyedChange[Change]{change, key})
 	p.sequences[key] = append(p.sequences[key], change.Sequence)
 }
 
 func (p *pendingChanges[Change]) release(released uint64) {
 	count := 0
 	for ; count < len(p.queue) && p.queue[count].Sequence <= released; count++ {
-		change := p.queue[count].Change
-		p.table.Apply(change)
-		key := p.table.KeyOf(change)
+		p.table.Apply(p.queue[count].Change)
+		key := p.queue[count].key
 		if remaining := p.sequences[key][1:]; len(remaining) > 0 {
 			p.sequences[key] = remaining
 		} else {
@@ -64,6 +68,9 @@ func (p *pendingChanges[Change]) findBlockingSequence(keys Dependencies, floor u
 	}
 	var blocking uint64
 	for _, key := range keys {
+		if key == 0 {
+			continue
+		}
 		if sequences := p.sequences[key]; len(sequences) > 0 && sequences[0] <= floor {
 			blocking = max(blocking, sequences[0])
 		}

@@ -13,7 +13,7 @@ const (
 )
 
 // Dependencies lists the keys that a query read, those of absent rows included.
-type Dependencies [3]Key
+type Dependencies [4]Key
 
 // Query is a read that must not return stale state. Its methods must not block or call the Holder.
 type Query interface {

@@ -16,8 +16,12 @@ const (
 	// totalPartitionCount is the number of token partitions over all shards. At 30 million tokens, one
 	// resize moves about 7,000 entries.
 	totalPartitionCount = 4096
-	// shardKey stands for the rows that every check reads: the watermark, the recovery and the prefix revocations.
+	// shardKey stands for the rows that every check reads: the recovery and the prefix revocations.
 	shardKey freshness.Key = 1
+	// watermarkKey stands for an advance of the watermark by at most watermarkStep seconds. Only the checks of
+	// tokens that expire within that step depend on it. The watermark is far in the past, so they are rare.
+	watermarkKey  freshness.Key = 2
+	watermarkStep               = 600
 )
 
 // Index is the validity state of one shard. It implements freshness.Table. Lookup and ComputeStatistics
@@ -76,6 +80,9 @@ type Record struct {
 func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
 	hash := x.tokens.hashID(*id)
 	dependencies := freshness.Dependencies{shardKey, freshness.Key(hash)}
+	if x.isWithinWatermarkStep(id.Expiry()) {
+		dependencies[3] = watermarkKey
+	}
 	*record = Record{Facts: registry.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark, QuarantinedThrough: x.quarantinedThrough}}
 	entry := x.tokens.find(id, hash)
 	if entry == nil {
@@ -103,6 +110,11 @@ func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
 	return dependencies
 }
 
+// isWithinWatermarkStep stays true once it is, because the watermark only increases.
+func (x *Index) isWithinWatermarkStep(expiry token.Expiry) bool {
+	return int64(expiry) <= int64(x.watermark)+watermarkStep
+}
+
 // findPrefixRevocation returns the highest sequence among the revoked prefixes of name, or zero.
 func (x *Index) findPrefixRevocation(name []byte) uint64 {
 	var sequence uint64
@@ -122,6 +134,11 @@ func (x *Index) KeyOf(change *Change) freshness.Key {
 		return freshness.Key(x.tokens.hashID(change.key.TokenID))
 	case logentry.KindAccount, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation:
 		return freshness.Key(x.accounts.hashName(change.key.Name))
+	case logentry.KindWatermark:
+		if x.isWithinWatermarkStep(change.watermark) {
+			return watermarkKey
+		}
+		return shardKey
 	default:
 		return shardKey
 	}

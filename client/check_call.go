@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/transport/grpcstream"
+)
+
+// run makes CheckStream calls, one after another, until the gateway's lifetime ends. Each starts when there is a
+// check to send. After a call without any answer, checks fail at once with its error for a growing delay.
+func (s *checkStream) run() {
+	lifetime := s.gateway.lifetime
+	var failure *Error
+	var reconnectDelay, reconnectTime time.Duration
+	for waitForSignal(lifetime, s.openSignal) {
+		if s.client.readElapsed() >= reconnectTime {
+			hasAnswered, err := s.serveCall(lifetime)
+			if lifetime.Err() != nil {
+				break
+			}
+			if errors.Is(err, io.EOF) {
+				err = newError(ReasonUnavailable, "the gateway ended the stream")
+			}
+			failure, reconnectDelay = convertError(err), min(max(reconnectDelay*3/2, minReconnectDelay), maxReconnectDelay)
+			if hasAnswered || !failure.isRetryable() {
+				reconnectDelay = 0
+			}
+			reconnectTime = s.client.readElapsed() + reconnectDelay
+			s.lastError.Store(failure)
+		}
+		if failure.isRetryable() {
+			s.gateway.markUnhealthy(disconnected)
+		}
+		s.evictChecks(failure)
+	}
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.evictChecks(newClosedError())
+}
+
+// serveCall opens one call, and receives its answers until it ends.
+func (s *checkStream) serveCall(ctx context.Context) (hasAnswered bool, err error) {
+	options := grpcstream.Options{
+		Address: s.gateway.endpoint.Address, Credentials: credentials.NewTLS(s.client.options.TLS),
+		Method: tessalyv1.CheckService_CheckStream_FullMethodName, MaxResponseBytes: maxResponseSize,
+		ConnectTimeout: connectTimeout, KeepaliveTimeout: keepaliveTimeout, OnWritable: s.sendDueBatches,
+	}
+	if s.client.options.AdminToken != "" {
+		if options.Metadata, err = (bearerCredentials{s.client}).GetRequestMetadata(ctx); err != nil {
+			return false, err
+		}
+	}
+	call, err := grpcstream.Open(ctx, options)
+	if err != nil {
+		return false, err
+	}
+	defer call.Close()
+	s.setCall(call)
+	defer s.setCall(nil)
+
+	var response streamResponse
+	var checks []pendingCheck
+	for ; ; hasAnswered = true {
+		s.sendDueBatches()
+		message, err := call.Receive()
+		if err == nil {
+			err = response.decode(message)
+		}
+		if err != nil {
+			return hasAnswered, err
+		}
+		now := s.client.readElapsed()
+		checks = s.takeAnsweredChecks(response.checkIDs, now, checks[:0])
+		s.deliverAnswers(checks, response.answers, now)
+	}
+}
+
+func (s *checkStream) setCall(call *grpcstream.Stream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.call = call
+}
+
+func (s *checkStream) sendDueBatches() {
+	s.mutex.Lock()
+	s.sendAndUnlock()
+}
+
+// sendAndUnlock sends the batches that are due, unless another goroutine is doing so, and releases s.mutex.
+func (s *checkStream) sendAndUnlock() {
+	defer s.mutex.Unlock()
+	for !s.isSending && s.nextSendID < s.dueEndID {
+		call := s.call
+		if call == nil {
+			sendSignal(s.openSignal)
+			return
+		}
+		if !call.IsWritable() || !s.takeBatch() {
+			return
+		}
+		s.isSending = true
+		s.mutex.Unlock()
+		s.request.SendTimeUnixNanos = s.client.readSendTime()
+		call.Send(&s.request)
+		s.mutex.Lock()
+		s.isSending = false
+	}
+}
+
+// takeBatch fills s.request from the oldest unsent batch, which no check can join afterwards. It requires s.mutex.
+func (s *checkStream) takeBatch() bool {
+	for s.nextSendID < s.dueEndID {
+		batch := s.batches[s.nextSendID]
+		s.nextSendID++
+		if batch == nil {
+			continue
+		}
+		if batch == s.openBatch {
+			s.closeOpenBatch()
+		}
+		s.request.FirstCheckId, s.request.Tokens = batch.id*maxBatchSize, s.request.Tokens[:0]
+		for index := range batch.checks {
+			// A removed check leaves an empty token, which keeps the IDs consecutive.
+			s.request.Tokens = append(s.request.Tokens, batch.checks[index].token)
+		}
+		return true
+	}
+	return false
+}
+
+// readSendTime returns the send time of a request. It must be read after the request's last token
+// has joined: a gateway takes it as proof that every check began before its lease ended.
+func (c *Client) readSendTime() int64 {
+	if c.options.OmitSendTime {
+		return 0
+	}
+	return time.Now().UnixNano()
+}
+
+// deliverAnswers completes or retries each check with the answer at the same index.
+func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []streamAnswer, now time.Duration) {
+	var completedCount int64
+	var latestDeadline time.Duration
+	for index := range checks {
+		check := &checks[index]
+		switch {
+		case check.handler == nil:
+		case !answers[index].isDefinite:
+			s.handleUnavailable(check, now)
+			check.handler = nil
+		case check.claim():
+			completedCount, latestDeadline = completedCount+1, max(latestDeadline, check.deadline)
+		default:
+			check.handler = nil
+		}
+	}
+	s.client.backlog.observeAnswers(completedCount, now-(latestDeadline-s.client.options.CheckTimeout))
+	// Capacity is released first, because a handler may start the next check.
+	s.client.outstandingCheckCount.Add(-completedCount)
+	for index := range checks {
+		if handler := checks[index].handler; handler != nil {
+			handler.HandleCheck(answers[index].result, nil)
+		}
+	}
+}
