@@ -139,6 +139,7 @@ func (l *leader) run(ctx context.Context) {
 			l.proposeSweepStep()
 		}
 		l.mutex.Unlock()
+		l.replica.store.host.Flush()
 	}
 }
 
@@ -260,6 +261,7 @@ func computeCommitTime(now, previous, observed int64) int64 {
 
 // propose finishes a draft and reports whether it entered the log. Its jobs finish upon the release of
 // its last entry. If it did not enter the log, they fail and the in-flight state is as before the draft.
+// The caller then calls multiraft.Host.Flush.
 func (l *leader) propose(proposal *draft) bool {
 	if proposal.view != nil {
 		proposal.view.Close()
@@ -279,7 +281,7 @@ func (l *leader) propose(proposal *draft) bool {
 		unreleasedCount.Add(-increment)
 		finishJobs(jobs, convertProposalError(shard, err))
 	})
-	_, err := l.replica.raft.Propose(l.term, l.buffer)
+	_, err := l.replica.raft.QueueProposal(l.term, l.buffer)
 	if cap(l.buffer) > 2*targetProposalBytes {
 		l.buffer = nil
 	}

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/multiraft"
 )
 
 // While earlier proposals await their release, a round starts at least this long after the previous one.
@@ -51,7 +53,7 @@ func (s *roundScheduler) schedule(target *leader) {
 }
 
 // run runs rounds until ctx ends.
-func (s *roundScheduler) run(ctx context.Context) {
+func (s *roundScheduler) run(ctx context.Context, host *multiraft.Host) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var leaders []*leader
@@ -73,6 +75,7 @@ func (s *roundScheduler) run(ctx context.Context) {
 		}
 		startTime, leaders = time.Now(), s.takeLeaders(leaders[:0])
 		runRound(leaders)
+		host.Flush()
 		clear(leaders)
 	}
 }

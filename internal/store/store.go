@@ -185,7 +185,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.stop(errStopped) })()
 	var group sync.WaitGroup
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
-	group.Go(func() { s.rounds.run(s.running) })
+	group.Go(func() { s.rounds.run(s.running, s.host) })
 	group.Go(func() { s.pacing.controller.Run(s.running) })
 	s.stop(s.runMaintenance())
 	group.Wait()
