@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/memory"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault"
 )
@@ -69,6 +70,7 @@ stderr, as JSON lines with --json. On SIGINT or SIGTERM the node seals its open 
 			if err != nil {
 				return err
 			}
+			defer memory.TuneHeap(vault.HeapHeadroomBytes)()
 			server, err := vault.Open(command.Context(), configuration, new(clock.Clock), logger)
 			if err == nil {
 				err = server.Run(command.Context())

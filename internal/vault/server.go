@@ -23,6 +23,10 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+// HeapHeadroomBytes is the allocation between two garbage collections of a vault process. Nearly all of it is
+// short-lived buffers, so a smaller heap is returned to the system and faulted in again many times a second.
+const HeapHeadroomBytes = 128 << 20
+
 // Server is one vault node.
 type Server struct {
 	config      *Config

@@ -44,6 +44,12 @@ func isDocument(kind logentry.Kind) bool {
 	return kind == logentry.KindAccountDocument || kind == logentry.KindTokenDocument
 }
 
+// hasProvenance reports whether the versions of a kind record their time, principal and operation, which is a third
+// of a record. Documents and markers are written together with a row that has them.
+func hasProvenance(kind logentry.Kind) bool {
+	return !isDocument(kind) && kind != logentry.KindTokenMarker
+}
+
 // decodedFrame is a frame with its entries, or with none if it is part of an image.
 type decodedFrame struct {
 	segment.Frame
@@ -173,13 +179,16 @@ func (f *frameIndexer) deriveImageRecords(frame segment.Frame) error {
 	return nil
 }
 
-// emitVersion completes record with the row's value. rowKey and rowValue alias item.Data.
-func (f *frameIndexer) emitVersion(item segment.Item, rowKey, rowValue []byte, at stamp, record *vaultpb.VersionRecord) {
+// emitVersion adds the record of a row's value and of write, which has none. rowKey and rowValue alias item.Data.
+func (f *frameIndexer) emitVersion(item segment.Item, rowKey, rowValue []byte, at stamp, write *vaultpb.VersionRecord) {
 	kind := logentry.KindOf(rowKey)
 	if !IsIndexed(kind) {
 		return
 	}
-	record.Value, record.DocumentOffset, record.DocumentSize, record.DocumentDigest = rowValue, 0, 0, nil
+	record := vaultpb.VersionRecord{Deleted: write.GetDeleted(), Value: rowValue}
+	if hasProvenance(kind) {
+		record.CommitTime, record.ReceiptDelay, record.Principal, record.Operation = write.GetCommitTime(), write.GetReceiptDelay(), write.GetPrincipal(), write.GetOperation()
+	}
 	if isDocument(kind) && len(rowValue) > 0 {
 		digest := logentry.ComputeDigest(rowValue)
 		record.Value, record.DocumentOffset, record.DocumentSize, record.DocumentDigest = nil, findOffset(item, rowValue), uint32(len(rowValue)), digest[:]

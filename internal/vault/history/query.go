@@ -21,7 +21,8 @@ type Version struct {
 	// Name is the account name within Key, for restorable kinds only.
 	Name []byte
 	// Sequence is the entry that wrote the value. If FromImage is set, it is the image that holds the value,
-	// CommitTime is the image's, and Principal and Operation are unknown.
+	// CommitTime is the image's, and Principal and Operation are unknown. Documents and token markers have no times,
+	// principal or operation.
 	Sequence                uint64
 	FromImage               bool
 	CommitTime, ReceiptTime int64
@@ -55,7 +56,7 @@ type Change struct {
 	Writers []Writer
 }
 
-// Writer counts one principal's writes to a row. The shard's own entries have an empty principal.
+// Writer counts one principal's writes to a row. The principal is empty for the shard's own entries, and for documents.
 type Writer struct {
 	Principal  string
 	WriteCount int

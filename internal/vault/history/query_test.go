@@ -134,7 +134,11 @@ func computeExpectedChanges(f *fixture, from, to uint64) map[string]map[string]i
 				if counted[key] = true; changes[key] == nil {
 					changes[key] = map[string]int{}
 				}
-				changes[key][entry.GetPrincipal()]++
+				if kind := logentry.KindOf(mutation.GetKey()); kind == logentry.KindAccountDocument || kind == logentry.KindTokenDocument {
+					changes[key][""]++
+				} else {
+					changes[key][entry.GetPrincipal()]++
+				}
 			}
 		}
 	}
@@ -255,13 +259,15 @@ func TestBackfillRejectsAnotherHistory(t *testing.T) {
 
 func TestDisagreeingCommitTimesAreFlagged(t *testing.T) {
 	f := newFixture(t, 1)
+	key := logentry.NameKey(logentry.KindAccount, "a")
 	for _, offset := range []time.Duration{-time.Hour, 0, time.Hour, time.Hour} {
-		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(putDocument("a", []byte("x"), f.clock.Now().Add(offset)))}))
+		entry := &logentry.Entry{CommitTime: f.clock.Now().Add(offset).UnixNano(), Mutations: []*logentry.Mutation{{Key: key, Value: []byte("x")}}}
+		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(entry)}))
 	}
 	f.reopen()
 	require.EqualValues(t, 1, f.shard.GetState().GetFlags().GetLateCount())
 	require.EqualValues(t, 2, f.shard.GetState().GetFlags().GetFutureCount())
-	version, _, err := f.shard.GetVersion(t.Context(), logentry.OwnerKey(logentry.KindAccountDocument, "a", 1), 1)
+	version, _, err := f.shard.GetVersion(t.Context(), key, 1)
 	require.NoError(t, err)
 	require.Equal(t, time.Hour, time.Duration(version.ReceiptTime-version.CommitTime))
 }

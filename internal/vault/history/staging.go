@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/directio"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -79,6 +80,7 @@ func (s *Shard) createSegment(after *logentry.Position, suffix string) (*stagedS
 	if staged.file, err = s.options.FS.Create(staged.path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, fmt.Errorf("create segment: %w", err)
 	}
+	staged.file = directio.Wrap(staged.file)
 	staged.output = &hashingWriter{file: staged.file, hash: sha256.New()}
 	if staged.writer, err = segment.NewWriter(staged.output, s.options.Keys, header); err == nil && suffix == headSuffix {
 		err = errors.Join(objectstore.SyncDirectory(s.options.FS, path.Dir(staged.path)), s.putDescriptor(staged.descriptor))

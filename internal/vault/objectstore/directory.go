@@ -14,10 +14,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/vault/directio"
 )
 
 // temporaryDirectory holds copies in progress. It is emptied by the first Create that needs it.
 const temporaryDirectory = ".incoming"
+
+// minDirectReadSize is the size from which a read bypasses the page cache. Go aligns such buffers to a page.
+const minDirectReadSize = 64 << 10
 
 // Directory stores each object as one file. A file system has no lock that binds its owner, so Directory
 // records none: only the vault's retention logic and the directory's permissions protect the files.
@@ -89,6 +94,9 @@ func (d *Directory) copyAndLink(source Source, target string) error {
 func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offset int64) error {
 	file, err := d.fs.Open(path.Join(d.root, object.Name))
 	if err == nil {
+		if len(buffer) >= minDirectReadSize {
+			file = directio.Wrap(file)
+		}
 		var count int
 		if count, err = file.ReadAt(buffer, offset); count == len(buffer) {
 			err = nil

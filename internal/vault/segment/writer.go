@@ -20,8 +20,9 @@ const chunkBlockCount = 512
 
 // chunkBuffer holds the part of a frame that has not been written yet. It is empty between frames.
 type chunkBuffer struct {
-	plaintext  [chunkBlockCount * payloadSize]byte
+	// ciphertext comes first, so that it starts at a page boundary, as a direct write requires.
 	ciphertext [chunkBlockCount * BlockSize]byte
+	plaintext  [chunkBlockCount * payloadSize]byte
 	nonce      [nonceSize]byte
 	size       int
 }

@@ -1,0 +1,53 @@
+// Package directio lets a file bypass the page cache where the system allows it.
+//
+// History is written once and seldom read. Caching it costs more CPU than encrypting it, and evicts the pages of
+// the index and of other processes. See journal/vault-ingest.md.
+package directio
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// file is not safe for concurrent use.
+type file struct {
+	vfs.File
+	isDirect bool
+}
+
+// Wrap returns a file whose Write and ReadAt bypass the page cache, until the kernel refuses one for the alignment
+// of its buffer, offset or length. That call and all later ones use the cache. Writes still need a sync.
+func Wrap(opened vfs.File) vfs.File {
+	if opened.Fd() == vfs.InvalidFd || setDirect(opened.Fd(), true) != nil {
+		return opened
+	}
+	return &file{File: opened, isDirect: true}
+}
+
+func (f *file) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	if !f.fallBack(err) {
+		return count, err
+	}
+	remainingCount, err := f.File.Write(data[count:])
+	return count + remainingCount, err
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if !f.fallBack(err) {
+		return count, err
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+// fallBack reports whether a call that failed with err can be repeated through the cache.
+func (f *file) fallBack(err error) bool {
+	if !f.isDirect || !errors.Is(err, syscall.EINVAL) {
+		return false
+	}
+	f.isDirect = false
+	return setDirect(f.Fd(), false) == nil
+}
