@@ -35,6 +35,8 @@ stores' entry format therefore raises that alarm, with the version in its messag
 
 ## Left as it is
 
+The snapshot, the extent of a gap and the job rows were changed later; see [unarchived entries and exact gaps](vault-backlog.md).
+
 - **A snapshot discards the receiver's unarchived log.** Refusing the snapshot would make a shard's redundancy wait for the
   vault. Keeping the entries needs a second log on the store, with its own share of the backlog budget, which was not built.
 - **A permanent gap reaches the store's image.** The entries before the image would make no time restorable.

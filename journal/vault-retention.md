@@ -1,6 +1,6 @@
 # Vault retention and gaps
 
-These decisions were reasoned and tested with an injected clock. None has a performance measurement.
+These decisions were reasoned and tested with an injected clock, in process and on real processes.
 
 ## What may expire
 
@@ -21,6 +21,23 @@ The check runs inside every manifest commit, not in a periodic task. Otherwise a
 the task noticed, and a restart would then accept it. Repeated restarts that each shift the clock by under an hour are not
 detected; a bucket's locks still hold against that.
 
+## A test clock for real processes
+
+Twenty days must pass on both of the vault's clocks, or the jump detection suspends expiry. A call like the live nodes'
+`SetFaults` would have added an operation that shortens history to a listener that must have none, and would not survive a
+restart. The offsets are instead read from a file that only the node's own configuration can name.
+
+The test runs 20 days, four clock jumps and three restores in about 37 s. Building it showed two faults:
+
+- After a backward jump, an image's age was its distance from the wall clock, but its date came from the clock that ignores
+  backward steps. Every new image was therefore due again a minute later. Both now use the same clock.
+- The jump detection compared two readings taken one after the other, so a long pause between them counted as a jump.
+
+The first bound for a narrow restore, four bytes read per restored byte, was a guess, and the first run gave 4.16. The
+next gave 3.17 from segments alone, probably because the metric also counts the frame that a copy reads to compare heads. With one
+copy running, two runs gave 1.20 and 1.19 from segments, and 2.90 and 2.89 from the index, which the plan and the job each
+scan for the 14 undone writes per account. The test's bounds are 1.5 for segments and 5 in total.
+
 ## When a gap is permanent
 
 Taking a store's image and declaring loss are separate steps. The image is taken as soon as the next entry is unavailable,
@@ -28,8 +45,8 @@ so that new writes are protected. The gap becomes permanent only when every stor
 lacks the entries. An unreachable one keeps it temporary, which is true, although a dead store does so until it is removed.
 If another copy has only a later part, the vault takes that copy's image too, and the gap shrinks to what nobody has.
 
-The stores' remaining entries between their truncation point and the image are not pulled. No image precedes them, so they
-would make no time restorable, and the reported gap would no longer equal the interval in which a restore is refused.
+At first the stores' remaining entries before the image were not pulled, because they make no time restorable.
+[They are now](vault-backlog.md#the-end-of-a-gap).
 
 A backfill that closes a gap discards the imported image after it. The first version kept it as the base of all later
 states, so a store could have planted rows by claiming a truncation, with no gap left to show for it.

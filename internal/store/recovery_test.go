@@ -110,6 +110,7 @@ func TestUnverifiedReplicaServesNothing(t *testing.T) {
 	description, err := node.feed.DescribeFeed(newContext(t), &nodepb.DescribeFeedRequest{})
 	require.NoError(t, err)
 	require.Empty(t, description.GetReplicas())
+	require.Equal(t, []uint32{0}, description.GetUnverifiedShards())
 }
 
 func TestLaggingFollowerInstallsSnapshot(t *testing.T) {

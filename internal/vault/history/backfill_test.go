@@ -29,6 +29,9 @@ func TestEndOfAGapIsKeptOnlyIfItReachesTheArchivedHash(t *testing.T) {
 	require.Equal(t, uint64(20), f.shard.ListGaps()[0].Last.GetSequence())
 	require.False(t, f.shard.IsRestorable(29))
 	f.requireState(30)
+	for from := range uint64(10) {
+		checkChanges(f, from+1, 30)
+	}
 
 	f.backfill(f.shard.ListGaps()[0])
 	require.Empty(t, f.shard.ListGaps())

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 1
 	namingKeySize = 32
 	nameTagSize   = 16
 )
