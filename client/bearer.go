@@ -20,6 +20,12 @@ func (c *Client) pinAdminToken(ctx context.Context) context.Context {
 	return context.WithValue(ctx, pinnedTokenKey{}, c.adminToken.Load())
 }
 
+// getPinnedToken returns nil if ctx has no token.
+func getPinnedToken(ctx context.Context) *string {
+	adminToken, _ := ctx.Value(pinnedTokenKey{}).(*string)
+	return adminToken
+}
+
 // bearerCredentials is the metadata that authenticates every call.
 type bearerCredentials struct {
 	client *Client
@@ -28,8 +34,8 @@ type bearerCredentials struct {
 // GetRequestMetadata adds the send time, without which the token's own check would cost a quorum round.
 // Checks carry theirs in the request.
 func (b bearerCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
-	adminToken, isPinned := ctx.Value(pinnedTokenKey{}).(*string)
-	if !isPinned {
+	adminToken := getPinnedToken(ctx)
+	if adminToken == nil {
 		adminToken = b.client.adminToken.Load()
 	}
 	values := map[string]string{"authorization": "Bearer " + *adminToken}

@@ -107,7 +107,7 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 	}
 	g.lifetime, g.endLifetime = context.WithCancel(c.lifetime)
 	for _, connection := range connections[:2] {
-		g.writeStreams[connection] = newWriteStream(connection)
+		g.writeStreams[connection] = c.newWriteStream(connection)
 	}
 	for range c.options.StreamsPerGateway {
 		g.streams = append(g.streams, newCheckStream(g))

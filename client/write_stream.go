@@ -17,11 +17,20 @@ import (
 const writeInterval = time.Millisecond
 
 // writeStream carries the single writes of one connection.
-type writeStream = callstream.Client[*tessalyv1.WriteReply]
+type writeStream struct {
+	*callstream.Client[*tessalyv1.WriteReply]
+	// adminToken authenticates every write of the stream. It is nil if a certificate does.
+	adminToken *string
+}
 
-func newWriteStream(connection *grpc.ClientConn) *writeStream {
-	return callstream.NewClient(writeInterval, func(ctx context.Context) (opened callstream.Stream[*tessalyv1.WriteReply], err error) {
-		stream, err := tessalyv1.NewRegistryServiceClient(connection).WriteStream(ctx)
+func (c *Client) newWriteStream(connection *grpc.ClientConn) *writeStream {
+	adminToken := getPinnedToken(c.pinAdminToken(context.Background()))
+	return &writeStream{adminToken: adminToken, Client: callstream.NewClient(writeInterval, buildStreamOpener(connection, adminToken))}
+}
+
+func buildStreamOpener(connection *grpc.ClientConn, adminToken *string) func(context.Context) (callstream.Stream[*tessalyv1.WriteReply], error) {
+	return func(ctx context.Context) (opened callstream.Stream[*tessalyv1.WriteReply], err error) {
+		stream, err := tessalyv1.NewRegistryServiceClient(connection).WriteStream(context.WithValue(ctx, pinnedTokenKey{}, adminToken))
 		if err != nil {
 			return opened, err
 		}
@@ -30,17 +39,19 @@ func newWriteStream(connection *grpc.ClientConn) *writeStream {
 			return message.GetReplies(), err
 		}
 		return opened, nil
-	})
+	}
 }
 
 // sendOperation makes one attempt of a write. After an error, mayHaveArrived is false if nothing was sent.
 func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv1.Operation) (result *tessalyv1.WriteResult, mayHaveArrived bool, err error) {
-	if operation.SizeVT() > callstream.MaxItemBytes {
-		result, err = sendLargeOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), operation)
+	g := connection.gateway
+	stream := g.writeStreams[connection.ClientConn]
+	// A large write would delay the others. One that began before the token was replaced must keep its principal.
+	if operation.SizeVT() > callstream.MaxItemBytes || getPinnedToken(ctx) != stream.adminToken {
+		result, err = sendUnaryOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), operation)
 		return result, connection.mayHaveArrived(), err
 	}
-	g := connection.gateway
-	reply, mayHaveArrived, err := g.writeStreams[connection.ClientConn].Call(ctx, nil, func(callID uint64) callstream.Item {
+	reply, mayHaveArrived, err := stream.Call(ctx, nil, func(callID uint64) callstream.Item {
 		return &tessalyv1.WriteCall{CallId: callID, Operation: operation, SendTimeUnixNanos: g.client.readSendTime(), TimeoutMillis: computeTimeoutMillis(ctx)}
 	})
 	switch result = reply.GetResult(); {
@@ -61,20 +72,33 @@ func computeTimeoutMillis(ctx context.Context) uint32 {
 	return uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
 }
 
-// sendLargeOperation uses a call of its own, which delays no other write. Only a document makes a valid
-// operation that large.
-func sendLargeOperation(ctx context.Context, service tessalyv1.RegistryServiceClient, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
+// sendUnaryOperation calls the RPC that corresponds to operation.
+func sendUnaryOperation(ctx context.Context, service tessalyv1.RegistryServiceClient, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
 	switch kind := operation.Kind.(type) {
 	case *tessalyv1.Operation_CreateAccount:
 		return service.CreateAccount(ctx, kind.CreateAccount)
 	case *tessalyv1.Operation_UpdateAccount:
 		return service.UpdateAccount(ctx, kind.UpdateAccount)
+	case *tessalyv1.Operation_DeleteAccount:
+		return service.DeleteAccount(ctx, kind.DeleteAccount)
+	case *tessalyv1.Operation_RevokeAccount:
+		return service.RevokeAccount(ctx, kind.RevokeAccount)
 	case *tessalyv1.Operation_IssueToken:
 		return service.IssueToken(ctx, kind.IssueToken)
+	case *tessalyv1.Operation_RotateToken:
+		return service.RotateToken(ctx, kind.RotateToken)
 	case *tessalyv1.Operation_UpdateToken:
 		return service.UpdateToken(ctx, kind.UpdateToken)
+	case *tessalyv1.Operation_DeleteToken:
+		return service.DeleteToken(ctx, kind.DeleteToken)
+	case *tessalyv1.Operation_RevokeToken:
+		return service.RevokeToken(ctx, kind.RevokeToken)
+	case *tessalyv1.Operation_RevokeAccountTokens:
+		return service.RevokeAccountTokens(ctx, kind.RevokeAccountTokens)
+	case *tessalyv1.Operation_RevokePrefix:
+		return service.RevokePrefix(ctx, kind.RevokePrefix)
 	default:
-		return nil, newError(ReasonInvalidArgument, "operation has size=%d bytes, expected at most %d without a document", operation.SizeVT(), callstream.MaxItemBytes)
+		return nil, newError(ReasonInvalidArgument, "operation kind=%T has no RPC", kind)
 	}
 }
 
