@@ -19,7 +19,6 @@ import (
 	"github.com/tessaly/registry/internal/callstream/callstreamtest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
-	"github.com/tessaly/registry/internal/transport"
 )
 
 const (
@@ -68,7 +67,7 @@ func startMockCluster(t testing.TB, zones ...string) *mockCluster {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		g := &mockGateway{endpoint: client.Endpoint{Address: listener.Addr().String(), Zone: zone}}
-		g.server = transport.NewPublicServer(credentials, grpc.ChainUnaryInterceptor(cluster.interceptCall))
+		g.server = grpc.NewServer(grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())), grpc.ChainUnaryInterceptor(cluster.interceptCall))
 		tessalyv1.RegisterCheckServiceServer(g.server, g)
 		tessalyv1.RegisterRegistryServiceServer(g.server, callstreamtest.Registry{Intercept: cluster.interceptCall})
 		tessalyv1.RegisterClusterServiceServer(g.server, tessalyv1.UnimplementedClusterServiceServer{})

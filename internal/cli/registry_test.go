@@ -27,7 +27,6 @@ import (
 	"github.com/tessaly/registry/internal/callstream/callstreamtest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
-	"github.com/tessaly/registry/internal/transport"
 )
 
 var mockCommitTime = timestamppb.New(time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC))
@@ -49,7 +48,7 @@ func startMockRegistry(t *testing.T) *mockRegistry {
 	mock := &mockRegistry{accounts: map[string]*tessalyv1.Account{}, profilePath: filepath.Join(t.TempDir(), "client.toml")}
 	certificates := pkitest.NewCluster(t)
 	credentials := certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "gateway"})
-	server := transport.NewPublicServer(credentials, grpc.ChainUnaryInterceptor(mock.interceptCall))
+	server := grpc.NewServer(grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())), grpc.ChainUnaryInterceptor(mock.interceptCall))
 	tessalyv1.RegisterRegistryServiceServer(server, callstreamtest.Registry{Intercept: mock.interceptCall})
 	tessalyv1.RegisterCheckServiceServer(server, mock)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -35,21 +36,27 @@ func newUnauthenticatedError(format string, args ...any) error {
 	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, format, args...)
 }
 
+// identifyGRPCCaller is small enough to be inlined, so a unary check's caller stays on the stack.
 func (g *Gateway) identifyGRPCCaller(ctx context.Context) (*caller, error) {
-	identified := &caller{gateway: g, isSameHost: true}
+	identified := &caller{gateway: g}
+	return identified, identified.readContext(ctx)
+}
+
+func (c *caller) readContext(ctx context.Context) error {
+	c.isSameHost = true
 	if remote, ok := peer.FromContext(ctx); ok {
 		if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
-			identified.certificates = info.State.PeerCertificates
+			c.certificates = info.State.PeerCertificates
 		}
-		identified.isSameHost = g.ownAddresses.contains(remote.Addr)
+		c.isSameHost = c.gateway.ownAddresses.contains(remote.Addr)
 	}
 	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
 		var ok bool
-		if identified.adminToken, ok = parseBearerToken(values[0]); !ok || len(values) > 1 {
-			return nil, newUnauthenticatedError(`authorization must be one value of the form "Bearer TOKEN"`)
+		if c.adminToken, ok = parseBearerToken(values[0]); !ok || len(values) > 1 {
+			return newUnauthenticatedError(`authorization must be one value of the form "Bearer TOKEN"`)
 		}
 	}
-	return identified, nil
+	return nil
 }
 
 func parseBearerToken(authorization string) (string, bool) {
@@ -93,12 +100,27 @@ func (g *Gateway) RecognizeAdminToken(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	attempt := new(check)
-	attempt.begin(g, nil, g.readClocks(), 0)
-	if !attempt.tryNow(identified.adminToken, new(tessalyv1.CheckResponse)) {
-		attempt.shard.readUnproven(attempt)
+	attempt := tokenAttemptPool.Get().(*tokenAttempt)
+	defer tokenAttemptPool.Put(attempt)
+	if !attempt.tryNow(identified, g.readClocks(), 0) {
+		attempt.check.shard.readUnproven(&attempt.check)
 	}
 	return registry.HasReservedScope(attempt.response.GetScopes())
+}
+
+// tokenAttempt is the reusable memory for checking an admin token without waiting.
+type tokenAttempt struct {
+	check    check
+	response tessalyv1.CheckResponse
+}
+
+var tokenAttemptPool = sync.Pool{New: func() any { return new(tokenAttempt) }}
+
+// tryNow discards the previous caller's result first, since a check that must wait may leave the response as it is.
+func (a *tokenAttempt) tryNow(c *caller, arrival freshness.Instant, sendTime int64) bool {
+	a.response = tessalyv1.CheckResponse{}
+	a.check.begin(c.gateway, nil, arrival, sendTime)
+	return a.check.tryNow(c.adminToken, &a.response)
 }
 
 // filterSendTime discards a send time from the gateway's own host, whose clock stops with the gateway's.
@@ -111,76 +133,109 @@ func (c *caller) filterSendTime(sendTime int64) int64 {
 
 func (c *caller) authenticate(ctx context.Context, sendTime int64) (*nodepb.Principal, error) {
 	if c.adminToken == "" {
-		return c.authenticateCertificate()
+		identity, err := c.verifyCertificate()
+		if err != nil {
+			return nil, err
+		}
+		return buildCertificatePrincipal(identity), nil
 	}
 	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, c.gateway.readClocks(), sendTime)
+	if err == nil {
+		err = requireValidToken(finished)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return buildTokenPrincipal(finished)
+	return buildTokenPrincipal(finished), nil
 }
 
-func (c *caller) authenticateCertificate() (*nodepb.Principal, error) {
+func (c *caller) verifyCertificate() (pki.Identity, error) {
 	identity, err := c.gateway.options.Credentials.Identify(c.certificates)
 	switch {
 	case errors.Is(err, pki.ErrNoCertificate):
-		return nil, newUnauthenticatedError("the request has neither a client certificate nor an admin token")
+		return identity, newUnauthenticatedError("the request has neither a client certificate nor an admin token")
 	case err != nil:
-		return nil, newUnauthenticatedError("client certificate: %v", err)
+		return identity, newUnauthenticatedError("client certificate: %v", err)
 	case identity.Role != pki.RoleOperator && identity.Role != pki.RoleClient:
-		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+		return identity, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
 			"certificate has role=%s, expected %s or %s", identity.Role, pki.RoleOperator, pki.RoleClient)
 	}
+	return identity, nil
+}
+
+func buildCertificatePrincipal(identity pki.Identity) *nodepb.Principal {
 	return &nodepb.Principal{
 		Name:                 identity.String(),
 		Operator:             identity.Role == pki.RoleOperator,
 		Scopes:               identity.Scopes,
 		RevocationsPerMinute: identity.RevocationsPerMinute,
-	}, nil
+	}
 }
 
-func buildTokenPrincipal(finished *check) (*nodepb.Principal, error) {
-	switch response := finished.response; response.GetResult() {
+func requireValidToken(finished *check) error {
+	switch finished.response.GetResult() {
 	case tessalyv1.CheckResult_CHECK_RESULT_VALID:
-		return &nodepb.Principal{
-			Name:                 "token:" + finished.id.String(),
-			Scopes:               response.GetScopes(),
-			RevocationsPerMinute: finished.revocationsPerMinute,
-		}, nil
+		return nil
 	case tessalyv1.CheckResult_CHECK_RESULT_INVALID:
 		// The reason is withheld, because it would answer checks for a caller without tessaly:check.
-		return nil, newUnauthenticatedError("the admin token is not valid")
+		return newUnauthenticatedError("the admin token is not valid")
 	default:
-		return nil, errNotFresh
+		return errNotFresh
+	}
+}
+
+func buildTokenPrincipal(finished *check) *nodepb.Principal {
+	return &nodepb.Principal{
+		Name:                 "token:" + finished.id.String(),
+		Scopes:               finished.response.GetScopes(),
+		RevocationsPerMinute: finished.revocationsPerMinute,
 	}
 }
 
 // authorizeChecks returns the caller's access, if it includes checks.
 func (c *caller) authorizeChecks(ctx context.Context, sendTime int64) (*registry.Access, error) {
-	return requireCheckPermission(c.authenticate(ctx, sendTime))
+	if c.adminToken == "" {
+		return c.authorizeCertificate()
+	}
+	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, c.gateway.readClocks(), sendTime)
+	if err != nil {
+		return nil, err
+	}
+	return c.authorizeToken(finished)
 }
 
 // tryAuthorizeChecks is authorizeChecks without waiting. isDecided is false if it would have to wait.
 func (c *caller) tryAuthorizeChecks(arrival freshness.Instant, sendTime int64) (access *registry.Access, isDecided bool, err error) {
 	if c.adminToken == "" {
-		access, err = requireCheckPermission(c.authenticateCertificate())
+		access, err = c.authorizeCertificate()
 		return access, true, err
 	}
-	attempt := new(check)
-	attempt.begin(c.gateway, nil, arrival, sendTime)
-	if !attempt.tryNow(c.adminToken, new(tessalyv1.CheckResponse)) {
+	attempt := tokenAttemptPool.Get().(*tokenAttempt)
+	defer tokenAttemptPool.Put(attempt)
+	if !attempt.tryNow(c, arrival, sendTime) {
 		return nil, false, nil
 	}
-	access, err = requireCheckPermission(buildTokenPrincipal(attempt))
+	access, err = c.authorizeToken(&attempt.check)
 	return access, true, err
 }
 
-func requireCheckPermission(principal *nodepb.Principal, err error) (*registry.Access, error) {
+func (c *caller) authorizeCertificate() (*registry.Access, error) {
+	identity, err := c.verifyCertificate()
 	if err != nil {
 		return nil, err
 	}
-	access := registry.NewAccess(principal)
-	return &access, access.RequireAny(registry.PermissionCheck)
+	access := c.gateway.accessCache.getAccess(principalKey{role: identity.Role, name: identity.Name}, identity.Scopes,
+		func() *nodepb.Principal { return buildCertificatePrincipal(identity) })
+	return access, access.RequireAny(registry.PermissionCheck)
+}
+
+func (c *caller) authorizeToken(finished *check) (*registry.Access, error) {
+	if err := requireValidToken(finished); err != nil {
+		return nil, err
+	}
+	access := c.gateway.accessCache.getAccess(principalKey{tokenID: finished.id}, finished.response.GetScopes(),
+		func() *nodepb.Principal { return buildTokenPrincipal(finished) })
+	return access, access.RequireAny(registry.PermissionCheck)
 }
 
 // ownAddresses is the set of the host's IP addresses.

@@ -84,6 +84,7 @@ type Gateway struct {
 	admission     admission
 	allowances    allowances
 	writeWorkers  *workerPool
+	accessCache   accessCache
 	ownAddresses  ownAddresses
 }
 

@@ -3,7 +3,6 @@ package loadgen
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -15,91 +14,55 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
+// httpBufferBytes holds a typical response. It is small because there may be 10,000 connections.
+const httpBufferBytes = 512
+
 // OpenHTTPChecker returns a checker that sends one GET /v1/auth per check over HTTP/1.1, with one
 // request at a time on each connection, as a reverse proxy does. options.TLS needs a client certificate.
+// It does not use http.Transport, which reuses the most recent connection and so leaves most of a pool idle.
 func OpenHTTPChecker(ctx context.Context, options UnaryOptions) (*UnaryChecker, error) {
-	options.TLS = options.TLS.Clone()
-	options.TLS.NextProtos = []string{"http/1.1"}
-	return openUnaryChecker(ctx, options.ConnectionCount, options.ConnectionCount, func(ctx context.Context) (unaryConnection, error) {
-		connection := &httpConnection{options: options}
-		return connection, connection.dial(ctx)
+	return OpenUnaryChecker(ctx, PoolOptions{
+		ConnectionCount: options.ConnectionCount, Concurrency: options.ConnectionCount, BatchSize: 1,
+		Dial: func(ctx context.Context) (net.Conn, Session, error) {
+			socket, err := options.DialTLS(ctx, "http/1.1")
+			return socket, &httpSession{options: &options, reader: bufio.NewReaderSize(socket, httpBufferBytes)}, err
+		},
 	})
 }
 
-// httpConnection owns its socket, because http.Transport reuses the most recent connection and so would
-// leave most of a large pool idle.
-type httpConnection struct {
-	options UnaryOptions
-	// socket is nil after an error, until the next check dials again.
-	socket  net.Conn
-	reader  *bufio.Reader
-	request []byte
+type httpSession struct {
+	options     *UnaryOptions
+	reader      *bufio.Reader
+	answerCount uint64
 }
 
-func (c *httpConnection) dial(ctx context.Context) error {
-	socket, err := (&tls.Dialer{Config: c.options.TLS}).DialContext(ctx, "tcp", c.options.Address)
-	if err != nil {
-		return fmt.Errorf("address=%s: %w", c.options.Address, err)
-	}
-	c.socket, c.reader = socket, bufio.NewReader(socket)
-	return nil
-}
-
-func (c *httpConnection) Close() error {
-	if c.socket == nil {
-		return nil
-	}
-	socket := c.socket
-	c.socket = nil
-	return socket.Close()
-}
-
-func (c *httpConnection) check(token string, deadline time.Time) Answer {
-	response, err := c.sendRequest(token, deadline) //nolint:bodyclose // sendRequest closes the body.
-	if err != nil || response.Close {
-		_ = c.Close() // The socket is unusable either way.
-	}
-	switch {
-	case err != nil:
-		return Answer{Err: err}
-	case response.StatusCode == http.StatusOK:
-		return Answer{
-			Result:  tessalyv1.CheckResult_CHECK_RESULT_VALID,
-			Account: response.Header.Get("Tessaly-Account"),
-			Scopes:  strings.Fields(response.Header.Get("Tessaly-Scopes")),
+func (s *httpSession) AppendRequests(buffer []byte, checks []*Check) ([]byte, error) {
+	for _, check := range checks {
+		buffer = fmt.Appendf(buffer, "GET /v1/auth?trust_send_time=true HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", s.options.Address, check.Token)
+		if !s.options.OmitSendTime {
+			now := time.Now()
+			buffer = fmt.Appendf(buffer, "Tessaly-Send-Time: %d.%09d\r\n", now.Unix(), now.Nanosecond())
 		}
-	case response.StatusCode == http.StatusUnauthorized:
-		return Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID}
-	default:
-		return Answer{Err: fmt.Errorf("GET /v1/auth: status=%d, expected 200 or 401", response.StatusCode)}
+		buffer = append(buffer, "\r\n"...)
 	}
+	return buffer, nil
 }
 
-// sendRequest returns a response whose body is consumed and closed.
-func (c *httpConnection) sendRequest(token string, deadline time.Time) (*http.Response, error) {
-	if c.socket == nil {
-		ctx, cancel := context.WithDeadline(context.Background(), deadline)
-		defer cancel()
-		if err := c.dial(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if err := c.socket.SetDeadline(deadline); err != nil {
-		return nil, err
-	}
-	c.request = fmt.Appendf(c.request[:0], "GET /v1/auth?trust_send_time=true HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", c.options.Address, token)
-	if !c.options.OmitSendTime {
-		now := time.Now()
-		c.request = fmt.Appendf(c.request, "Tessaly-Send-Time: %d.%09d\r\n", now.Unix(), now.Nanosecond())
-	}
-	c.request = append(c.request, "\r\n"...)
-	if _, err := c.socket.Write(c.request); err != nil {
-		return nil, err
-	}
-	response, err := http.ReadResponse(c.reader, nil)
+func (s *httpSession) ReadAnswer() (requestIndex uint64, answer Answer, err error) {
+	response, err := http.ReadResponse(s.reader, nil)
 	if err != nil {
-		return nil, err
+		return 0, answer, err
 	}
 	_, err = io.Copy(io.Discard, response.Body)
-	return response, errors.Join(err, response.Body.Close())
+	switch response.StatusCode {
+	case http.StatusOK:
+		answer.Result = tessalyv1.CheckResult_CHECK_RESULT_VALID
+		answer.Account, answer.Scopes = response.Header.Get("Tessaly-Account"), strings.Fields(response.Header.Get("Tessaly-Scopes"))
+	case http.StatusUnauthorized:
+		answer.Result = tessalyv1.CheckResult_CHECK_RESULT_INVALID
+	default:
+		answer.Err = fmt.Errorf("GET /v1/auth: status=%d, expected 200 or 401", response.StatusCode)
+	}
+	s.answerCount++
+	return s.answerCount - 1, answer, errors.Join(err, response.Body.Close())
 }

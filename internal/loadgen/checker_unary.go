@@ -5,19 +5,33 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tessaly/registry/internal/nonblocking"
 )
 
 const (
 	dialTimeout = 30 * time.Second
 	// maxConcurrentDials keeps thousands of handshakes from overflowing the listener's backlog.
 	maxConcurrentDials = 32
+	// writerCount goroutines share the system calls of a checker, which are too slow for a pacing thread.
+	writerCount = 8
+	// maxQueueTime leaves a check that is sent the rest of RequestTimeout. Without it, overload would fill the
+	// queue until every check is sent just before its deadline, and none would succeed.
+	maxQueueTime = RequestTimeout / 2
+	// timeoutScanInterval is how often the connections are searched for an overdue answer.
+	timeoutScanInterval = RequestTimeout / 4
 )
 
-var errNoIdleConnection = fmt.Errorf("not sent: no connection was idle within timeout=%s", RequestTimeout)
+var (
+	errNoIdleConnection = fmt.Errorf("not sent: no connection was idle within timeout=%s", maxQueueTime)
+	errNoAnswer         = fmt.Errorf("the connection was closed because a check had no answer within timeout=%s", RequestTimeout)
+)
 
 // UnaryOptions configures a checker that sends one request per check to one gateway.
 type UnaryOptions struct {
@@ -30,44 +44,105 @@ type UnaryOptions struct {
 	OmitSendTime bool
 }
 
-// unaryConnection is one connection of a UnaryChecker.
-type unaryConnection interface {
-	check(token string, deadline time.Time) Answer
-	Close() error
+// DialTLS opens one connection that negotiates the application protocol.
+func (o UnaryOptions) DialTLS(ctx context.Context, protocol string) (net.Conn, error) {
+	config := o.TLS.Clone()
+	config.NextProtos = []string{protocol}
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(o.Address) // The dial reports a malformed address.
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", o.Address)
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Client(nonblocking.NewConnection(socket), config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("address=%s: %w", o.Address, err), socket.Close())
+	}
+	return secure, nil
 }
 
-// UnaryChecker passes each check to the worker that has been idle longest, so that the checks spread
+// Session is the protocol state of one connection. AppendRequests and ReadAnswer run concurrently with each
+// other, but neither with itself. An error from either ends the connection.
+type Session interface {
+	// AppendRequests encodes one request for each check. A connection's requests are indexed from zero.
+	AppendRequests(buffer []byte, checks []*Check) ([]byte, error)
+	// ReadAnswer waits for the answer to any request. The answer must stay valid until the next call.
+	ReadAnswer() (requestIndex uint64, answer Answer, err error)
+}
+
+// PoolOptions describes the connections of a UnaryChecker.
+type PoolOptions struct {
+	// Dial returns a connection that is ready for requests.
+	Dial            func(context.Context) (net.Conn, Session, error)
+	ConnectionCount int
+	// Concurrency is the number of batches in flight over all connections, and at least ConnectionCount.
+	Concurrency int
+	// BatchSize is the most requests in one write. Above 1, a connection's answers must arrive in order.
+	BatchSize int
+}
+
+// UnaryChecker sends each check on the connection that has been idle longest, so that the checks spread
 // evenly over all connections. Time in its queue counts as latency.
 type UnaryChecker struct {
-	queue       chan *Check
-	connections []unaryConnection
-	workersDone sync.WaitGroup
+	options PoolOptions
+	queue   chan *Check
+	// idle has one element for each batch that a connection may still send.
+	idle        chan *unaryConnection
+	connections []*unaryConnection
+	closed      chan struct{}
+	// senders counts the goroutines that may dial, and readers the others.
+	senders, readers sync.WaitGroup
 }
 
-// openUnaryChecker opens every connection before it returns, so that no handshake is measured.
-func openUnaryChecker(ctx context.Context, connectionCount, workerCount int, dial func(context.Context) (unaryConnection, error)) (*UnaryChecker, error) {
-	checker := &UnaryChecker{queue: make(chan *Check, maxInFlightChecks), connections: make([]unaryConnection, connectionCount)}
+// unaryConnection is a socket, which is replaced after a failure, and its unanswered checks.
+type unaryConnection struct {
+	checker *UnaryChecker
+	// writeMutex orders the requests, and is held during a dial. It is acquired before mutex.
+	writeMutex   sync.Mutex
+	session      Session
+	requestCount uint64
+
+	mutex sync.Mutex
+	// socket is nil after a failure, until the next check dials again.
+	socket  net.Conn
+	pending []pendingCheck
+}
+
+type pendingCheck struct {
+	*Check
+	requestIndex uint64
+	endsBatch    bool
+}
+
+// OpenUnaryChecker opens every connection before it returns, so that no handshake is measured.
+func OpenUnaryChecker(ctx context.Context, options PoolOptions) (*UnaryChecker, error) {
+	c := &UnaryChecker{
+		options: options, queue: make(chan *Check, maxInFlightChecks), idle: make(chan *unaryConnection, options.Concurrency), closed: make(chan struct{}),
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDials)
-	for index := range checker.connections {
+	for index := range options.ConnectionCount {
+		connection := &unaryConnection{checker: c}
+		c.connections = append(c.connections, connection)
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-			defer cancel()
-			connection, err := dial(ctx)
-			if err != nil {
-				return fmt.Errorf("open connection %d of %d: %w", index+1, connectionCount, err)
+			if err := connection.dial(ctx, dialTimeout); err != nil {
+				return fmt.Errorf("open connection %d of %d: %w", index+1, options.ConnectionCount, err)
 			}
-			checker.connections[index] = connection
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, errors.Join(err, checker.Close())
+		return nil, errors.Join(err, c.Close())
 	}
-	for index := range workerCount {
-		checker.workersDone.Go(func() { checker.runWorker(checker.connections[index%connectionCount]) })
+	for index := range options.Concurrency {
+		c.idle <- c.connections[index%options.ConnectionCount]
 	}
-	return checker, nil
+	for range writerCount {
+		c.senders.Go(c.sendQueuedChecks)
+	}
+	c.readers.Go(c.closeOverdueConnections)
+	return c, nil
 }
 
 // StartCheck implements Checker.
@@ -79,12 +154,52 @@ func (c *UnaryChecker) StartCheck(check *Check) {
 	}
 }
 
-func (c *UnaryChecker) runWorker(connection unaryConnection) {
-	for check := range c.queue {
-		if deadline := check.Deadline(); time.Until(deadline) > 0 {
-			check.Complete(connection.check(check.Token, deadline))
+func (c *UnaryChecker) sendQueuedChecks() {
+	var batch []*Check
+	var buffer []byte
+	for first := range c.queue {
+		connection := <-c.idle
+		if batch = c.fillBatch(batch[:0], first); len(batch) == 0 {
+			c.idle <- connection
+		} else if connection.isOpen() {
+			buffer = connection.sendBatch(batch, buffer[:0])
 		} else {
-			check.Complete(Answer{Err: errNoIdleConnection})
+			retained := slices.Clone(batch)
+			c.senders.Go(func() { connection.sendBatch(retained, nil) })
+		}
+	}
+}
+
+// fillBatch adds next and the checks that are queued already, and fails those that have waited too long.
+func (c *UnaryChecker) fillBatch(batch []*Check, next *Check) []*Check {
+	for earliestDeadline := time.Now().Add(RequestTimeout - maxQueueTime); next != nil; {
+		if next.Deadline().Before(earliestDeadline) {
+			next.Complete(Answer{Err: errNoIdleConnection})
+		} else if batch = append(batch, next); len(batch) == c.options.BatchSize {
+			break
+		}
+		select {
+		case next = <-c.queue:
+		default:
+			next = nil
+		}
+	}
+	return batch
+}
+
+func (c *UnaryChecker) closeOverdueConnections() {
+	ticker := time.NewTicker(timeoutScanInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.closed:
+			return
+		case now := <-ticker.C:
+			for _, connection := range c.connections {
+				if socket := connection.findOverdueSocket(now); socket != nil {
+					connection.fail(socket, errNoAnswer)
+				}
+			}
 		}
 	}
 }
@@ -92,12 +207,114 @@ func (c *UnaryChecker) runWorker(connection unaryConnection) {
 // Close closes the connections. The load must have stopped.
 func (c *UnaryChecker) Close() error {
 	close(c.queue)
-	c.workersDone.Wait()
-	var err error
+	c.senders.Wait()
+	close(c.closed)
 	for _, connection := range c.connections {
-		if connection != nil {
-			err = errors.Join(err, connection.Close())
-		}
+		connection.fail(connection.getSocket(), net.ErrClosed)
 	}
-	return err
+	c.readers.Wait()
+	return nil
+}
+
+func (c *unaryConnection) getSocket() net.Conn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.socket
+}
+
+func (c *unaryConnection) isOpen() bool { return c.getSocket() != nil }
+
+func (c *unaryConnection) findOverdueSocket(now time.Time) net.Conn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending) > 0 && c.pending[0].Deadline().Before(now) {
+		return c.socket
+	}
+	return nil
+}
+
+func (c *unaryConnection) dial(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	socket, session, err := c.checker.options.Dial(ctx)
+	if err != nil {
+		return err
+	}
+	c.session, c.requestCount = session, 0
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.socket = socket
+	c.checker.readers.Go(func() { c.fail(socket, c.readAnswers(socket, session)) })
+	return nil
+}
+
+// sendBatch dials if it must, and returns buffer for reuse.
+func (c *unaryConnection) sendBatch(batch []*Check, buffer []byte) []byte {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	var err error
+	if !c.isOpen() {
+		err = c.dial(context.Background(), time.Until(batch[0].Deadline()))
+	}
+	if err == nil {
+		buffer, err = c.session.AppendRequests(buffer, batch)
+	}
+	c.mutex.Lock()
+	socket := c.socket
+	for index, check := range batch {
+		c.pending = append(c.pending, pendingCheck{check, c.requestCount, index == len(batch)-1})
+		c.requestCount++
+	}
+	c.mutex.Unlock()
+	if err == nil && socket == nil {
+		err = net.ErrClosed
+	} else if err == nil {
+		_, err = socket.Write(buffer)
+	}
+	if err != nil {
+		c.fail(socket, err)
+	}
+	return buffer
+}
+
+func (c *unaryConnection) readAnswers(socket net.Conn, session Session) error {
+	for {
+		requestIndex, answer, err := session.ReadAnswer()
+		if err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		position := slices.IndexFunc(c.pending, func(check pendingCheck) bool { return check.requestIndex == requestIndex })
+		if position < 0 || c.socket != socket {
+			c.mutex.Unlock()
+			return fmt.Errorf("request_index=%d has an answer but is not pending", requestIndex)
+		}
+		answered := c.pending[position]
+		c.pending = slices.Delete(c.pending, position, position+1)
+		c.mutex.Unlock()
+		c.complete(answered, answer)
+	}
+}
+
+// fail closes socket, which may be nil, and fails its checks. It ignores a socket that has been replaced.
+func (c *unaryConnection) fail(socket net.Conn, cause error) {
+	c.mutex.Lock()
+	var failed []pendingCheck
+	if c.socket == socket {
+		failed, c.socket, c.pending = c.pending, nil, nil
+	}
+	c.mutex.Unlock()
+	if socket != nil {
+		_ = socket.Close() // It may be closed already.
+	}
+	for _, check := range failed {
+		c.complete(check, Answer{Err: cause})
+	}
+}
+
+func (c *unaryConnection) complete(check pendingCheck, answer Answer) {
+	check.Complete(answer)
+	if check.endsBatch {
+		c.checker.idle <- c
+	}
 }

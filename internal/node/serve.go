@@ -8,11 +8,15 @@ import (
 	"sync"
 	"time"
 
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
 const (
@@ -71,8 +75,10 @@ func (n *node) serve(ctx context.Context) (err error) {
 	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
 
 	servers.start("node listener", func(context.Context) error { return nodeServer.Serve(n.nodeListener) })
-	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(n.grpcListener) })
-	servers.start("HTTP listener", func(context.Context) error { return httpServer.ServeTLS(n.httpListener, "", "") })
+	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(nonblocking.Listener{Listener: n.grpcListener}) })
+	servers.start("HTTP listener", func(context.Context) error {
+		return httpServer.ServeTLS(nonblocking.Listener{Listener: n.httpListener}, "", "")
+	})
 	storage.tasks.Go(func() { n.credentials.Watch(storage.ctx, n.logger) })
 	storage.tasks.Go(func() { n.monitor.Run(storage.ctx) })
 	if n.store != nil {
@@ -139,8 +145,12 @@ func (n *node) newNodeServer() *transport.NodeServer {
 	return server
 }
 
-func (n *node) newPublicServer() *grpc.Server {
-	server := transport.Guard{Server: transport.NewPublicServer(n.credentials), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller}
+func (n *node) newPublicServer() *grpcserver.Server {
+	// A check waits only in a select on its context, and the health check never does.
+	inlineMethods := []string{tessalyv1.CheckService_Check_FullMethodName, authv3.Authorization_Check_FullMethodName, healthpb.Health_Check_FullMethodName}
+	server := transport.Guard{
+		Server: transport.NewPublicServer(n.credentials, inlineMethods...), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller,
+	}
 	tessalyv1.RegisterClusterServiceServer(server, &clusterService{node: n})
 	n.recovery.RegisterPublicServices(server)
 	if n.gateway != nil {

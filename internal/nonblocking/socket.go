@@ -17,7 +17,7 @@ const (
 // kernel does not accept at once is written by a temporary goroutine.
 type Socket struct {
 	net.Conn
-	descriptor descriptor
+	descriptor *Connection
 	// silentIntervals is reset whenever data arrives.
 	silentIntervals atomic.Int32
 
@@ -34,11 +34,11 @@ type Socket struct {
 
 // NewSocket wraps connection, which must not be used otherwise.
 func NewSocket(connection net.Conn) *Socket {
-	return &Socket{Conn: connection, descriptor: newDescriptor(connection)}
+	return &Socket{Conn: connection, descriptor: NewConnection(connection)}
 }
 
 func (s *Socket) Read(buffer []byte) (int, error) {
-	count, err := s.descriptor.read(buffer)
+	count, err := s.descriptor.Read(buffer)
 	if count > 0 {
 		s.silentIntervals.Store(0)
 	}
@@ -108,7 +108,7 @@ func (s *Socket) flush() {
 		return
 	}
 	var count int
-	if count, s.writeErr = s.descriptor.tryWrite(s.backlog); s.writeErr == nil && count < len(s.backlog) {
+	if count, s.writeErr = s.descriptor.TryWrite(s.backlog); s.writeErr == nil && count < len(s.backlog) {
 		remainder := s.backlog[count:]
 		s.backlog, s.drained, s.drainingBytes = nil, make(chan struct{}), len(remainder)
 		go s.drain(remainder)

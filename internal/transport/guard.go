@@ -14,12 +14,16 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
 const (
 	publicServicePrefix = "tessaly.v1."
 	// anonymousReceiveTimeout bounds how long an unrecognized caller can keep a partial message in memory.
 	anonymousReceiveTimeout = 2 * time.Second
+	// maxUnguardedRequestBytes is the largest check that is decoded for any caller if all of it has arrived.
+	// That costs about as much as recognizing the caller.
+	maxUnguardedRequestBytes = 4 << 10
 	// defaultMaxRequestBytes holds one write with the largest document.
 	defaultMaxRequestBytes = 2 << 20
 )
@@ -39,11 +43,11 @@ func getMaxRequestBytes(serviceName, methodName string) int {
 // is known. An interceptor cannot do that, because gRPC reads and decodes a unary request first. A Guard
 // grants nothing: the services still authenticate every request.
 //
-// An unrecognized caller of a tessaly.v1 service is authenticated before its request is read. The other
-// services accept such a caller, but it must send each message promptly: health and reflection need no
-// credential, and Envoy must get a denial instead of a failed call.
+// An unrecognized caller of a tessaly.v1 service is authenticated before its request is read, except for a
+// small check that has arrived already. The other services accept such a caller, but it must send each
+// message promptly: health and reflection need no credential, and Envoy must get a denial instead of a failed call.
 type Guard struct {
-	*grpc.Server
+	*grpcserver.Server
 	// RecognizeCaller reports, without waiting, whether the caller's credential is probably accepted.
 	RecognizeCaller func(context.Context) bool
 	// Authenticate returns the error that refuses a caller, or nil.
@@ -82,10 +86,13 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 
 // admitCall returns the function that the call's handler must use instead of receive.
 func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiveFunc) (receiveFunc, error) {
-	switch {
-	case g.RecognizeCaller(ctx):
+	isRegistryAPI := strings.HasPrefix(serviceName, publicServicePrefix)
+	// The other services refuse a caller with other codes than Authenticate, which must not depend on timing.
+	maySkipRecognition := !isRegistryAPI || serviceName == tessalyv1.CheckService_ServiceDesc.ServiceName
+	switch size, isComplete := grpcserver.GetCompleteRequestSize(ctx); {
+	case maySkipRecognition && isComplete && size <= maxUnguardedRequestBytes, g.RecognizeCaller(ctx):
 		return receive, nil
-	case strings.HasPrefix(serviceName, publicServicePrefix):
+	case isRegistryAPI:
 		return receive, g.Authenticate(ctx)
 	default:
 		return limitWait(receive), nil

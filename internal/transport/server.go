@@ -22,22 +22,12 @@ import (
 const (
 	// MaxMessageSize bounds every gRPC message, in bytes.
 	MaxMessageSize = 32 << 20
-	// MaxPublicStreams bounds the concurrent calls on one connection to the public listener.
-	MaxPublicStreams = 4096
-	// maxPublicRequestBytes is the most that gRPC buffers of one request before a Guard sees its size. It
-	// exceeds the largest batch, so that a batch just above its limit gets the service's own error.
-	maxPublicRequestBytes = 9 << 20
-	// maxPublicHeaderBytes bounds the metadata of a call, which is decompressed before any authentication.
-	maxPublicHeaderBytes = 64 << 10
 
 	// Static windows turn off gRPC's bandwidth estimation, which sends a ping for most messages.
-	nodeStreamWindow   = 4 << 20
-	publicStreamWindow = 1 << 20
-	connectionWindow   = 16 << 20
+	nodeStreamWindow = 4 << 20
+	connectionWindow = 16 << 20
 	// nodeBufferSize is the size of the read and write buffers of a connection between nodes.
 	nodeBufferSize = 128 << 10
-	// publicBufferSize is smaller because a gateway may have tens of thousands of connections.
-	publicBufferSize = 16 << 10
 	// streamWorkerCount goroutines are reused for calls, which saves growing a new stack for each.
 	streamWorkerCount = 256
 	handshakeTimeout  = 10 * time.Second
@@ -61,7 +51,7 @@ func NewNodeServer(credentials *pki.Credentials) *NodeServer {
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	config := credentials.NodeServerConfig()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{directProtocol}, true // gRPC adds HTTP/2.
-	options := append(newServerOptions(nodeStreamWindow, nodeBufferSize),
+	options := append(newServerOptions(),
 		grpc.Creds(dispatchingCredentials{credentials.TransportCredentials(config), server}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Second, Timeout: 3 * time.Second}),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
@@ -81,26 +71,15 @@ func NewNodeServer(credentials *pki.Credentials) *NodeServer {
 	return server
 }
 
-// NewPublicServer returns the server for the public listener. Its services authenticate callers.
-func NewPublicServer(credentials *pki.Credentials, options ...grpc.ServerOption) *grpc.Server {
-	return grpc.NewServer(slices.Concat(newServerOptions(publicStreamWindow, publicBufferSize), []grpc.ServerOption{
-		grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())),
-		grpc.MaxRecvMsgSize(maxPublicRequestBytes),
-		grpc.MaxConcurrentStreams(MaxPublicStreams),
-		grpc.MaxHeaderListSize(maxPublicHeaderBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),
-	}, options)...)
-}
-
-func newServerOptions(streamWindow int32, bufferSize int) []grpc.ServerOption {
+func newServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec.Codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxSendMsgSize(MaxMessageSize),
-		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticStreamWindowSize(nodeStreamWindow),
 		grpc.StaticConnWindowSize(connectionWindow),
-		grpc.ReadBufferSize(bufferSize),
-		grpc.WriteBufferSize(bufferSize),
+		grpc.ReadBufferSize(nodeBufferSize),
+		grpc.WriteBufferSize(nodeBufferSize),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),

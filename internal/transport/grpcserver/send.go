@@ -1,0 +1,198 @@
+package grpcserver
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+var errHeaderSent = status.Error(codes.Internal, "the response's header has been sent")
+
+// These blocks have no spare capacity, so appending to one copies it.
+var (
+	okHeaderBlock = slices.Clip(encodeHeader(http.StatusOK))
+	okStatusBlock = slices.Clip(appendField(nil, "grpc-status", "0"))
+)
+
+func encodeHeader(httpStatus int) []byte {
+	// These are indexes into the static table. The second exceeds its 4-bit prefix.
+	const statusOKIndex, contentTypeIndex, maxPrefix = 8, 31, 15
+	block := []byte{indexedPattern | statusOKIndex}
+	if httpStatus != http.StatusOK {
+		block = appendField(nil, ":status", strconv.Itoa(httpStatus))
+	}
+	return appendString(append(block, maxPrefix, contentTypeIndex-maxPrefix), contentType)
+}
+
+// encodeStatus returns the trailer fields for a handler's result.
+func encodeStatus(result error) []byte {
+	if result == nil {
+		return okStatusBlock
+	}
+	failure, isStatus := status.FromError(result)
+	if !isStatus {
+		failure = status.FromContextError(result)
+	}
+	block := appendField(nil, "grpc-status", strconv.Itoa(int(failure.Code())))
+	block = appendField(block, "grpc-message", encodeStatusMessage(failure.Message()))
+	if message := failure.Proto(); len(message.GetDetails()) > 0 {
+		message.Message = strings.ToValidUTF8(message.GetMessage(), "?")
+		if encoded, err := proto.Marshal(message); err == nil {
+			block = appendField(block, "grpc-status-details-bin", base64.RawStdEncoding.EncodeToString(encoded))
+		}
+	}
+	return block
+}
+
+// encodeStatusMessage applies gRPC's percent-encoding. HTTP/2 also forbids a space at either end of a value.
+func encodeStatusMessage(message string) string {
+	encoded := make([]byte, 0, len(message))
+	for index, character := range []byte(message) {
+		if character < ' ' || character > '~' || character == '%' || character == ' ' && (index == 0 || index == len(message)-1) {
+			encoded = fmt.Appendf(encoded, "%%%02X", character)
+		} else {
+			encoded = append(encoded, character)
+		}
+	}
+	return string(encoded)
+}
+
+func appendMetadata(block []byte, values metadata.MD) []byte {
+	for key, list := range values {
+		for _, value := range list {
+			if strings.HasSuffix(key, binarySuffix) {
+				value = base64.RawStdEncoding.EncodeToString([]byte(value))
+			}
+			block = appendField(block, key, value)
+		}
+	}
+	return block
+}
+
+// SetHeader implements grpc.ServerStream.
+func (s *stream) SetHeader(values metadata.MD) error {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.hasSentHeader {
+		return errHeaderSent
+	}
+	s.header = metadata.Join(s.header, values)
+	return nil
+}
+
+// SendHeader implements grpc.ServerStream.
+func (s *stream) SendHeader(values metadata.MD) error {
+	if err := s.SetHeader(values); err != nil {
+		return err
+	}
+	s.connection.mutex.Lock()
+	defer s.connection.flushAndUnlock()
+	if s.isClosed {
+		return errStreamClosed
+	}
+	s.queueHeader()
+	return nil
+}
+
+// SetTrailer implements grpc.ServerStream.
+func (s *stream) SetTrailer(values metadata.MD) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.trailer = metadata.Join(s.trailer, values)
+}
+
+// SendMsg implements grpc.ServerStream. It encodes message before it returns, and waits for flow control.
+func (s *stream) SendMsg(message any) error {
+	err := s.queueMessage(message)
+	s.connection.mutex.Lock()
+	s.connection.flushAndUnlock()
+	return err
+}
+
+func (s *stream) queueHeader() {
+	if !s.hasSentHeader {
+		s.hasSentHeader = true
+		s.connection.output.addHeaders(s.id, 0, appendMetadata(okHeaderBlock, s.header))
+	}
+}
+
+// queueMessage leaves the last frames for the caller to flush.
+func (s *stream) queueMessage(message any) error {
+	c := s.connection
+	buffers, err := c.server.options.Codec.Marshal(message)
+	if err != nil {
+		return status.Errorf(codes.Internal, "encode the response: %v", err)
+	}
+	defer buffers.Free()
+	encoded := buffers.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer encoded.Free()
+	payload := encoded.ReadOnlyData()
+	prefix := binary.BigEndian.AppendUint32(make([]byte, 1, messagePrefixBytes), uint32(len(payload)))
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(prefix)+len(payload) > 0 {
+		size, err := s.acquireWindow(min(len(prefix)+len(payload), maxFrameBytes))
+		if err != nil {
+			return err
+		}
+		s.queueHeader()
+		prefixSize := min(size, len(prefix))
+		c.output.addFrame(http2.FrameData, 0, s.id, prefix[:prefixSize], payload[:size-prefixSize])
+		prefix, payload, s.isMessageIncomplete = prefix[prefixSize:], payload[size-prefixSize:], true
+	}
+	s.isMessageIncomplete = false
+	return nil
+}
+
+// acquireWindow waits until some DATA may be queued, and takes up to maxSize bytes from both windows.
+func (s *stream) acquireWindow(maxSize int) (int, error) {
+	c := s.connection
+	for !s.isClosed {
+		if size := min(int64(maxSize), s.sendWindow, c.sendWindow); size > 0 && c.output.size() < maxDataOutputBytes {
+			s.sendWindow, c.sendWindow = s.sendWindow-size, c.sendWindow-size
+			return int(size), nil
+		}
+		// A client may open a stream's window only once it has the header.
+		s.queueHeader()
+		if c.output.blockedSenders == nil {
+			c.output.blockedSenders = map[*stream]struct{}{}
+		}
+		c.output.blockedSenders[s] = struct{}{}
+		err := s.waitFor(&s.sendSignal)
+		delete(c.output.blockedSenders, s)
+		if err != nil {
+			return 0, err
+		}
+	}
+	return 0, errStreamClosed
+}
+
+// sendStatus queues the last frames of the stream, unless it is closed. The caller holds the mutex.
+func (s *stream) sendStatus(httpStatus int, statusBlock []byte) {
+	if s.isClosed {
+		return
+	}
+	if len(s.header) > 0 {
+		s.queueHeader()
+	}
+	if !s.hasSentHeader {
+		statusBlock = append(encodeHeader(httpStatus), statusBlock...)
+	}
+	s.connection.output.addHeaders(s.id, http2.FlagHeadersEndStream, appendMetadata(statusBlock, s.trailer))
+	if !s.isRequestEnded {
+		s.reset(http2.ErrCodeNo)
+	}
+	s.close()
+}

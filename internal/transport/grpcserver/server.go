@@ -1,0 +1,212 @@
+// Package grpcserver is a gRPC server for many connections that each carry few calls. It serves the code
+// that protoc-gen-go-grpc generates, with one goroutine per connection instead of grpc-go's three:
+//
+//   - A call that needs no wait runs on the goroutine that read it, and its response leaves in one write.
+//   - Any other call runs on a worker, which writes its own frames unless a write is in progress.
+//   - An idle connection holds no output buffer, and a connection's HPACK state holds no pointer per entry.
+//
+// It has no interceptors, statistics handlers or compression, and a handler's context supports neither
+// grpc.Method nor grpc.SetHeader. journal/many-connections.md compares it with grpc-go's server.
+package grpcserver
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+)
+
+// acceptRetryDelay follows a failure to accept, such as a lack of file descriptors.
+const acceptRetryDelay = 50 * time.Millisecond
+
+// Options configures a Server. Every field but InlineMethods is required.
+type Options struct {
+	Credentials credentials.TransportCredentials
+	// Codec must not retain the bytes that it decodes.
+	Codec encoding.CodecV2
+	// InlineMethods lists the full names of the unary methods that run on the connection's goroutine. Such a
+	// method must call its context's Done before it waits, which passes the connection to another goroutine.
+	InlineMethods []string
+
+	// MaxStreams bounds the calls of one connection. A cancelled call counts until its handler returns.
+	MaxStreams int
+	// MaxHeaderBytes bounds a request's headers, as SETTINGS_MAX_HEADER_LIST_SIZE counts them.
+	MaxHeaderBytes int
+	// MaxRequestBytes bounds one request message.
+	MaxRequestBytes int
+	// StreamWindow bounds what a call buffers, except for a larger message that its handler waits for.
+	// ConnectionWindow bounds only the bytes in transit. Both must be at least 64 KiB.
+	StreamWindow, ConnectionWindow int
+
+	// HandshakeTimeout bounds the time from accepting a connection to the client's first SETTINGS.
+	HandshakeTimeout time.Duration
+	// KeepaliveTimeout is the wait for the response to a PING, which follows a silence three times as long.
+	KeepaliveTimeout time.Duration
+}
+
+// method has either handleUnary or handleStream.
+type method struct {
+	service      any
+	handleUnary  grpc.MethodHandler
+	handleStream grpc.StreamHandler
+	isInline     bool
+}
+
+// Server implements grpc.ServiceRegistrar and reflection.GRPCServer.
+type Server struct {
+	options  Options
+	methods  map[string]*method
+	services map[string]grpc.ServiceInfo
+	workers  workerPool
+
+	mutex       sync.Mutex
+	listener    net.Listener
+	isStopping  bool
+	connections map[*connection]struct{}
+	// active counts the connections that are open or have a running handler.
+	active sync.WaitGroup
+}
+
+// New returns a server without services.
+func New(options Options) *Server {
+	return &Server{
+		options: options, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{},
+		workers:     workerPool{tasks: make(chan func()), stopped: make(chan struct{})},
+		connections: map[*connection]struct{}{},
+	}
+}
+
+// RegisterService adds a service. It must not be called after Serve.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
+	info, prefix := grpc.ServiceInfo{Metadata: description.Metadata}, "/"+description.ServiceName+"/"
+	for _, unary := range description.Methods {
+		name := prefix + unary.MethodName
+		s.methods[name] = &method{service: service, handleUnary: unary.Handler, isInline: slices.Contains(s.options.InlineMethods, name)}
+		info.Methods = append(info.Methods, grpc.MethodInfo{Name: unary.MethodName})
+	}
+	for _, streaming := range description.Streams {
+		s.methods[prefix+streaming.StreamName] = &method{service: service, handleStream: streaming.Handler}
+		info.Methods = append(info.Methods,
+			grpc.MethodInfo{Name: streaming.StreamName, IsClientStream: streaming.ClientStreams, IsServerStream: streaming.ServerStreams})
+	}
+	s.services[description.ServiceName] = info
+}
+
+// GetServiceInfo returns the services by name. The caller must not modify the result.
+func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }
+
+// Serve accepts connections until the server stops, and then returns grpc.ErrServerStopped. It may be
+// called once, and closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listener = listener
+	isStopping := s.isStopping
+	s.mutex.Unlock()
+	if isStopping {
+		return grpc.ErrServerStopped
+	}
+	go s.runKeepalive()
+	for {
+		accepted, err := listener.Accept()
+		if err == nil {
+			s.addConnection(accepted)
+			continue
+		}
+		select {
+		case <-s.workers.stopped:
+			return grpc.ErrServerStopped
+		default:
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return fmt.Errorf("accept on address=%s: %w", listener.Addr(), err)
+		}
+		time.Sleep(acceptRetryDelay)
+	}
+}
+
+func (s *Server) addConnection(accepted net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopping {
+		_ = accepted.Close()
+		return
+	}
+	added := newConnection(s, accepted)
+	s.connections[added] = struct{}{}
+	s.active.Add(1)
+	go added.serve()
+}
+
+// removeConnection may be called more than once, and under the connection's mutex.
+func (s *Server) removeConnection(removed *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, found := s.connections[removed]; found {
+		delete(s.connections, removed)
+		s.active.Done()
+	}
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	connections := make([]*connection, 0, len(s.connections))
+	for open := range s.connections {
+		connections = append(connections, open)
+	}
+	return connections
+}
+
+// runKeepalive serves all connections with one timer.
+func (s *Server) runKeepalive() {
+	ticker := time.NewTicker(s.options.KeepaliveTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.workers.stopped:
+			return
+		case <-ticker.C:
+		}
+		for _, open := range s.listConnections() {
+			open.checkLiveness()
+		}
+	}
+}
+
+// GracefulStop accepts no more connections, asks the clients to start no more calls, and returns once every
+// connection has closed and every handler has returned. It has no timeout: call Stop to end the wait.
+func (s *Server) GracefulStop() {
+	s.stopAccepting()
+	for _, open := range s.listConnections() {
+		open.startDraining()
+	}
+	s.active.Wait()
+}
+
+// Stop closes the listener and every connection, which cancels the calls. It does not wait for their handlers.
+func (s *Server) Stop() {
+	s.stopAccepting()
+	for _, open := range s.listConnections() {
+		open.close()
+	}
+}
+
+func (s *Server) stopAccepting() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopping {
+		return
+	}
+	s.isStopping = true
+	close(s.workers.stopped)
+	if s.listener != nil {
+		_ = s.listener.Close() // Serve reports a listener that has failed.
+	}
+}

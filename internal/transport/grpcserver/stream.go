@@ -1,0 +1,216 @@
+package grpcserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+var errStreamClosed = status.Error(codes.Canceled, "the call has ended")
+
+// stream is one call. It implements grpc.ServerStream.
+type stream struct {
+	connection *connection
+	method     *method
+	parent     context.Context
+	deadline   time.Time
+	// cancelable is created under the connection's mutex when it is first needed, so a call that never waits
+	// has no channel and no timer.
+	cancelable atomic.Pointer[cancelableContext]
+	// isReader is true while the handler runs on the connection's reader.
+	isReader atomic.Bool
+	id       uint32
+	// isStarted belongs to the reader. completeRequestBytes is set before the handler starts.
+	isStarted            bool
+	completeRequestBytes int
+
+	// The connection's mutex guards the remaining fields.
+	received      receiveBuffer
+	receiveWindow int
+	sendWindow    int64
+	receiveSignal signal
+	sendSignal    signal
+	header        metadata.MD
+	trailer       metadata.MD
+	// isRequestEnded is true once the client has closed its side, and isClosed once no frame may be sent.
+	isRequestEnded, isClosed bool
+	hasSentHeader            bool
+	// isMessageIncomplete is true while only a part of a response message has been queued.
+	isMessageIncomplete bool
+}
+
+type cancelableContext struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+// callContext is a stream as its handler's context.
+type callContext stream
+
+type streamKey struct{}
+
+// GetCompleteRequestSize returns the size of the call's request if all of it had arrived when the handler
+// started, so that receiving it neither waits nor admits more input. ctx is a handler's context.
+func GetCompleteRequestSize(ctx context.Context) (byteCount int, isComplete bool) {
+	call, found := ctx.Value(streamKey{}).(*stream)
+	if !found {
+		return 0, false
+	}
+	return call.completeRequestBytes, call.completeRequestBytes > 0
+}
+
+func (c *callContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
+
+// Done means that the handler is about to wait, so it must no longer be the connection's reader.
+func (c *callContext) Done() <-chan struct{} {
+	if c.isReader.CompareAndSwap(true, false) {
+		c.connection.server.workers.start(c.connection.readFrames)
+	}
+	return c.getCancelable().Done()
+}
+
+func (c *callContext) Err() error { return c.getCancelable().Err() }
+
+// Value asks the cancelable context if there is one, so that derived contexts attach to it without a goroutine.
+func (c *callContext) Value(key any) any {
+	if key == (streamKey{}) {
+		return (*stream)(c)
+	}
+	if cancelable := c.cancelable.Load(); cancelable != nil {
+		return cancelable.Value(key)
+	}
+	return c.parent.Value(key)
+}
+
+func (c *callContext) getCancelable() *cancelableContext {
+	if cancelable := c.cancelable.Load(); cancelable != nil {
+		return cancelable
+	}
+	created := new(cancelableContext)
+	if c.deadline.IsZero() {
+		created.Context, created.cancel = context.WithCancel(c.parent)
+	} else {
+		created.Context, created.cancel = context.WithDeadline(c.parent, c.deadline)
+	}
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	if !c.cancelable.CompareAndSwap(nil, created) || c.isClosed {
+		created.cancel()
+	}
+	return c.cancelable.Load()
+}
+
+// Context implements grpc.ServerStream.
+func (s *stream) Context() context.Context { return (*callContext)(s) }
+
+// dispatch runs or starts the handler of a complete request. It returns false if the calling goroutine is no
+// longer the connection's reader.
+func (s *stream) dispatch() (isStillReader bool) {
+	s.completeRequestBytes = len(s.received.unread)
+	if !s.method.isInline {
+		s.start()
+		return true
+	}
+	s.isStarted = true
+	s.isReader.Store(true)
+	s.runHandler()
+	return s.isReader.CompareAndSwap(true, false)
+}
+
+func (s *stream) start() {
+	s.isStarted = true
+	s.connection.server.workers.start(s.runHandler)
+}
+
+func (s *stream) runHandler() {
+	if s.method.handleUnary == nil {
+		s.finish(s.method.handleStream(s.method.service, s))
+		return
+	}
+	response, err := s.method.handleUnary(s.method.service, s.Context(), s.receiveOnlyMessage, nil)
+	if err == nil {
+		err = s.queueMessage(response)
+	}
+	s.finish(err)
+}
+
+// receiveOnlyMessage receives the request of a unary call.
+func (s *stream) receiveOnlyMessage(message any) error {
+	if err := s.RecvMsg(message); errors.Is(err, io.EOF) {
+		return status.Error(codes.Internal, "a unary call has no request message")
+	} else if err != nil {
+		return err
+	}
+	return s.waitForRequestEnd()
+}
+
+// finish sends the handler's result. The reader leaves the frames queued, for one write with the responses
+// to the rest of its input.
+func (s *stream) finish(result error) {
+	statusBlock, c := encodeStatus(result), s.connection
+	c.mutex.Lock()
+	if s.isMessageIncomplete {
+		s.reset(http2.ErrCodeCancel)
+	}
+	s.sendStatus(http.StatusOK, statusBlock)
+	s.received.release()
+	delete(c.streams, s.id)
+	c.finishIfUnused()
+	if s.isReader.Load() {
+		c.mutex.Unlock()
+	} else {
+		c.flushAndUnlock()
+	}
+}
+
+// reset ends the stream with RST_STREAM. The caller holds the mutex.
+func (s *stream) reset(code http2.ErrCode) {
+	if !s.isClosed {
+		s.connection.output.addReset(s.id, code)
+		s.close()
+	}
+}
+
+// close cancels the handler's context, which ends its waits. The caller holds the mutex.
+func (s *stream) close() {
+	s.isClosed = true
+	if cancelable := s.cancelable.Load(); cancelable != nil {
+		cancelable.cancel()
+	}
+}
+
+// signal wakes one waiting goroutine. It is nil until the first wait.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// waitFor releases the mutex until event is notified or the call ends. It first flushes the queued frames,
+// to which the client may have to respond.
+func (s *stream) waitFor(event *signal) error {
+	if *event == nil {
+		*event = make(signal, 1)
+	}
+	notified, ctx := *event, s.Context()
+	s.connection.flushInBackground()
+	s.connection.mutex.Unlock()
+	defer s.connection.mutex.Lock()
+	select {
+	case <-notified:
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
