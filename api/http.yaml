@@ -37,3 +37,7 @@ http:
     - {selector: tessaly.v1.ClusterService.DrainNode, post: "/v1/nodes/{name}:drain", body: "*"}
     - {selector: tessaly.v1.ClusterService.RemoveNode, delete: "/v1/nodes/{name}"}
     - {selector: tessaly.v1.ClusterService.ForceVerification, post: "/v1/nodes/{name}:forceVerification", body: "*"}
+
+    - {selector: tessaly.v1.RecoveryService.StartRecovery, post: /v1/recovery, body: "*"}
+    - {selector: tessaly.v1.RecoveryService.GetRecovery, get: /v1/recovery}
+    - {selector: tessaly.v1.RecoveryService.AcceptLoss, post: "/v1/recovery:acceptLoss", body: "*"}

@@ -28,6 +28,9 @@ const (
 	// benchmarkRoundSize is the number of requests after which the two handlers alternate, so that both
 	// meet the same load from the rest of the machine.
 	benchmarkRoundSize = 10_000
+	// kubernetesReviewFormat has the fields that kube-apiserver sends.
+	kubernetesReviewFormat = `{"kind":"TokenReview","apiVersion":"authentication.k8s.io/v1","metadata":{"creationTimestamp":null},` +
+		`"spec":{"token":%q,"audiences":["https://kubernetes.default.svc"]},"status":{"user":{}}}`
 )
 
 // sendFunc makes one request for the caller with the given index, and verifies the response.
@@ -42,12 +45,13 @@ type adapterBenchmark struct {
 }
 
 // BenchmarkAdapters reports the gateway's CPU time per check, and per identical request to an empty handler
-// of the same server. The empty gRPC handler is the health check.
+// of the same server. That handler is behind the same router, and neither reads the body nor sets a header. The
+// empty gRPC handler is the health check, whose request is empty too.
 //
 //	go test ./tests -run '^$' -bench Adapters -benchtime 200000x
 func BenchmarkAdapters(b *testing.B) {
 	bench := startAdapterBenchmark(b)
-	form, review := encodeTokenForm(bench.secret), encodeTokenReview(bench.secret)
+	form, review := encodeTokenForm(bench.secret), fmt.Sprintf(kubernetesReviewFormat, bench.secret)
 	const lease = "?trust_send_time=true"
 	for _, adapter := range []struct {
 		name, path, expectedBody string

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"strings"
 
-	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -21,9 +20,10 @@ import (
 )
 
 // Services is the public API of one node. Each service takes the caller's identity from the gRPC peer and
-// metadata in its context. A node without a gateway sets only Cluster.
+// metadata in its context. A node without a gateway sets only Cluster and Recovery.
 type Services struct {
 	Cluster  tessalyv1.ClusterServiceServer
+	Recovery tessalyv1.RecoveryServiceServer
 	Check    tessalyv1.CheckServiceServer
 	Registry tessalyv1.RegistryServiceServer
 	Restore  tessalyv1.RestoreServiceServer
@@ -40,10 +40,12 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	}
 	// A browser attaches an installed client certificate to the requests of any site.
 	crossOrigin := http.NewCrossOriginProtection()
-	mux.Handle("/v1/", crossOrigin.Handler(refuseIgnoredInput(jsonAPI)))
+	jsonAPI = refuseIgnoredInput(jsonAPI)
+	mux.Handle("/v1/", crossOrigin.Handler(jsonAPI))
 	if s.Check == nil {
 		return nil
 	}
+	mux.Handle("POST /v1/check", crossOrigin.Handler(s.newCheckHandler(jsonAPI)))
 	mux.HandleFunc(subrequestPath, s.handleSubrequest)
 	mux.HandleFunc("POST /v1/tokenreview", s.handleTokenReview)
 	mux.HandleFunc("POST /oauth2/introspect", s.handleIntrospection)
@@ -62,7 +64,7 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 // RegisterGRPC registers Envoy's external authorization service, if the node has a gateway.
 func (s *Services) RegisterGRPC(server grpc.ServiceRegistrar) {
 	if s.Check != nil {
-		authv3.RegisterAuthorizationServer(server, envoyService{services: s})
+		s.registerEnvoyService(server)
 	}
 }
 
@@ -76,5 +78,5 @@ func isValid(checked *tessalyv1.CheckResponse) bool {
 
 // formatUID returns 16 hexadecimal digits, as the command line does.
 func formatUID(uid uint64) string {
-	return hex.EncodeToString(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uid))
+	return string(hex.AppendEncode(make([]byte, 0, 16), binary.BigEndian.AppendUint64(make([]byte, 0, 8), uid)))
 }

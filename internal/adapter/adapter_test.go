@@ -10,22 +10,25 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
+	"github.com/go-faster/jx"
 	"github.com/stretchr/testify/require"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
 )
 
@@ -61,6 +64,7 @@ func (m *mockGateway) RevokeToken(context.Context, *tessalyv1.RevokeTokenRequest
 func (m *mockGateway) buildServices() *Services {
 	return &Services{
 		Cluster: tessalyv1.UnimplementedClusterServiceServer{}, Restore: tessalyv1.UnimplementedRestoreServiceServer{}, Check: m, Registry: m,
+		Recovery: tessalyv1.UnimplementedRecoveryServiceServer{},
 		Authenticate: func(context.Context) (*nodepb.Principal, error) {
 			return &nodepb.Principal{Scopes: m.callerScopes}, m.err
 		},
@@ -79,6 +83,23 @@ func (m *mockGateway) serve(t *testing.T, method, target string, body io.Reader,
 	recorder := httptest.NewRecorder()
 	server.Handler.ServeHTTP(recorder, request)
 	return recorder
+}
+
+func buildEnvoyRequest(attributes *authv3.AttributeContext_Request) *authv3.CheckRequest {
+	return &authv3.CheckRequest{Attributes: &authv3.AttributeContext{Request: attributes}}
+}
+
+// sendEnvoyCheck converts both messages through their wire format.
+func (m *mockGateway) sendEnvoyCheck(t *testing.T, attributes *authv3.AttributeContext_Request) *authv3.CheckResponse {
+	convert := func(source, target any) error {
+		encoded, err := proto.Marshal(source.(proto.Message))
+		return errors.Join(err, proto.Unmarshal(encoded, target.(proto.Message)))
+	}
+	message, err := m.buildServices().handleEnvoyCheck(nil, t.Context(), func(target any) error { return convert(buildEnvoyRequest(attributes), target) }, nil)
+	require.NoError(t, err)
+	response := new(authv3.CheckResponse)
+	require.NoError(t, convert(message, response))
+	return response
 }
 
 func TestSendTimeNeedsTheConfiguredURL(t *testing.T) {
@@ -138,17 +159,14 @@ func TestErrorIsNeitherSuccessNorInvalid(t *testing.T) {
 			require.Equal(t, http.StatusServiceUnavailable, gateway.serve(t, http.MethodPost, target, strings.NewReader("token="+secret)).Code, "%s: %v", target, err)
 		}
 		require.GreaterOrEqual(t, gateway.serve(t, http.MethodPost, "/v1/tokenreview", strings.NewReader(reviewBody)).Code, http.StatusTooManyRequests)
-		response, err := envoyService{services: gateway.buildServices()}.Check(t.Context(), &authv3.CheckRequest{})
-		require.NoError(t, err)
-		require.EqualValues(t, codes.Unavailable, response.GetStatus().GetCode())
+		require.EqualValues(t, codes.Unavailable, gateway.sendEnvoyCheck(t, nil).GetStatus().GetCode())
 	}
 }
 
 func TestEnvoyRequestEncodings(t *testing.T) {
 	gateway := &mockGateway{}
 	check := func(attributes *authv3.AttributeContext_Request) *tessalyv1.CheckRequest {
-		_, err := envoyService{services: gateway.buildServices()}.Check(t.Context(), &authv3.CheckRequest{Attributes: &authv3.AttributeContext{Request: attributes}})
-		require.NoError(t, err)
+		gateway.sendEnvoyCheck(t, attributes)
 		return gateway.lastCheck
 	}
 	checked := check(&authv3.AttributeContext_Request{Time: timestamppb.New(time.Unix(2, 7)), Http: &authv3.AttributeContext_HttpRequest{
@@ -161,27 +179,51 @@ func TestEnvoyRequestEncodings(t *testing.T) {
 	require.Zero(t, checked.GetSendTimeUnixNanos())
 }
 
-// TestIntrospectionEncodesEveryAllowedCharacter fails if the registry starts to allow one that needs escaping.
-func TestIntrospectionEncodesEveryAllowedCharacter(t *testing.T) {
-	var name, label string
-	for character := range 256 {
-		text := string([]byte{'a', byte(character), 'a'})
-		if registry.ValidateName(text) == nil {
-			name += text
-		}
-		if registry.ValidateScope(text) == nil {
-			label += text
-		}
+func TestEnvoyApproval(t *testing.T) {
+	audience := strings.Repeat("a", 1000)
+	expected := &authv3.CheckResponse{Status: &statuspb.Status{}, HttpResponse: &authv3.CheckResponse_OkResponse{OkResponse: &authv3.OkHttpResponse{
+		Headers: []*corev3.HeaderValueOption{
+			buildHeaderOption("tessaly-account", "a/b"), buildHeaderOption("tessaly-account-uid", "00000000000000ff"), buildHeaderOption("tessaly-audiences", audience),
+		},
+		HeadersToRemove: []string{"tessaly-scopes"},
+	}}}
+	response := (&mockGateway{audiences: []string{audience}}).sendEnvoyCheck(t, nil)
+	require.True(t, proto.Equal(expected, response), "response=%v", response)
+}
+
+func TestIntrospectionDocument(t *testing.T) {
+	response := (&mockGateway{audiences: []string{"a", `"b"`}}).serve(t, http.MethodPost, "/oauth2/introspect", strings.NewReader("token=secret"))
+	require.JSONEq(t, `{"active": true, "token_type": "Bearer", "sub": "a/b", "client_id": "a/b", "account_uid": "00000000000000ff", "exp": 0,
+		"aud": ["a", "\"b\""]}`, response.Body.String())
+}
+
+// jsonMarshaler emits default values, so this fails if CheckResponse gains a field.
+func TestCheckResponseEqualsProtobufJSON(t *testing.T) {
+	for _, checked := range []*tessalyv1.CheckResponse{
+		{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, InvalidReason: tessalyv1.InvalidReason_INVALID_REASON_REVOKED},
+		{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a/b", AccountUid: 1<<64 - 1, Scopes: []string{"a", "<b>"}, Audiences: []string{"c"}, ExpireTimeUnixSeconds: 7},
+	} {
+		expected, err := jsonMarshaler.Marshal(checked)
+		require.NoError(t, err)
+		document := new(jx.Encoder)
+		encodeCheckResponse(document, checked)
+		require.JSONEq(t, string(expected), document.String())
 	}
-	labels := []string{label, "second"}
-	expected, err := json.Marshal(map[string]any{
-		"active": true, "token_type": "Bearer", "sub": name, "client_id": name, "account_uid": "0000000000000001",
-		"exp": 1_800_000_000, "scope": label + " second", "aud": labels,
-	})
-	require.NoError(t, err)
-	require.JSONEq(t, string(expected), string(encodeIntrospection(&tessalyv1.CheckResponse{
-		Account: name, AccountUid: 1, Scopes: labels, Audiences: labels, ExpireTimeUnixSeconds: 1_800_000_000,
-	})))
+}
+
+func TestEveryFormOfACheckReachesTheService(t *testing.T) {
+	for body, expectedUsual := range map[string]bool{
+		`{"token": "secret", "send_time_unix_nanos": "1700"}`: true, ` {"sendTimeUnixNanos":1700,"token":"secret"}` + "\n": true,
+		`{"token": "\u0073ecret", "send_time_unix_nanos": "1700"}`: false, `{"token": "secret", "send_time_unix_nanos": 17e2}`: false,
+	} {
+		_, isUsual := parseUsualCheck([]byte(body))
+		require.Equal(t, expectedUsual, isUsual, body)
+		gateway := &mockGateway{}
+		response := gateway.serve(t, http.MethodPost, "/v1/check", strings.NewReader(body), "Authorization", "Bearer admin")
+		require.Equal(t, "no-store", response.Header().Get("Cache-Control"))
+		require.True(t, proto.Equal(&tessalyv1.CheckRequest{Token: "secret", SendTimeUnixNanos: 1700}, gateway.lastCheck), body)
+		require.Equal(t, []string{"Bearer admin"}, metadata.ValueFromIncomingContext(gateway.lastContext, "authorization"))
+	}
 }
 
 func TestTokenReviewAudiences(t *testing.T) {
@@ -241,6 +283,38 @@ func TestLargeBodyLimits(t *testing.T) {
 	}
 }
 
+func TestConcurrentLargeBodiesShareABudget(t *testing.T) {
+	server := &http.Server{}
+	require.NoError(t, (&mockGateway{callerScopes: []string{"tessaly:write"}}).buildServices().RegisterHTTP(server, http.NewServeMux()))
+	sendBatch := func(body io.Reader) int {
+		recorder := httptest.NewRecorder()
+		ctx := server.ConnContext(t.Context(), mockConnection{})
+		server.Handler.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodPost, "https://gateway/v1/batch", body))
+		return recorder.Code
+	}
+	// Each unfinished upload reserves a little less than a quarter of the budget.
+	upload := `{"request_id": "` + strings.Repeat(",", maxJSONCommas)
+	var uploads sync.WaitGroup
+	var writers []*io.PipeWriter
+	for range largeBodyBudgetBytes / (len(upload) * (memoryPerBodyByte + memoryPerComma)) {
+		reader, writer := io.Pipe()
+		writers = append(writers, writer)
+		uploads.Go(func() { sendBatch(reader) })
+		// The second write returns once the handler has reserved memory for the first.
+		for _, part := range []string{upload, "a"} {
+			_, err := io.WriteString(writer, part)
+			require.NoError(t, err)
+		}
+	}
+	require.Equal(t, http.StatusTooManyRequests, sendBatch(strings.NewReader(upload+`"}`)))
+	require.Equal(t, http.StatusNotImplemented, sendBatch(strings.NewReader("{}")))
+	for _, writer := range writers {
+		require.NoError(t, writer.Close())
+	}
+	uploads.Wait()
+	require.Equal(t, http.StatusNotImplemented, sendBatch(strings.NewReader(upload+`"}`)))
+}
+
 func TestEveryUnaryMethodHasARoute(t *testing.T) {
 	content, err := os.ReadFile("../../api/openapi.swagger.json")
 	require.NoError(t, err)
@@ -256,6 +330,7 @@ func TestEveryUnaryMethodHasARoute(t *testing.T) {
 	}
 	for _, service := range []grpc.ServiceDesc{
 		tessalyv1.CheckService_ServiceDesc, tessalyv1.RegistryService_ServiceDesc, tessalyv1.RestoreService_ServiceDesc, tessalyv1.ClusterService_ServiceDesc,
+		tessalyv1.RecoveryService_ServiceDesc,
 	} {
 		for _, method := range service.Methods {
 			expected = append(expected, service.ServiceName+"_"+method.MethodName)

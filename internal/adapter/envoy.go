@@ -3,71 +3,44 @@ package adapter
 import (
 	"context"
 	"net/http"
-	"strings"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	typev3 "github.com/envoyproxy/go-control-plane/envoy/type/v3"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
-// envoyService implements envoy.service.auth.v3.Authorization.
-type envoyService struct {
-	authv3.UnimplementedAuthorizationServer
-	services *Services
+// registerEnvoyService registers envoy.service.auth.v3.Authorization with a handler that works in wire format.
+func (s *Services) registerEnvoyService(server grpc.ServiceRegistrar) {
+	description := authv3.Authorization_ServiceDesc
+	description.HandlerType, description.Methods = (*any)(nil), []grpc.MethodDesc{{MethodName: "Check", Handler: s.handleEnvoyCheck}}
+	server.RegisterService(&description, s)
 }
 
-// Check never fails the call, because Envoy with failure_mode_allow admits a request after a failed call.
-func (e envoyService) Check(ctx context.Context, request *authv3.CheckRequest) (*authv3.CheckResponse, error) {
-	attributes := request.GetAttributes().GetRequest()
-	// The request time is Envoy's clock at the request's first byte. An absent one converts to zero.
-	sendTime := attributes.GetTime().AsTime().UnixNano()
-	tokenString := parseBearerToken(findAuthorization(attributes.GetHttp()))
-	checked, err := e.services.checkToken(ctx, tokenString, sendTime)
+// handleEnvoyCheck is a grpc.MethodHandler. An Empty message keeps every field as unknown bytes.
+func (s *Services) handleEnvoyCheck(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	message := new(emptypb.Empty)
+	if err := receive(message); err != nil {
+		return nil, err
+	}
+	authorization, sendTime := parseEnvoyRequest(wireMessage(message.ProtoReflect().GetUnknown()))
+	tokenString := parseBearerToken(authorization)
+	// No result fails the call, because Envoy with failure_mode_allow admits a request after a failed call.
+	checked, err := s.checkToken(ctx, tokenString, sendTime)
 	switch {
 	case err != nil && classifyProxyError(err) == http.StatusForbidden:
 		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, err.Error()), nil
 	case err != nil:
 		return buildDenial(codes.Unavailable, typev3.StatusCode_ServiceUnavailable, err.Error(), buildHeaderOption("retry-after", "1")), nil
 	case isValid(checked):
-		return buildApproval(checked), nil
+		message.ProtoReflect().SetUnknown(encodeApproval(checked))
+		return message, nil
 	default:
 		challenge := buildHeaderOption("www-authenticate", selectChallenge(tokenString))
 		return buildDenial(codes.Unauthenticated, typev3.StatusCode_Unauthorized, "the token is not valid", challenge), nil
-	}
-}
-
-// findAuthorization reads either encoding of the headers. Repeated values are joined with commas, as Envoy
-// joins them in the default encoding, and are then no valid token.
-func findAuthorization(request *authv3.AttributeContext_HttpRequest) string {
-	if request.GetHeaderMap() == nil {
-		return request.GetHeaders()["authorization"]
-	}
-	var values []string
-	for _, header := range request.GetHeaderMap().GetHeaders() {
-		if header.GetKey() == "authorization" {
-			values = append(values, string(header.GetRawValue()))
-		}
-	}
-	return strings.Join(values, ",")
-}
-
-func buildApproval(checked *tessalyv1.CheckResponse) *authv3.CheckResponse {
-	approval := &authv3.OkHttpResponse{}
-	for index, value := range listIdentityValues(checked) {
-		// Envoy may drop a mutation with an empty value, which would leave the end user's header in place.
-		if name := strings.ToLower(identityHeaders[index]); value == "" {
-			approval.HeadersToRemove = append(approval.HeadersToRemove, name)
-		} else {
-			approval.Headers = append(approval.Headers, buildHeaderOption(name, value))
-		}
-	}
-	return &authv3.CheckResponse{
-		Status:       &statuspb.Status{Code: int32(codes.OK)},
-		HttpResponse: &authv3.CheckResponse_OkResponse{OkResponse: approval},
 	}
 }
 

@@ -1,13 +1,19 @@
 package adapter
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
 
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 func FuzzParseUnixSeconds(f *testing.F) {
@@ -36,7 +42,47 @@ func FuzzParseRequestBody(f *testing.F) {
 			require.NotEmpty(t, tokenString)
 		}
 		if review, err := parseTokenReview(httptest.NewRecorder(), buildRequest()); err == nil {
-			require.Equal(t, tokenReviewKind, review.Kind)
+			require.Equal(t, tokenReviewKind, review.kind)
+			require.True(t, json.Valid([]byte(body)))
+		}
+	})
+}
+
+// FuzzParseUsualCheck requires that the generated route would have decoded an accepted body to the same request.
+func FuzzParseUsualCheck(f *testing.F) {
+	for _, seed := range []string{`{"token": "a", "send_time_unix_nanos": "17"}`, `{"sendTimeUnixNanos": 17}`, `{"send_time_unix_nanos": "017"}`, `{"token": "a", "token": "b"}`} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if parsed, isUsual := parseUsualCheck(body); isUsual {
+			expected := new(tessalyv1.CheckRequest)
+			require.NoError(t, jsonMarshaler.Unmarshal(body, expected))
+			require.Equal(t, expected.GetToken(), parsed.GetToken())
+			require.Equal(t, expected.GetSendTimeUnixNanos(), parsed.GetSendTimeUnixNanos())
+		}
+	})
+}
+
+// FuzzParseEnvoyRequest compares with the generated code, on messages as an encoder writes them.
+func FuzzParseEnvoyRequest(f *testing.F) {
+	seed, err := proto.Marshal(buildEnvoyRequest(&authv3.AttributeContext_Request{Time: timestamppb.Now(), Http: &authv3.AttributeContext_HttpRequest{
+		Path: "/", Headers: map[string]string{"accept": "*/*", "authorization": "Bearer secret", "": ""},
+	}}))
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		parseEnvoyRequest(input)
+		request := new(authv3.CheckRequest)
+		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(input, request) != nil {
+			return
+		}
+		encoded, err := proto.Marshal(request)
+		require.NoError(t, err)
+		authorization, sendTime := parseEnvoyRequest(encoded)
+		expected := request.GetAttributes().GetRequest()
+		require.Equal(t, expected.GetTime().AsTime().UnixNano(), sendTime)
+		if expected.GetHttp().GetHeaderMap() == nil {
+			require.Equal(t, expected.GetHttp().GetHeaders()["authorization"], authorization)
 		}
 	})
 }

@@ -5,8 +5,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
+
+	"github.com/go-faster/jx"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
@@ -31,34 +32,29 @@ func (s *Services) handleIntrospection(response http.ResponseWriter, request *ht
 		// Section 2.3 has 401 also for a caller that lacks the privilege.
 		writeOAuthError(response, request, err, http.StatusUnauthorized)
 	case isValid(checked):
-		writeEncodedJSON(response, http.StatusOK, encodeIntrospection(checked))
+		writeDocument(response, func(document *jx.Encoder) { encodeIntrospection(document, checked) })
 	default:
 		writeEncodedJSON(response, http.StatusOK, inactiveIntrospection)
 	}
 }
 
-// encodeIntrospection avoids encoding/json, whose reflection is a large part of a check's cost. It escapes
-// nothing, because names, scopes and audiences are printable ASCII without quotation mark and backslash.
-func encodeIntrospection(checked *tessalyv1.CheckResponse) []byte {
-	const typicalSize = 256
-	document := appendStrings(make([]byte, 0, typicalSize),
-		`{"active":true,"token_type":"Bearer","sub":"`, checked.GetAccount(), `","client_id":"`, checked.GetAccount(),
-		`","account_uid":"`, formatUID(checked.GetAccountUid()), `","exp":`)
-	document = strconv.AppendInt(document, checked.GetExpireTimeUnixSeconds(), 10)
+func encodeIntrospection(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
+	document.ObjStart()
+	document.FieldStart("active")
+	document.Bool(true)
+	addString(document, "token_type", "Bearer")
+	addString(document, "sub", checked.GetAccount())
+	addString(document, "client_id", checked.GetAccount())
+	addString(document, "account_uid", formatUID(checked.GetAccountUid()))
+	document.FieldStart("exp")
+	document.Int64(checked.GetExpireTimeUnixSeconds())
 	if scopes := checked.GetScopes(); len(scopes) > 0 {
-		document = appendStrings(document, `,"scope":"`, strings.Join(scopes, " "), `"`)
+		addString(document, "scope", strings.Join(scopes, " "))
 	}
 	if audiences := checked.GetAudiences(); len(audiences) > 0 {
-		document = appendStrings(document, `,"aud":["`, strings.Join(audiences, `","`), `"]`)
+		addStrings(document, "aud", "", audiences)
 	}
-	return append(document, '}')
-}
-
-func appendStrings(buffer []byte, texts ...string) []byte {
-	for _, text := range texts {
-		buffer = append(buffer, text...)
-	}
-	return buffer
+	document.ObjEnd()
 }
 
 // handleRevocation serves RFC 7009.

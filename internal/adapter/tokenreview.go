@@ -1,9 +1,10 @@
 package adapter
 
 import (
-	"encoding/json"
 	"net/http"
 	"slices"
+
+	"github.com/go-faster/jx"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
@@ -17,32 +18,10 @@ const (
 
 var tokenReviewVersions = []string{"authentication.k8s.io/v1", "authentication.k8s.io/v1beta1"}
 
-type tokenReviewRequest struct {
-	APIVersion string `json:"apiVersion"`
-	Kind       string `json:"kind"`
-	Spec       struct {
-		Token     string   `json:"token"`
-		Audiences []string `json:"audiences"`
-	} `json:"spec"`
-}
-
-// tokenReviewResponse omits the spec, which holds the secret.
-type tokenReviewResponse struct {
-	APIVersion string            `json:"apiVersion"`
-	Kind       string            `json:"kind"`
-	Status     tokenReviewStatus `json:"status"`
-}
-
-type tokenReviewStatus struct {
-	Authenticated bool            `json:"authenticated"`
-	User          *kubernetesUser `json:"user,omitempty"`
-	Audiences     []string        `json:"audiences,omitempty"`
-}
-
-type kubernetesUser struct {
-	Username string   `json:"username"`
-	UID      string   `json:"uid"`
-	Groups   []string `json:"groups,omitempty"`
+// tokenReview holds the fields of a request that the answer depends on.
+type tokenReview struct {
+	apiVersion, kind, token string
+	audiences               []string
 }
 
 // handleTokenReview serves kube-apiserver's token authentication webhook. A refusal is an HTTP error,
@@ -51,47 +30,94 @@ func (s *Services) handleTokenReview(response http.ResponseWriter, request *http
 	review, err := parseTokenReview(response, request)
 	var checked *tessalyv1.CheckResponse
 	if err == nil {
-		checked, err = s.checkToken(buildCallerContext(request, request.Header["Authorization"]), review.Spec.Token, readSendTime(request))
+		checked, err = s.checkToken(buildCallerContext(request, request.Header["Authorization"]), review.token, readSendTime(request))
 	}
 	if err != nil {
 		writeStatus(response, err)
 		return
 	}
-	writeJSON(response, http.StatusOK, &tokenReviewResponse{
-		APIVersion: review.APIVersion, Kind: tokenReviewKind, Status: buildReviewStatus(checked, review.Spec.Audiences),
-	})
+	writeDocument(response, func(document *jx.Encoder) { review.encodeResponse(document, checked) })
 }
 
-func parseTokenReview(response http.ResponseWriter, request *http.Request) (*tokenReviewRequest, error) {
+func parseTokenReview(response http.ResponseWriter, request *http.Request) (review tokenReview, err error) {
 	body, err := readSmallBody(response, request)
 	if err != nil {
-		return nil, err
+		return review, err
 	}
-	review := new(tokenReviewRequest)
-	if err := json.Unmarshal(body, review); err != nil {
-		return nil, newArgumentError("parse the TokenReview: %v", err)
+	// The decoder's error is omitted, because it may quote the token.
+	if decodeObject(body, review.decodeField) != nil {
+		return review, newArgumentError("the body is not a TokenReview in JSON")
 	}
-	if review.Kind != tokenReviewKind || !slices.Contains(tokenReviewVersions, review.APIVersion) {
-		return nil, newArgumentError("expected kind=%s and an apiVersion in %v", tokenReviewKind, tokenReviewVersions)
+	if review.kind != tokenReviewKind || !slices.Contains(tokenReviewVersions, review.apiVersion) {
+		return review, newArgumentError("expected kind=%s and an apiVersion in %v", tokenReviewKind, tokenReviewVersions)
 	}
 	return review, nil
 }
 
-// buildReviewStatus accepts a token with audiences only for those that were requested. A token without
-// audiences gets none, which Kubernetes takes as valid for the API server alone.
-func buildReviewStatus(checked *tessalyv1.CheckResponse, requestedAudiences []string) tokenReviewStatus {
+func (r *tokenReview) decodeField(input *jx.Decoder, key []byte) (err error) {
+	switch {
+	case string(key) == "apiVersion":
+		r.apiVersion, err = input.Str()
+	case string(key) == "kind":
+		r.kind, err = input.Str()
+	case string(key) == "spec" && input.Next() != jx.Null:
+		err = input.ObjBytes(r.decodeSpecField)
+	default:
+		err = input.Skip()
+	}
+	return err
+}
+
+func (r *tokenReview) decodeSpecField(input *jx.Decoder, key []byte) (err error) {
+	switch isPresent := input.Next() != jx.Null; {
+	case string(key) == "token" && isPresent:
+		r.token, err = input.Str()
+	case string(key) == "audiences" && isPresent:
+		err = input.Arr(func(input *jx.Decoder) error {
+			audience, err := input.Str()
+			r.audiences = append(r.audiences, audience)
+			return err
+		})
+	default:
+		err = input.Skip()
+	}
+	return err
+}
+
+// encodeResponse omits the spec, which holds the secret. It accepts a token with audiences only for those that
+// were requested. A token without audiences gets none, which Kubernetes takes as valid for the API server alone.
+func (r *tokenReview) encodeResponse(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
 	var audiences []string
 	for _, audience := range checked.GetAudiences() {
-		if slices.Contains(requestedAudiences, audience) {
+		if slices.Contains(r.audiences, audience) {
 			audiences = append(audiences, audience)
 		}
 	}
-	if !isValid(checked) || (len(checked.GetAudiences()) > 0 && len(audiences) == 0) {
-		return tokenReviewStatus{}
+	isAuthenticated := isValid(checked) && (len(checked.GetAudiences()) == 0 || len(audiences) > 0)
+	document.ObjStart()
+	addString(document, "apiVersion", r.apiVersion)
+	addString(document, "kind", tokenReviewKind)
+	document.FieldStart("status")
+	document.ObjStart()
+	document.FieldStart("authenticated")
+	document.Bool(isAuthenticated)
+	if isAuthenticated {
+		encodeKubernetesUser(document, checked)
 	}
-	user := &kubernetesUser{Username: kubernetesNamePrefix + checked.GetAccount(), UID: formatUID(checked.GetAccountUid())}
-	for _, scope := range checked.GetScopes() {
-		user.Groups = append(user.Groups, kubernetesNamePrefix+scope)
+	if isAuthenticated && len(audiences) > 0 {
+		addStrings(document, "audiences", "", audiences)
 	}
-	return tokenReviewStatus{Authenticated: true, User: user, Audiences: audiences}
+	document.ObjEnd()
+	document.ObjEnd()
+}
+
+func encodeKubernetesUser(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
+	document.FieldStart("user")
+	document.ObjStart()
+	addString(document, "username", kubernetesNamePrefix+checked.GetAccount())
+	addString(document, "uid", formatUID(checked.GetAccountUid()))
+	if scopes := checked.GetScopes(); len(scopes) > 0 {
+		addStrings(document, "groups", kubernetesNamePrefix, scopes)
+	}
+	document.ObjEnd()
 }

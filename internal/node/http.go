@@ -24,7 +24,7 @@ const (
 )
 
 func (n *node) newAdapterServices() *adapter.Services {
-	services := &adapter.Services{Cluster: &clusterService{node: n}}
+	services := &adapter.Services{Cluster: &clusterService{node: n}, Recovery: n.recovery.GetOperatorService()}
 	if n.gateway != nil {
 		services.Check, services.Registry, services.Restore = n.gateway.GetServices()
 		services.Authenticate = n.gateway.Authenticate

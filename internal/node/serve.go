@@ -152,7 +152,7 @@ func (n *node) newPublicServer() *grpcserver.Server {
 		Server: transport.NewPublicServer(n.credentials, inlineMethods...), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller,
 	}
 	tessalyv1.RegisterClusterServiceServer(server, &clusterService{node: n})
-	n.recovery.RegisterPublicServices(server)
+	tessalyv1.RegisterRecoveryServiceServer(server, n.recovery.GetOperatorService())
 	if n.gateway != nil {
 		n.gateway.RegisterServices(server)
 	}

@@ -76,9 +76,9 @@ func (m *Manager) RegisterNodeServices(server grpc.ServiceRegistrar) {
 	}
 }
 
-// RegisterPublicServices adds the operator's service to the public listener's server.
-func (m *Manager) RegisterPublicServices(server grpc.ServiceRegistrar) {
-	tessalyv1.RegisterRecoveryServiceServer(server, &operatorService{manager: m})
+// GetOperatorService returns the service for the public listeners.
+func (m *Manager) GetOperatorService() tessalyv1.RecoveryServiceServer {
+	return &operatorService{manager: m}
 }
 
 func (m *Manager) dialPeer(name string) (nodepb.RecoveryPeerServiceClient, error) {

@@ -1,0 +1,91 @@
+package adapter
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// newCheckHandler serves POST /v1/check without the reflection of the generated route, which costs as much as
+// the rest of the request. It passes every request but the usual form to generated, which alone reports errors
+// in the input.
+func (s *Services) newCheckHandler(generated http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.RawQuery != "" || request.ContentLength < 0 || request.ContentLength > maxSmallBodyBytes {
+			generated.ServeHTTP(response, request)
+			return
+		}
+		body, err := readSmallBody(response, request)
+		if err != nil {
+			writeStatus(response, err)
+			return
+		}
+		parsed, isUsual := parseUsualCheck(body)
+		if !isUsual {
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			generated.ServeHTTP(response, request)
+			return
+		}
+		checked, err := s.Check.Check(buildCallerContext(request, request.Header["Authorization"]), parsed)
+		if err != nil {
+			writeStatus(response, err)
+			return
+		}
+		writeDocument(response, func(document *jx.Encoder) { encodeCheckResponse(document, checked) })
+	})
+}
+
+// parseUsualCheck accepts an object without escapes that has each field at most once, and no null.
+func parseUsualCheck(body []byte) (parsed *tessalyv1.CheckRequest, isUsual bool) {
+	if bytes.IndexByte(body, '\\') >= 0 || !utf8.Valid(body) {
+		return nil, false
+	}
+	parsed = new(tessalyv1.CheckRequest)
+	var hasToken, hasSendTime bool
+	err := decodeObject(body, func(input *jx.Decoder, key []byte) (err error) {
+		switch {
+		case string(key) == "token" && !hasToken:
+			parsed.Token, err = input.Str()
+			hasToken = true
+		case (string(key) == "send_time_unix_nanos" || string(key) == "sendTimeUnixNanos") && !hasSendTime:
+			parsed.SendTimeUnixNanos, err = decodePositiveInteger(input)
+			hasSendTime = true
+		default:
+			err = strconv.ErrSyntax
+		}
+		return err
+	})
+	return parsed, err == nil
+}
+
+// decodePositiveInteger accepts decimal digits without a leading zero, as a number or as a string.
+func decodePositiveInteger(input *jx.Decoder) (int64, error) {
+	encoded, err := input.Raw()
+	digits := bytes.Trim(encoded, `"`)
+	if err != nil || len(digits) == 0 || digits[0] < '1' {
+		return 0, strconv.ErrSyntax
+	}
+	return strconv.ParseInt(string(digits), 10, 64)
+}
+
+// encodeCheckResponse gives the same document as jsonMarshaler.
+func encodeCheckResponse(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
+	document.ObjStart()
+	addString(document, "result", tessalyv1.CheckResult_name[int32(checked.GetResult())])
+	addString(document, "invalid_reason", tessalyv1.InvalidReason_name[int32(checked.GetInvalidReason())])
+	addString(document, "account", checked.GetAccount())
+	var digits [20]byte
+	document.FieldStart("account_uid")
+	document.ByteStr(strconv.AppendUint(digits[:0], checked.GetAccountUid(), 10))
+	addStrings(document, "scopes", "", checked.GetScopes())
+	addStrings(document, "audiences", "", checked.GetAudiences())
+	document.FieldStart("expire_time_unix_seconds")
+	document.ByteStr(strconv.AppendInt(digits[:0], checked.GetExpireTimeUnixSeconds(), 10))
+	document.ObjEnd()
+}

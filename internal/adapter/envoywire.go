@@ -1,0 +1,112 @@
+package adapter
+
+import (
+	"strings"
+	"time"
+
+	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// Envoy's messages have only reflective codecs, and a check needs two values from a request that has dozens.
+// So the request and the approval are handled in wire format. These are their field numbers.
+const (
+	attributesField, attributesRequestField       protowire.Number = 1, 4
+	requestTimeField, requestHTTPField            protowire.Number = 1, 2
+	secondsField, nanosecondsField                protowire.Number = 1, 2
+	headersField, headerMapField, headerListField protowire.Number = 3, 13, 1
+	keyField, valueField, rawValueField           protowire.Number = 1, 2, 3
+	statusField, okResponseField                  protowire.Number = 1, 3
+	addedHeadersField, removedHeadersField        protowire.Number = 2, 5
+	optionHeaderField, optionAppendActionField    protowire.Number = 1, 3
+)
+
+// envoyIdentityHeaders is identityHeaders in lower case.
+var envoyIdentityHeaders = strings.Fields(strings.ToLower(strings.Join(identityHeaders[:], " ")))
+
+// wireMessage is an encoded protobuf message. Malformed input ends it.
+type wireMessage []byte
+
+// cutField returns the encoded value of the first field with that number and type, and the fields after it.
+// The value is nil if there is none.
+func (m wireMessage) cutField(number protowire.Number, wireType protowire.Type) (value []byte, remainder wireMessage) {
+	for len(m) > 0 {
+		fieldNumber, fieldType, size := protowire.ConsumeField(m)
+		if size < 0 {
+			break
+		}
+		if fieldNumber == number && fieldType == wireType {
+			_, _, tagSize := protowire.ConsumeTag(m)
+			return m[tagSize:size], m[size:]
+		}
+		m = m[size:]
+	}
+	return nil, nil
+}
+
+// cutBytes is cutField for a nested message or a string.
+func (m wireMessage) cutBytes(number protowire.Number) (content, remainder wireMessage) {
+	value, remainder := m.cutField(number, protowire.BytesType)
+	content, _ = protowire.ConsumeBytes(value)
+	return content, remainder
+}
+
+func (m wireMessage) getBytes(number protowire.Number) wireMessage {
+	content, _ := m.cutBytes(number)
+	return content
+}
+
+func (m wireMessage) getInteger(number protowire.Number) int64 {
+	value, _ := m.cutField(number, protowire.VarintType)
+	integer, _ := protowire.ConsumeVarint(value)
+	return int64(integer)
+}
+
+// parseEnvoyRequest reads an envoy.service.auth.v3.CheckRequest. sendTime is Envoy's clock at the request's
+// first byte, or zero.
+func parseEnvoyRequest(encoded wireMessage) (authorization string, sendTime int64) {
+	request := encoded.getBytes(attributesField).getBytes(attributesRequestField)
+	timestamp, http := request.getBytes(requestTimeField), request.getBytes(requestHTTPField)
+	sendTime = time.Unix(timestamp.getInteger(secondsField), timestamp.getInteger(nanosecondsField)).UnixNano()
+	if headerMap := http.getBytes(headerMapField); headerMap != nil {
+		return findAuthorization(headerMap, headerListField, rawValueField), sendTime
+	}
+	return findAuthorization(http, headersField, valueField), sendTime
+}
+
+// findAuthorization reads either encoding of the headers. Repeated values are joined with commas, as Envoy
+// joins them in the default encoding, and are then no valid token.
+func findAuthorization(parent wireMessage, listField, textField protowire.Number) string {
+	values := make([]string, 0, 1)
+	for header, remainder := parent.cutBytes(listField); header != nil; header, remainder = remainder.cutBytes(listField) {
+		if string(header.getBytes(keyField)) == "authorization" {
+			values = append(values, string(header.getBytes(textField)))
+		}
+	}
+	return strings.Join(values, ",")
+}
+
+// encodeApproval returns an envoy.service.auth.v3.CheckResponse with status OK and the identity headers.
+func encodeApproval(checked *tessalyv1.CheckResponse) []byte {
+	// These buffers stay on the stack unless an identity is unusually long.
+	const typicalSize = 512
+	header, option, approval := make([]byte, 0, typicalSize), make([]byte, 0, typicalSize), make([]byte, 0, typicalSize)
+	for index, value := range listIdentityValues(checked) {
+		// Envoy may drop a mutation with an empty value, which would leave the end user's header in place.
+		if value == "" {
+			approval = appendBytesField(approval, removedHeadersField, envoyIdentityHeaders[index])
+			continue
+		}
+		header = appendBytesField(appendBytesField(header[:0], keyField, envoyIdentityHeaders[index]), valueField, value)
+		option = protowire.AppendTag(appendBytesField(option[:0], optionHeaderField, header), optionAppendActionField, protowire.VarintType)
+		option = protowire.AppendVarint(option, uint64(corev3.HeaderValueOption_OVERWRITE_IF_EXISTS_OR_ADD))
+		approval = appendBytesField(approval, addedHeadersField, option)
+	}
+	return appendBytesField(appendBytesField(nil, statusField, ""), okResponseField, approval)
+}
+
+func appendBytesField[Content string | []byte](message []byte, number protowire.Number, content Content) []byte {
+	return append(protowire.AppendVarint(protowire.AppendTag(message, number, protowire.BytesType), uint64(len(content))), content...)
+}
