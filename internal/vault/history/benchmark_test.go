@@ -9,14 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
-	"github.com/tessaly/registry/internal/vault/objectstore"
 )
 
 const (
@@ -27,10 +25,7 @@ const (
 // newDiskFixture also returns a log of the standard mix: 40% issues and 25% updates with a compressed document,
 // 30% revocations and 5% account changes, each with a request row.
 func newDiskFixture(b *testing.B) (f *fixture, logBytes int64) {
-	f = newFixture(b, 1, func(options *history.Options) {
-		options.FS, options.Directory = vfs.Default, b.TempDir()
-		options.Store = objectstore.NewDirectory(vfs.Default, filepath.Join(options.Directory, "objects"))
-	})
+	f = newFixture(b, 1, useDisk(b))
 	generate := func(size int) []byte { return historytest.GenerateBytes(f.random, size) }
 	for range benchmarkWriteCount {
 		f.clock.Advance(time.Second / 500)
@@ -104,7 +99,7 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-// BenchmarkRead reads one shard's history from the page cache. Run it with -benchtime=1x.
+// BenchmarkRead reads one shard's history. Run it with -benchtime=1x.
 func BenchmarkRead(b *testing.B) {
 	f, logBytes := newDiskFixture(b)
 	f.appendAll(1800)

@@ -87,7 +87,8 @@ func openIndex(options Options) (*index, error) {
 	pebbleOptions := &pebble.Options{
 		FS: yieldfs.Wrap(options.FS), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger},
-		L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
+		// The index is written all the time and read seldom, so level 0 collects eight flushes for each compaction.
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newSequenceCollector},
 	}
