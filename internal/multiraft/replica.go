@@ -81,6 +81,7 @@ type Replica struct {
 
 	snapshot    snapshotState
 	election    electionState
+	readIndex   readIndexState
 	publication publicationState
 }
 
