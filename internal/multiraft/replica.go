@@ -81,7 +81,6 @@ type Replica struct {
 
 	snapshot    snapshotState
 	election    electionState
-	readIndex   readIndexState
 	publication publicationState
 }
 

@@ -73,7 +73,6 @@ func (r *Replica) stageOutput() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		r.mirrorState(&ready)
-		r.finishReadIndexes(ready.ReadStates)
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
@@ -113,7 +112,6 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 
 func (r *Replica) changeLeadership(next Leadership) {
 	r.leadership, r.changeIndex, r.publication = next, r.lastIndex, publicationState{}
-	clear(r.readIndex.pending)
 	r.publishView()
 	r.election.observeLeadership(next)
 	r.signalConfigurationWaiters()

@@ -55,9 +55,9 @@ func (s *Store) isTermCurrent(shard uint32, term uint64) bool {
 	return term >= s.options.Topology.GetShardEpoch(shard) && s.options.IsTopologyRecent()
 }
 
-// confirmLeadership is multiraft.Host.ConfirmLeadershipPerGroup for current terms only.
+// confirmLeadership is multiraft.Host.ConfirmLeadership for current terms only.
 func (s *Store) confirmLeadership(claims []multiraft.Claim, report func([]multiraft.Confirmation)) error {
-	return s.host.ConfirmLeadershipPerGroup(claims, func(confirmations []multiraft.Confirmation) {
+	return s.host.ConfirmLeadership(claims, func(confirmations []multiraft.Confirmation) {
 		for index, confirmation := range confirmations {
 			confirmations[index].Confirmed = confirmation.Confirmed && s.isTermCurrent(confirmation.Group-GetGroup(0), confirmation.Term)
 		}
