@@ -20,6 +20,8 @@ const forwardInterval = 500 * time.Microsecond
 // LocalStore is the store in the gateway's process.
 type LocalStore interface {
 	ID() uint64
+	// ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica.
+	ReadConfirmableTerm(shard uint32) uint64
 	// StartWrite is ShardService.Write. It does not wait, and calls done once.
 	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
 }

@@ -1012,8 +1012,11 @@ type FollowRequest struct {
 	Subscriptions    []*Subscription        `protobuf:"bytes,2,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Acknowledgements []*Acknowledgement     `protobuf:"bytes,3,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	GrantRequests    []*GrantRequest        `protobuf:"bytes,4,rep,name=grant_requests,json=grantRequests,proto3" json:"grant_requests,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The witness is the store in the gateway's process, if there is one. Its term counts like its reply
+	// in the leader's quorum round, which the leader omits if the two of them are a quorum.
+	WitnessStoreId uint64 `protobuf:"fixed64,5,opt,name=witness_store_id,json=witnessStoreId,proto3" json:"witness_store_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -1072,6 +1075,13 @@ func (x *FollowRequest) GetGrantRequests() []*GrantRequest {
 		return x.GrantRequests
 	}
 	return nil
+}
+
+func (x *FollowRequest) GetWitnessStoreId() uint64 {
+	if x != nil {
+		return x.WitnessStoreId
+	}
+	return 0
 }
 
 // Subscription starts the shard's updates after received_sequence, which it also acknowledges. It
@@ -1202,8 +1212,10 @@ type GrantRequest struct {
 	HolderId       uint64                 `protobuf:"fixed64,2,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
 	RequestNumber  uint64                 `protobuf:"varint,3,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	LeaseRequested bool                   `protobuf:"varint,4,opt,name=lease_requested,json=leaseRequested,proto3" json:"lease_requested,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shard's Raft term on the witness, read after this request was created, or zero.
+	WitnessTerm   uint64 `protobuf:"varint,5,opt,name=witness_term,json=witnessTerm,proto3" json:"witness_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GrantRequest) Reset() {
@@ -1262,6 +1274,13 @@ func (x *GrantRequest) GetLeaseRequested() bool {
 		return x.LeaseRequested
 	}
 	return false
+}
+
+func (x *GrantRequest) GetWitnessTerm() uint64 {
+	if x != nil {
+		return x.WitnessTerm
+	}
+	return 0
 }
 
 // LeaseReturn says that the holder has stopped using its lease and will never use another.
@@ -1806,12 +1825,13 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"x\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
-	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\"\xab\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\"\xd5\x02\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
 	"\x10acknowledgements\x18\x03 \x03(\v2 .tessaly.node.v1.AcknowledgementR\x10acknowledgements\x12D\n" +
-	"\x0egrant_requests\x18\x04 \x03(\v2\x1d.tessaly.node.v1.GrantRequestR\rgrantRequests\"n\n" +
+	"\x0egrant_requests\x18\x04 \x03(\v2\x1d.tessaly.node.v1.GrantRequestR\rgrantRequests\x12(\n" +
+	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\"n\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
@@ -1819,12 +1839,13 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
-	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\"\x91\x01\n" +
+	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\"\xb4\x01\n" +
 	"\fGrantRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12%\n" +
 	"\x0erequest_number\x18\x03 \x01(\x04R\rrequestNumber\x12'\n" +
-	"\x0flease_requested\x18\x04 \x01(\bR\x0eleaseRequested\"@\n" +
+	"\x0flease_requested\x18\x04 \x01(\bR\x0eleaseRequested\x12!\n" +
+	"\fwitness_term\x18\x05 \x01(\x04R\vwitnessTerm\"@\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xd4\x01\n" +

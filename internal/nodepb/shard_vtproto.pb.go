@@ -1074,6 +1074,12 @@ func (m *FollowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessStoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WitnessStoreId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.GrantRequests) > 0 {
 		for iNdEx := len(m.GrantRequests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.GrantRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1252,6 +1258,11 @@ func (m *GrantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessTerm))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LeaseRequested {
 		i--
@@ -2154,6 +2165,9 @@ func (m *FollowRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WitnessStoreId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2213,6 +2227,9 @@ func (m *GrantRequest) SizeVT() (n int) {
 	}
 	if m.LeaseRequested {
 		n += 2
+	}
+	if m.WitnessTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4690,6 +4707,16 @@ func (m *FollowRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStoreId", wireType)
+			}
+			m.WitnessStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5007,6 +5034,25 @@ func (m *GrantRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaseRequested = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessTerm", wireType)
+			}
+			m.WitnessTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8274,6 +8320,16 @@ func (m *FollowRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStoreId", wireType)
+			}
+			m.WitnessStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8591,6 +8647,25 @@ func (m *GrantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LeaseRequested = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessTerm", wireType)
+			}
+			m.WitnessTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -168,6 +168,11 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 // ID returns the random ID of the data directory, which is the store's Raft ID in every group.
 func (s *Store) ID() uint64 { return s.id }
 
+// ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica.
+func (s *Store) ReadConfirmableTerm(shard uint32) uint64 {
+	return s.host.ReadConfirmableTerm(GetGroup(shard))
+}
+
 // Host returns the Raft host, for creating and moving replicas. The store runs and closes it.
 func (s *Store) Host() *multiraft.Host { return s.host }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -130,6 +131,20 @@ func TestSubscriptionAheadOfCommitsSkipsWhatItHas(t *testing.T) {
 		var entries nodepb.ValidityChanges
 		require.NoError(t, entries.UnmarshalVT(update.GetChanges()))
 		require.Len(t, entries.GetChanges(), int(sequence/3))
+	}
+}
+
+func TestWitnessCountsOnlyWithoutALaterTerm(t *testing.T) {
+	hub, witnessIDs := newHub(), make(chan uint64, 1)
+	hub.options.ConfirmLeadership = func(claims []multiraft.Claim, _ func([]multiraft.Confirmation)) error {
+		witnessIDs <- claims[0].WitnessID
+		return nil
+	}
+	startPublisher(t, hub, Term{Claim: multiraft.Claim{Term: 5}})
+	call := subscribe(t, hub, &nodepb.Subscription{})
+	for witnessTerm, expected := range map[uint64]uint64{0: 0, 4: 9, 5: 9, 6: 0} {
+		call.requests <- &nodepb.FollowRequest{WitnessStoreId: 9, GrantRequests: []*nodepb.GrantRequest{{WitnessTerm: witnessTerm}}}
+		require.Equal(t, expected, <-witnessIDs, "witness_term=%d", witnessTerm)
 	}
 }
 

@@ -209,7 +209,7 @@ func (s *stream) handleRequest(request *nodepb.FollowRequest) {
 		}
 	}
 	if len(request.GetGrantRequests()) > 0 {
-		s.requestGrants(request.GetGrantRequests())
+		s.requestGrants(request.GetGrantRequests(), request.GetWitnessStoreId())
 	}
 }
 
@@ -238,7 +238,7 @@ func (s *stream) findSubscription(shard uint32, holderID uint64) *subscription {
 
 // requestGrants starts one quorum round for all requests and returns at once. A request that is not
 // confirmed gets no reply.
-func (s *stream) requestGrants(requests []*nodepb.GrantRequest) {
+func (s *stream) requestGrants(requests []*nodepb.GrantRequest, witnessID uint64) {
 	type pendingGrant struct {
 		publisher *Publisher
 		request   *nodepb.GrantRequest
@@ -248,7 +248,11 @@ func (s *stream) requestGrants(requests []*nodepb.GrantRequest) {
 	pending, claims := make([]pendingGrant, 0, len(requests)), make([]multiraft.Claim, 0, len(requests))
 	for _, request := range requests {
 		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
-			pending, claims = append(pending, pendingGrant{subscriber.publisher, request}), append(claims, subscriber.publisher.term.Claim)
+			claim := subscriber.publisher.term.Claim
+			if term := request.GetWitnessTerm(); term != 0 && term <= claim.Term {
+				claim.WitnessID = witnessID
+			}
+			pending, claims = append(pending, pendingGrant{subscriber.publisher, request}), append(claims, claim)
 		}
 	}
 	if len(claims) == 0 {
