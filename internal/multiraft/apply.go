@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -34,8 +35,13 @@ func (r *Replica) queueCommittedEntries(message *raftpb.Message) {
 		r.queueTask(applyTask{})
 	}
 	task := &r.applyQueue[len(r.applyQueue)-1]
-	task.entries = append(task.entries, message.GetEntries()...)
-	task.responses = append(task.responses, message.GetResponses()...)
+	if task.entries == nil {
+		// Clipping keeps a later append from writing to Raft's arrays.
+		task.entries, task.responses = slices.Clip(message.GetEntries()), slices.Clip(message.GetResponses())
+	} else {
+		task.entries = append(task.entries, message.GetEntries()...)
+		task.responses = append(task.responses, message.GetResponses()...)
+	}
 	r.readableIndex = task.entries[len(task.entries)-1].GetIndex()
 }
 

@@ -12,7 +12,9 @@ import (
 )
 
 func FuzzDecodeMessage(f *testing.F) {
-	seed, err := encodeMessage(1, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(2))}, []*raftpb.Entry{{Data: []byte("a")}}).MarshalVT()
+	var builder batchBuilder
+	builder.addMessage(1, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(2))}, []*raftpb.Entry{{Data: []byte("a")}})
+	seed, err := builder.batch.Messages[0].MarshalVT()
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -246,6 +246,7 @@ func (h *Host) runTicker() {
 				r.sendHeartbeats()
 			}
 		}
+		h.output.requireLogWrite()
 		h.Flush()
 	})
 }

@@ -45,16 +45,13 @@ type link struct {
 	// sendMutex guards the remaining fields, and is held from taking the queue until it has been sent.
 	sendMutex sync.Mutex
 	// stream is nil until it is open and has sent its header.
-	stream        nodepb.RaftService_SendMessagesClient
-	spareQueue    []outgoing
-	latestAppends map[uint32]*nodepb.RaftMessage
+	stream     nodepb.RaftService_SendMessagesClient
+	spareQueue []outgoing
+	builder    batchBuilder
 }
 
 func (h *Host) startLink(storeID uint64, lane transport.Lane, maxQueueBytes int) *link {
-	l := &link{
-		host: h, storeID: storeID, lane: lane, maxQueueBytes: maxQueueBytes,
-		signal: make(chan struct{}, 1), latestAppends: map[uint32]*nodepb.RaftMessage{},
-	}
+	l := &link{host: h, storeID: storeID, lane: lane, maxQueueBytes: maxQueueBytes, signal: make(chan struct{}, 1)}
 	l.deferralTimer = time.AfterFunc(deferralTimeout, l.flush)
 	h.startTask(l.run)
 	return l
@@ -118,9 +115,9 @@ func (l *link) takeQueue() []outgoing {
 func (l *link) sendItems(items []outgoing) {
 	remaining := items
 	for len(remaining) > 0 && l.stream != nil {
-		batch := &nodepb.RaftBatch{}
-		rest := fillBatch(batch, remaining, l.latestAppends)
-		if l.stream.Send(batch) != nil {
+		rest := l.builder.addItems(remaining)
+		err := l.stream.Send(&l.builder.batch)
+		if l.builder.reset(); err != nil {
 			break
 		}
 		remaining = rest

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Stepping Raft only stages messages, log writes and apply tasks. The goroutine that stepped calls Flush
@@ -14,9 +15,34 @@ type stagedOutput struct {
 	// isStaged is set after each staging, and cleared when a Flush starts.
 	isStaged atomic.Bool
 	signal   chan struct{}
+	// isLogWriteDue is set after a staged log write that may not wait for a later one.
+	isLogWriteDue atomic.Bool
+	// followerWriteTime is when a follower last staged entries, as a duration since clockOrigin.
+	followerWriteTime atomic.Int64
 
 	mutex sync.Mutex
 	links []*link
+}
+
+// sharedFrameInterval is how recent a follower's log write must be for a leader to expect another soon.
+const sharedFrameInterval = 2 * time.Millisecond
+
+// addLogWrite follows the staging of a log write. A leader needs its own copy of an entry only once a follower
+// has acknowledged it. So on a store that also follows busy groups, its write waits for one of their frames, for
+// that acknowledgement or for the next tick, whichever is first.
+func (o *stagedOutput) addLogWrite(isLeader bool) {
+	now := int64(time.Since(clockOrigin))
+	if !isLeader {
+		o.followerWriteTime.Store(now)
+	} else if now-o.followerWriteTime.Load() < int64(sharedFrameInterval) {
+		return
+	}
+	o.requireLogWrite()
+}
+
+func (o *stagedOutput) requireLogWrite() {
+	o.isLogWriteDue.Store(true)
+	o.isStaged.Store(true)
 }
 
 func (o *stagedOutput) addLink(l *link) {
@@ -44,7 +70,9 @@ func (h *Host) Flush() {
 	for l := h.output.takeLink(); l != nil; l = h.output.takeLink() {
 		l.flush()
 	}
-	h.log.Flush()
+	if h.output.isLogWriteDue.Swap(false) {
+		h.log.Flush()
+	}
 	h.applyWorkers.startWork()
 }
 

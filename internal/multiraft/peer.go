@@ -18,8 +18,6 @@ const (
 	// Beyond these limits a peer's messages are dropped, which Raft repairs like any other loss.
 	maxControlQueueBytes = 8 << 20
 	maxAppendQueueBytes  = 128 << 20
-	// maxBatchBytes ends a batch; its last message may exceed it.
-	maxBatchBytes = 1 << 20
 	// These bound the encoded size of a message, an entry without its data, and a claim.
 	messageOverhead = 96
 	entryOverhead   = 24
@@ -109,31 +107,4 @@ func explainSendError(err error, closeAndReceive func() (*nodepb.RaftStreamEnd, 
 		}
 	}
 	return err
-}
-
-// fillBatch moves a prefix of items into batch and returns the rest. latestAppends is scratch space.
-func fillBatch(batch *nodepb.RaftBatch, items []outgoing, latestAppends map[uint32]*nodepb.RaftMessage) []outgoing {
-	defer clear(latestAppends)
-	for size := 0; len(items) > 0 && size < maxBatchBytes; items = items[1:] {
-		item := items[0]
-		size += item.estimateSize()
-		switch {
-		case item.request != nil:
-			batch.ConfirmationRequests = append(batch.ConfirmationRequests, item.request)
-		case item.response != nil:
-			batch.ConfirmationResponses = append(batch.ConfirmationResponses, item.response)
-		case item.health != nil:
-			batch.Health = item.health
-		default:
-			entries, err := item.log.Load(item.message.GetEntries())
-			if err != nil {
-				continue // The entries were truncated or replaced, or the log has failed and stops the host.
-			}
-			encoded := encodeMessage(item.log.ID(), item.message, entries)
-			if !mergeAppend(latestAppends[encoded.Group], encoded) {
-				batch.Messages, latestAppends[encoded.Group] = append(batch.Messages, encoded), encoded
-			}
-		}
-	}
-	return items
 }

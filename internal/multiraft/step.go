@@ -50,6 +50,9 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 		if message.GetTerm() == r.leadership.Term {
 			r.election.responseTicks[message.GetFrom()] = r.election.tickCount
 		}
+		if r.unsyncedWriteCount > 0 && message.GetIndex() > r.log.LastPosition().Index {
+			r.host.output.requireLogWrite()
+		}
 		if hasLostEntries(r.node, message) {
 			r.logger.Warn("follower has lost acknowledged entries; starting a new term", "follower", formatStoreID(message.GetFrom()))
 			restartTerm(r.node, message.GetFrom())
@@ -184,7 +187,7 @@ func (r *Replica) submitAppend(pending storageAppend) {
 	if err != nil {
 		r.host.fail(err)
 	}
-	r.host.output.isStaged.Store(true)
+	r.host.output.addLogWrite(r.leadership.IsLeader && !r.configuration.HasQuorum(r.isSelf))
 }
 
 // finishAppend runs on the log's writer, which then calls Host.Flush. After a failure the count of

@@ -15,37 +15,6 @@ func (h *Host) newHeader(toStoreID uint64) *nodepb.RaftHeader {
 	return &nodepb.RaftHeader{ProtocolVersion: protocolVersion, FromStoreId: h.options.StoreID, ToStoreId: toStoreID}
 }
 
-// encodeMessage takes the message's entries separately, because they may have had to be loaded.
-func encodeMessage(group uint32, message *raftpb.Message, entries []*raftpb.Entry) *nodepb.RaftMessage {
-	encoded := &nodepb.RaftMessage{
-		Group:      group,
-		Type:       int32(message.GetType()),
-		Term:       message.GetTerm(),
-		LogTerm:    message.GetLogTerm(),
-		Index:      message.GetIndex(),
-		Commit:     message.GetCommit(),
-		Reject:     message.GetReject(),
-		RejectHint: message.GetRejectHint(),
-		Context:    message.GetContext(),
-		Entries:    make([]*nodepb.RaftEntry, len(entries)),
-	}
-	for i, entry := range entries {
-		encoded.Entries[i] = &nodepb.RaftEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.GetData()}
-	}
-	return encoded
-}
-
-// mergeAppend extends previous with next if next continues it, so that the follower steps and
-// acknowledges once. Both are messages of one group.
-func mergeAppend(previous, next *nodepb.RaftMessage) bool {
-	if previous == nil || raftpb.MessageType(next.Type) != raftpb.MsgApp || previous.Type != next.Type ||
-		previous.Term != next.Term || previous.Index+uint64(len(previous.Entries)) != next.Index {
-		return false
-	}
-	previous.Entries, previous.Commit = append(previous.Entries, next.Entries...), next.Commit
-	return true
-}
-
 // decodeMessage accepts only what one host sends to another. The result shares encoded's memory.
 func decodeMessage(header *nodepb.RaftHeader, encoded *nodepb.RaftMessage) (*raftpb.Message, error) {
 	message := &raftpb.Message{
