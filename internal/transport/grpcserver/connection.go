@@ -73,6 +73,7 @@ type connection struct {
 	// sendWindow is the connection's window, and streamSendWindow that of a new stream.
 	sendWindow, streamSendWindow int64
 	output                       output
+	loan                         loan
 }
 
 // socket lies below TLS, where a read means that all buffered input has been handled.
@@ -169,20 +170,24 @@ func (c *connection) open(secure net.Conn) bool {
 // the role to another goroutine.
 func (c *connection) readFrames() {
 	for {
-		frame, err := c.framer.ReadFrame()
-		var complete *stream
-		if err == nil {
-			complete, err = c.handleFrame(frame)
-		}
-		if err != nil && !c.handleStreamError(err) {
-			c.startHandlers()
-			c.closeWithError(err)
-			return
-		}
-		if complete != nil && !complete.dispatch() {
+		if ready, isOpen := c.readFrame(); !isOpen || ready != nil && !ready.dispatch() {
 			return
 		}
 	}
+}
+
+// readFrame returns what handleFrame does, or closes the connection.
+func (c *connection) readFrame() (ready *stream, isOpen bool) {
+	frame, err := c.framer.ReadFrame()
+	if err == nil {
+		ready, err = c.handleFrame(frame)
+	}
+	if err != nil && !c.handleStreamError(err) {
+		c.startHandlers()
+		c.closeWithError(err)
+		return nil, false
+	}
+	return ready, true
 }
 
 // prepareToBlock sends the responses to the input so far in one write. It waits while too much output is

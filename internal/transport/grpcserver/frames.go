@@ -14,8 +14,8 @@ var (
 	errHeadersTooLong error = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 )
 
-// handleFrame returns the call whose request the frame completes, if its handler has not started. The
-// framer has validated the frame's size, padding and stream ID, and the order of CONTINUATION frames.
+// handleFrame returns the call whose request the frame completes, if its handler has not started, or the
+// call that has just borrowed the reader's role. The framer has validated the frame's size, padding and stream ID, and the order of CONTINUATION frames.
 func (c *connection) handleFrame(frame http2.Frame) (complete *stream, err error) {
 	switch frame := frame.(type) {
 	case *http2.HeadersFrame:
@@ -149,6 +149,10 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 	call.received.add(frame.Data())
 	call.isRequestEnded = frame.StreamEnded()
 	call.receiveSignal.notify()
+	if call.isAwaitingData && call.canBorrow() {
+		c.lendReader(call)
+		return call, nil
+	}
 	if call.isRequestEnded && !call.isStarted {
 		return call, nil
 	}

@@ -88,8 +88,13 @@ func (s *stream) takeMessage() (receiveBuffer, error) {
 		case s.isRequestEnded:
 			return receiveBuffer{}, status.Errorf(codes.Internal, "the request ends after %d bytes of a message, expected %d", available, size)
 		}
-		s.extendWindow(size)
-		if err := s.waitFor(&s.receiveSignal); err != nil {
+		if s.extendWindow(size); s.connection.loan.borrower == s {
+			s.connection.readBorrowedFrame()
+			continue
+		}
+		s.isAwaitingData = true
+		err = s.waitFor(&s.receiveSignal)
+		if s.isAwaitingData = false; err != nil {
 			return receiveBuffer{}, err
 		}
 	}

@@ -32,6 +32,7 @@ type Options struct {
 	Codec encoding.CodecV2
 	// InlineMethods lists the full names of the unary methods that run on the connection's goroutine. Such a
 	// method must call its context's Done before it waits, which passes the connection to another goroutine.
+	// A streaming method in the list reads the connection inside RecvMsg, which it should call again promptly.
 	InlineMethods []string
 
 	// MaxStreams bounds the calls of one connection. A cancelled call counts until its handler returns.
@@ -91,7 +92,8 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 		info.Methods = append(info.Methods, grpc.MethodInfo{Name: unary.MethodName})
 	}
 	for _, streaming := range description.Streams {
-		s.methods[prefix+streaming.StreamName] = &method{service: service, handleStream: streaming.Handler}
+		name := prefix + streaming.StreamName
+		s.methods[name] = &method{service: service, handleStream: streaming.Handler, isInline: slices.Contains(s.options.InlineMethods, name)}
 		info.Methods = append(info.Methods,
 			grpc.MethodInfo{Name: streaming.StreamName, IsClientStream: streaming.ClientStreams, IsServerStream: streaming.ServerStreams})
 	}

@@ -43,6 +43,8 @@ type stream struct {
 	// isRequestEnded is true once the client has closed its side, and isClosed once no frame may be sent.
 	isRequestEnded, isClosed bool
 	hasSentHeader            bool
+	// isAwaitingData is true while RecvMsg waits for the reader.
+	isAwaitingData bool
 	// isMessageIncomplete is true while only a part of a response message has been queued.
 	isMessageIncomplete bool
 }
@@ -111,11 +113,14 @@ func (c *callContext) getCancelable() *cancelableContext {
 // Context implements grpc.ServerStream.
 func (s *stream) Context() context.Context { return (*callContext)(s) }
 
-// dispatch runs or starts the handler of a complete request. It returns false if the calling goroutine is no
+// dispatch runs or starts the handler of a complete request, unless it is a borrower. It returns false if the calling goroutine is no
 // longer the connection's reader.
 func (s *stream) dispatch() (isStillReader bool) {
+	if s.isStarted {
+		return false
+	}
 	s.completeRequestBytes = len(s.received.unread)
-	if !s.method.isInline {
+	if !s.method.isInline || s.method.handleUnary == nil {
 		s.start()
 		return true
 	}
@@ -163,6 +168,7 @@ func (s *stream) finish(result error) {
 	s.sendStatus(http.StatusOK, statusBlock)
 	s.received.release()
 	delete(c.streams, s.id)
+	c.recallReader()
 	c.finishIfUnused()
 	if s.isReader.Load() {
 		c.mutex.Unlock()
@@ -204,6 +210,7 @@ func (s *stream) waitFor(event *signal) error {
 		*event = make(signal, 1)
 	}
 	notified, ctx := *event, s.Context()
+	s.connection.recallReader()
 	s.connection.flushInBackground()
 	s.connection.mutex.Unlock()
 	defer s.connection.mutex.Lock()
