@@ -2,9 +2,14 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"sync"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -12,23 +17,32 @@ import (
 const (
 	documentFormatRaw  = 0
 	documentFormatZstd = 1
+	// documentFormatDeflate is followed by the document's size in two big-endian bytes, and by a DEFLATE stream.
+	documentFormatDeflate = 2
+	deflateHeaderSize     = 3
 
-	// minCompressedDocumentSize is the size below which a zstd frame's overhead exceeds its savings.
+	// minCompressedDocumentSize is the size below which a format's overhead exceeds its savings.
 	minCompressedDocumentSize = 64
+	// maxDeflatedDocumentSize is the size from which zstd is used. Its 256 KiB hash table is not in the CPU cache
+	// of a server, where loading it costs twice as much as compressing 12 KB. Stateless DEFLATE has a table of
+	// 16 KiB, and needs up to 10% more space. See journal/write-path-cost.md.
+	maxDeflatedDocumentSize = 32<<10 - 1
 )
 
-// The fastest level skips ahead when it finds no matches, so incompressible input costs little. Frames
-// have no checksum, because the hash chain and the storage engine already cover their bytes.
+// Both encoders skip ahead when they find no matches, so incompressible input costs little. Neither
+// adds a checksum, because the hash chain and the storage engine already cover their bytes.
 var (
+	documentBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	inflaters       = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 	// A shared encoder rotates through one hash table per core, each cold in the cache. A pool hands a
 	// core the table that it used last.
-	documentEncoders = sync.Pool{New: func() any {
+	zstdEncoders = sync.Pool{New: func() any {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 			zstd.WithWindowSize(MaxDocumentSize), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
 		if err != nil {
 			panic(fmt.Sprintf("create zstd encoder: %v", err))
 		}
-		return &documentEncoder{encoder: encoder}
+		return encoder
 	}}
 	getDocumentDecoder = sync.OnceValue(func() *zstd.Decoder {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxDocumentSize))
@@ -39,25 +53,31 @@ var (
 	})
 )
 
-type documentEncoder struct {
-	encoder *zstd.Encoder
-	buffer  []byte
-}
-
 // CompressDocument returns the stored form of a document, which is at most one byte longer.
 func CompressDocument(document []byte) []byte {
 	if len(document) == 0 {
 		return document
 	}
 	if len(document) >= minCompressedDocumentSize {
-		pooled, _ := documentEncoders.Get().(*documentEncoder)
-		defer documentEncoders.Put(pooled)
-		pooled.buffer = pooled.encoder.EncodeAll(document, append(pooled.buffer[:0], documentFormatZstd))
-		if len(pooled.buffer) < len(document) {
-			return bytes.Clone(pooled.buffer)
+		buffer, _ := documentBuffers.Get().(*bytes.Buffer)
+		defer documentBuffers.Put(buffer)
+		buffer.Reset()
+		if encodeDocument(buffer, document); buffer.Len() < len(document) {
+			return bytes.Clone(buffer.Bytes())
 		}
 	}
 	return append([]byte{documentFormatRaw}, document...)
+}
+
+func encodeDocument(buffer *bytes.Buffer, document []byte) {
+	if len(document) <= maxDeflatedDocumentSize {
+		buffer.Write(binary.BigEndian.AppendUint16(append(buffer.AvailableBuffer(), documentFormatDeflate), uint16(len(document))))
+		_ = flate.StatelessDeflate(buffer, document, true, nil) // Its only errors are those of the writer.
+		return
+	}
+	encoder, _ := zstdEncoders.Get().(*zstd.Encoder)
+	defer zstdEncoders.Put(encoder)
+	buffer.Write(encoder.EncodeAll(document, append(buffer.AvailableBuffer(), documentFormatZstd)))
 }
 
 // DecompressDocument returns the document of a stored form. The result may alias stored, and is never
@@ -76,9 +96,33 @@ func DecompressDocument(stored []byte) ([]byte, error) {
 			return nil, fmt.Errorf("decompress document: stored_size=%d: %w", len(stored), err)
 		}
 		return document, nil
+	case stored[0] == documentFormatDeflate && len(stored) > deflateHeaderSize:
+		return inflateDocument(stored)
 	default:
-		return nil, fmt.Errorf("decompress document: format=%d, expected %d or %d", stored[0], documentFormatRaw, documentFormatZstd)
+		return nil, fmt.Errorf("decompress document: format=%d stored_size=%d, expected a format up to %d", stored[0], len(stored), documentFormatDeflate)
 	}
+}
+
+func inflateDocument(stored []byte) ([]byte, error) {
+	inflater, _ := inflaters.Get().(interface {
+		io.Reader
+		flate.Resetter
+	})
+	defer inflaters.Put(inflater)
+	size := int(binary.BigEndian.Uint16(stored[1:]))
+	// The extra byte detects a stream that is longer than size.
+	document := make([]byte, size+1)
+	err := inflater.Reset(bytes.NewReader(stored[deflateHeaderSize:]), nil)
+	count := 0
+	for err == nil && count < len(document) {
+		var readCount int
+		readCount, err = inflater.Read(document[count:])
+		count += readCount
+	}
+	if count != size || !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("decompress document: stored_size=%d gave size=%d, expected %d: %w", len(stored), count, size, cmp.Or(err, io.ErrShortBuffer))
+	}
+	return document[:size], nil
 }
 
 func prepareDocument(document *[]byte) error {

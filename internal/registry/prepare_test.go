@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"pgregory.net/rapid"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
@@ -153,7 +155,7 @@ func generatePolicyDocument(size int) []byte {
 }
 
 func TestDocumentsRoundTripAndGrowByAtMostOneByte(t *testing.T) {
-	for _, size := range []int{1, 63, 64, 12_000, registry.MaxDocumentSize} {
+	for _, size := range []int{1, 63, 64, 12_000, 32<<10 - 1, 32 << 10, registry.MaxDocumentSize} {
 		for _, document := range [][]byte{generateRandomDocument(size), generatePolicyDocument(size)} {
 			stored := registry.CompressDocument(document)
 			require.LessOrEqual(t, len(stored), size+1)
@@ -166,6 +168,27 @@ func TestDocumentsRoundTripAndGrowByAtMostOneByte(t *testing.T) {
 	require.Equal(t, []byte("\x00text"), registry.CompressDocument([]byte("text")))
 }
 
+func TestDocumentsWithRepetitionsRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := mathrand.New(mathrand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		size, symbolCount := random.IntN(40_000), 1+random.IntN(256)
+		maxLiteralCount, maxCopyCount := 1+random.IntN(1<<random.IntN(12)), 1+random.IntN(1<<random.IntN(12))
+		var document []byte
+		for len(document) < size {
+			for range 1 + random.IntN(maxLiteralCount) {
+				document = append(document, byte(random.IntN(symbolCount)))
+			}
+			distance := 1 + random.IntN(len(document))
+			for range random.IntN(maxCopyCount) {
+				document = append(document, document[len(document)-distance])
+			}
+		}
+		decompressed, err := registry.DecompressDocument(registry.CompressDocument(document))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(document, decompressed))
+	})
+}
+
 func TestDecompressDocumentIsBounded(t *testing.T) {
 	// A streamed frame does not declare its size.
 	streamed := bytes.NewBuffer([]byte{1})
@@ -175,7 +198,11 @@ func TestDecompressDocumentIsBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, encoder.Close())
 
-	for _, stored := range [][]byte{streamed.Bytes(), registry.CompressDocument(make([]byte, registry.MaxDocumentSize+1)), {1, 2, 3}, {2, 0}} {
+	deflated := registry.CompressDocument(make([]byte, 0x1010))
+	for _, stored := range [][]byte{
+		streamed.Bytes(), registry.CompressDocument(make([]byte, registry.MaxDocumentSize+1)), {1, 2, 3}, {2, 0}, {3, 0},
+		deflated[:len(deflated)/2], append([]byte{2, 0x10, 0x0f}, deflated[3:]...), append([]byte{2, 0x10, 0x11}, deflated[3:]...),
+	} {
 		_, err := registry.DecompressDocument(stored)
 		require.ErrorContains(t, err, "decompress document")
 	}

@@ -5,18 +5,28 @@
 // queue only once per 61 time slices, and that queue is where network readers wait while no processor is idle. On one
 // core they waited up to 490 ms each, which caused elections (journal/separate-machines.md). A writer that yields
 // joins the global queue behind them.
+//
+// It also buffers those files, for which Pebble makes a system call per 4 KiB.
 package yieldfs
 
 import (
+	"bufio"
+	"errors"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// yieldInterval is the shortest time between two yields of one file's writer.
-const yieldInterval = time.Millisecond
+const (
+	// yieldInterval is the shortest time between two yields of one file's writer.
+	yieldInterval = time.Millisecond
+	bufferBytes   = 128 << 10
+)
+
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
 
 // Wrap returns a file system on which the writers of new table and blob files yield the processor regularly.
 func Wrap(inner vfs.FS) vfs.FS { return fileSystem{inner} }
@@ -28,13 +38,18 @@ func (s fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
 		return created, err
 	}
-	return &file{File: created, lastYieldTime: time.Now()}, nil
+	writer, _ := writers.Get().(*bufio.Writer)
+	writer.Reset(created)
+	return &file{File: created, writer: writer, lastYieldTime: time.Now()}, nil
 }
 
 func (s fileSystem) Unwrap() vfs.FS { return s.FS }
 
+// file is written sequentially, and is not read before it is synced or closed.
 type file struct {
 	vfs.File
+	// writer is nil after Close.
+	writer        *bufio.Writer
 	lastYieldTime time.Time
 }
 
@@ -43,5 +58,36 @@ func (f *file) Write(data []byte) (int, error) {
 		runtime.Gosched()
 		f.lastYieldTime = time.Now()
 	}
-	return f.File.Write(data)
+	return f.writer.Write(data)
+}
+
+func (f *file) Sync() error {
+	if err := f.writer.Flush(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *file) SyncData() error {
+	if err := f.writer.Flush(); err != nil {
+		return err
+	}
+	return f.File.SyncData()
+}
+
+func (f *file) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.writer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *file) Close() (err error) {
+	if f.writer != nil {
+		err = f.writer.Flush()
+		f.writer.Reset(nil)
+		writers.Put(f.writer)
+		f.writer = nil
+	}
+	return errors.Join(err, f.File.Close())
 }

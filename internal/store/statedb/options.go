@@ -20,6 +20,9 @@ const (
 	separatedValueBytes = 512
 	bloomBitsPerKey     = 10
 	maxCompactionCount  = 8
+	// compactedSublevelCount is how many flushes collect in level 0. A flush has few keys but spans every shard, so
+	// each compaction of level 0 rewrites the whole level below it. See journal/state-database.md.
+	compactedSublevelCount = 6
 )
 
 func buildPebbleOptions(options Options) *pebble.Options {
@@ -31,8 +34,8 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		CacheSize:                   options.CacheBytes,
 		MemTableSize:                uint64(options.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2,
-		L0StopWritesThreshold:       24,
+		L0CompactionThreshold:       2 * compactedSublevelCount,
+		L0StopWritesThreshold:       36,
 		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange: func() (lower, upper int) {
@@ -40,8 +43,8 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		},
 	}
 	result.TargetFileSizes[0] = 4 << 20
-	// Each level-0 sublevel adds a filter probe to every look-up, so compactions start early and in parallel.
-	result.Experimental.L0CompactionConcurrency = 2
+	// Each level-0 sublevel adds a filter probe to every look-up, so compactions run in parallel once they fall behind.
+	result.Experimental.L0CompactionConcurrency = 8
 	result.Experimental.CompactionDebtConcurrency = 256 << 20
 	for level := range result.Levels {
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
