@@ -31,6 +31,8 @@ type attempt struct {
 	*grpc.ClientConn
 	gateway *gateway
 	peer    peer.Peer
+	// isSentOnStream is set once a write stream may have sent the attempt.
+	isSentOnStream bool
 }
 
 func (a *attempt) useRevocationConnection() { a.ClientConn = a.gateway.revocationConnection }
@@ -41,17 +43,18 @@ func (a *attempt) Invoke(ctx context.Context, method string, request, response a
 }
 
 // mayHaveArrived is false if the call failed before gRPC had an established connection for it.
-func (a *attempt) mayHaveArrived() bool { return a.peer.Addr != nil }
+func (a *attempt) mayHaveArrived() bool { return a.peer.Addr != nil || a.isSentOnStream }
 
 // runWithRetries calls send on one gateway after another until it succeeds, fails with an error that
-// is not retryable, or runs out of time. It returns the last attempt's error.
+// is not retryable, or runs out of time. It returns the last attempt's error, or that of an earlier
+// attempt if only that one reached a gateway.
 func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, *attempt) error) *Error {
 	ctx, cancel := context.WithTimeout(c.pinAdminToken(ctx), c.options.RequestTimeout)
 	defer cancel()
 	attemptTimeout, retryDelay := firstAttemptTimeout, minRetryDelay
 	var failure *Error
 	var triedGateways uint64
-	attemptCount := 0
+	attemptCount, hasReachedGateway := 0, false
 	for c.lifetime.Err() == nil {
 		g := c.selectRequestGateway(triedGateways)
 		if triedGateways&g.bit != 0 {
@@ -65,7 +68,7 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		startTime := c.readElapsed()
 		// If every gateway seems silent, they or this process are busy, and further attempts would add load.
 		mayAbandon := attemptCount < len(c.routing.Load().gateways)
-		err := g.runAttempt(ctx, attemptTimeout, mayAbandon, send)
+		mayHaveArrived, err := g.runAttempt(ctx, attemptTimeout, mayAbandon, send)
 		if err == nil {
 			return nil
 		}
@@ -73,8 +76,9 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		if !latest.isRetryable() {
 			return latest
 		}
-		// An attempt that was cut short says less about the cause than the one before it.
-		if failure == nil || ctx.Err() == nil {
+		// An attempt that was cut short or found no connection says less about the cause than the one before it.
+		if failure == nil || ctx.Err() == nil && (mayHaveArrived || !hasReachedGateway) {
+			hasReachedGateway = mayHaveArrived
 			failure = newError(latest.Reason, "gateway=%s: %s", g.endpoint.Address, latest.Message)
 		}
 		now := c.readElapsed()
@@ -100,7 +104,9 @@ func (c *Client) waitForOverloadRetry(ctx context.Context) bool {
 }
 
 // runAttempt calls send. If mayAbandon is set, it cancels the call once the gateway is silent.
-func (g *gateway) runAttempt(ctx context.Context, timeout time.Duration, mayAbandon bool, send func(context.Context, *attempt) error) error {
+func (g *gateway) runAttempt(
+	ctx context.Context, timeout time.Duration, mayAbandon bool, send func(context.Context, *attempt) error,
+) (mayHaveArrived bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if mayAbandon {
@@ -110,11 +116,12 @@ func (g *gateway) runAttempt(ctx context.Context, timeout time.Duration, mayAban
 			}
 		}).Stop()
 	}
-	err := send(ctx, &attempt{ClientConn: g.requestConnection, gateway: g})
+	call := &attempt{ClientConn: g.requestConnection, gateway: g}
+	err = send(ctx, call)
 	if ctx.Err() == nil {
 		g.lastReplyTime.Store(int64(g.client.readElapsed()))
 	}
-	return err
+	return call.mayHaveArrived(), err
 }
 
 // selectRequestGateway prefers a gateway that this request has not tried, then one that has not

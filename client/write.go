@@ -66,9 +66,9 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	setRequestID(prepared.message, requestID)
 	state := writeState{prepared: prepared}
 	failure := c.runWrite(ctx, []*tessalyv1.Operation{prepared.message}, func(ctx context.Context, connection *attempt) error {
-		result, mayHaveArrived, err := sendOperation(ctx, connection, prepared.message)
+		result, err := sendOperation(ctx, connection, prepared.message)
 		if err != nil {
-			state.recordFailure(convertError(err), mayHaveArrived)
+			state.recordFailure(convertError(err), connection.mayHaveArrived())
 			return err
 		}
 		state.committed = result

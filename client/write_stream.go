@@ -42,27 +42,27 @@ func buildStreamOpener(connection *grpc.ClientConn, adminToken *string) func(con
 	}
 }
 
-// sendOperation makes one attempt of a write. After an error, mayHaveArrived is false if nothing was sent.
-func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv1.Operation) (result *tessalyv1.WriteResult, mayHaveArrived bool, err error) {
+// sendOperation makes one attempt of a write.
+func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
 	g := connection.gateway
 	stream := g.writeStreams[connection.ClientConn]
 	// A large write would delay the others. One that began before the token was replaced must keep its principal.
 	if operation.SizeVT() > callstream.MaxItemBytes || getPinnedToken(ctx) != stream.adminToken {
-		result, err = sendUnaryOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), operation)
-		return result, connection.mayHaveArrived(), err
+		return sendUnaryOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), operation)
 	}
 	reply, mayHaveArrived, err := stream.Call(ctx, nil, func(callID uint64) callstream.Item {
 		return &tessalyv1.WriteCall{CallId: callID, Operation: operation, SendTimeUnixNanos: g.client.readSendTime(), TimeoutMillis: computeTimeoutMillis(ctx)}
 	})
-	switch result = reply.GetResult(); {
+	connection.isSentOnStream = mayHaveArrived
+	switch result := reply.GetResult(); {
 	case err != nil:
-		return nil, mayHaveArrived, err
+		return nil, err
 	case result == nil:
-		return nil, true, newError(ReasonUnavailable, "reply to call_id=%d has no result", reply.GetCallId())
+		return nil, newError(ReasonUnavailable, "reply to call_id=%d has no result", reply.GetCallId())
 	case result.Error != nil:
-		return nil, true, convertResultError(result.Error)
+		return nil, convertResultError(result.Error)
 	default:
-		return result, true, nil
+		return result, nil
 	}
 }
 

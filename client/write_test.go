@@ -182,3 +182,21 @@ func TestNewRejectsBadOptions(t *testing.T) {
 	_, err = client.New(client.Options{Endpoints: []client.Endpoint{{Address: "no-port"}}})
 	require.ErrorContains(t, err, `address="no-port"`)
 }
+
+func TestTimeoutReportsARefusalRatherThanAStoppedGateway(t *testing.T) {
+	cluster := startMockCluster(t, "a", "a", "a")
+	cluster.gateways[1].server.Stop()
+	cluster.gateways[2].server.Stop()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// Between two calls the client tries the stopped gateways.
+	cluster.setHandler(func(callContext context.Context, callIndex int, _ proto.Message) (proto.Message, error) {
+		if callIndex == 2 {
+			cancel()
+			<-callContext.Done()
+		}
+		return nil, apierror.New(client.ReasonUnavailable, "the shard has no leader")
+	})
+	_, err := cluster.openClient(t).Write(ctx, client.CreateAccount{Name: "a"})
+	require.ErrorContains(t, err, "the shard has no leader")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,11 +96,17 @@ formed cluster. The default timeout is 1m.`,
 
 func runBootstrap(ctx context.Context, app *application, cluster tessalyv1.ClusterServiceClient, request *tessalyv1.BootstrapRequest) error {
 	app.printProgress("waiting for every node and a leader for every shard")
+	// The response alone does not tell whether an earlier attempt of this command formed the cluster.
+	before, err := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
+	if err != nil {
+		return err
+	}
+	wasUnformed := !slices.ContainsFunc(before.Nodes, func(node *tessalyv1.NodeStatus) bool { return node.TopologyVersion > 0 })
 	response, err := cluster.Bootstrap(ctx, request)
 	if err != nil {
 		return err
 	}
-	result := bootstrapOutput{response.ClusterId, response.ShardCount, response.NodeCount, response.AlreadyBootstrapped}
+	result := bootstrapOutput{response.ClusterId, response.ShardCount, response.NodeCount, response.AlreadyBootstrapped && !wasUnformed}
 	return app.printResult(result, func(output io.Writer) {
 		state := "is bootstrapped"
 		if result.AlreadyBootstrapped {

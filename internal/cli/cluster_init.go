@@ -116,7 +116,7 @@ type provisionedNodeOutput struct {
 	NodeAddress string `json:"node_address"`
 }
 
-func (f *nodeFlags) printResult(app *application, clusterID, nextStep string) error {
+func (f *nodeFlags) printResult(app *application, clusterID, nextStep, note string) error {
 	directory := provision.Directory(f.directory)
 	result := provisionOutput{ClusterID: clusterID, CAFile: directory.CAFile(), CAKeyFile: directory.CAKeyFile(), ProfileFile: directory.ProfileFile()}
 	var rows [][]string
@@ -129,8 +129,8 @@ func (f *nodeFlags) printResult(app *application, clusterID, nextStep string) er
 		printFields(output, field{"cluster", clusterID}, field{"CA key", result.CAKeyFile + " (keep it off the nodes)"})
 		fmt.Fprintln(output)
 		printTable(output, []string{"NODE", "NODE ADDRESS", "DIRECTORY"}, rows)
-		fmt.Fprintf(output, "\nCopy each directory to its machine and run 'tessaly serve --config DIRECTORY/node.toml' there.\nThen run '%s --config %s'.\n",
-			nextStep, result.ProfileFile)
+		fmt.Fprintf(output, "\nCopy each directory to its machine and run 'tessaly serve --config DIRECTORY/node.toml' there.\nThen run '%s --config %s'.\n%s",
+			nextStep, result.ProfileFile, note)
 	})
 }
 
@@ -157,11 +157,15 @@ configuration. Stores must be in at least three zones. The command uses no netwo
 			if err != nil {
 				return classifyProvisionError(err)
 			}
-			return flags.printResult(app, authority.ClusterID, "tessaly cluster bootstrap")
+			var note string
+			if flags.cluster.ID != "" {
+				note = "To replace a lost cluster, run 'tessaly recovery rebuild' instead of the bootstrap.\n"
+			}
+			return flags.printResult(app, authority.ClusterID, "tessaly cluster bootstrap", note)
 		},
 	}
 	flags.register(command)
-	command.Flags().StringVar(&flags.cluster.ID, "cluster-id", "", "`ID` of the cluster (default random); reuse it to replace a cluster's CA")
+	command.Flags().StringVar(&flags.cluster.ID, "cluster-id", "", "`ID` of the cluster (default random): the vault's, or that of a cluster whose CA or nodes this replaces")
 	return command
 }
 
@@ -203,7 +207,7 @@ command uses no network.
 			if err != nil {
 				return classifyProvisionError(err)
 			}
-			return flags.printResult(app, authority.ClusterID, "tessaly cluster add-node NODE --address NODE_ADDRESS")
+			return flags.printResult(app, authority.ClusterID, "tessaly cluster add-node NODE --address NODE_ADDRESS", "")
 		},
 	}
 	flags.register(command)

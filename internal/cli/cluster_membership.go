@@ -5,15 +5,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/config"
 )
-
-const drainPollInterval = 500 * time.Millisecond
 
 // membershipOutput is the JSON result of a membership change.
 type membershipOutput struct {
@@ -77,7 +74,7 @@ command is interrupted. It is refused if fewer than three zones would keep a sto
 				case detach:
 					return app.printMembershipChange(request.Name, "draining", response)
 				}
-				if err := waitUntilDrained(command.Context(), app, cluster, request.Name); err != nil {
+				if err := waitUntilDrained(command.Context(), app, request.Name); err != nil {
 					return err
 				}
 				return app.printMembershipChange(request.Name, "drained", response)
@@ -89,26 +86,17 @@ command is interrupted. It is refused if fewer than three zones would keep a sto
 	return command
 }
 
-func waitUntilDrained(ctx context.Context, app *application, cluster tessalyv1.ClusterServiceClient, name string) error {
-	for printedCount := -1; ; {
-		status, err := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
-		if err != nil {
-			return err
+func waitUntilDrained(ctx context.Context, app *application, name string) error {
+	err := app.pollClusterStatus(ctx, func(status *tessalyv1.ClusterStatus) string {
+		if count := countRemainingGroups(status, name); count > 0 {
+			return fmt.Sprintf("node %s: %d groups remain", name, count)
 		}
-		count := countRemainingGroups(status, name)
-		if count == 0 {
-			return nil
-		}
-		if count != printedCount {
-			printedCount = count
-			app.printProgress("node %s: %d groups remain", name, count)
-		}
-		select {
-		case <-time.After(drainPollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting, but the drain of node %q continues: %w", name, ctx.Err())
-		}
+		return ""
+	})
+	if err != nil {
+		return fmt.Errorf("the drain of node %q continues: %w", name, err)
 	}
+	return nil
 }
 
 // countRemainingGroups counts the groups that may still include the node, or of which it still keeps a

@@ -7,12 +7,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/placement"
 )
+
+const statusPollInterval = 500 * time.Millisecond
 
 // clusterStatusOutput is the JSON form of a ClusterStatus. Unlike protojson it prints integers as numbers.
 type clusterStatusOutput struct {
@@ -58,23 +61,58 @@ type groupOutput struct {
 }
 
 func newClusterStatusCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var wait bool
+	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show every node and shard",
 		Long: `Show every node and shard as one node can reach them. It needs no quorum. The exit code is 0 whenever a
-node answered; with --json, "healthy" says whether every shard has a leader and no node has a problem.`,
+node answered. The cluster is healthy if every shard has a leader and no node has a problem.`,
 		Example: `  tessaly cluster status
-  tessaly cluster status --json | jq .healthy`,
+  tessaly cluster status --json | jq .healthy
+  systemctl restart tessaly && tessaly cluster status --wait`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := app.fetchClusterStatus(command.Context())
+			var last *tessalyv1.ClusterStatus
+			err := app.pollClusterStatus(command.Context(), func(status *tessalyv1.ClusterStatus) string {
+				if last = status; !wait {
+					return ""
+				}
+				return newClusterStatusOutput(status).describeFirstProblem()
+			})
 			if err != nil {
 				return err
 			}
-			result := newClusterStatusOutput(status)
+			result := newClusterStatusOutput(last)
 			return app.printResult(result, result.printText)
 		},
 	}
+	command.Flags().BoolVar(&wait, "wait", false, "wait until the cluster is healthy")
+	return command
+}
+
+// pollClusterStatus fetches the status until describeRemainingWork returns "", and prints each new description as progress.
+func (app *application) pollClusterStatus(ctx context.Context, describeRemainingWork func(*tessalyv1.ClusterStatus) string) error {
+	return app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
+		for printed := ""; ; {
+			status, err := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
+			if err != nil {
+				return err
+			}
+			description := describeRemainingWork(status)
+			if description == "" {
+				return nil
+			}
+			if description != printed {
+				printed = description
+				app.printProgress("%s", description)
+			}
+			select {
+			case <-time.After(statusPollInterval):
+			case <-ctx.Done():
+				return fmt.Errorf("stopped waiting: %s: %w", description, ctx.Err())
+			}
+		}
+	})
 }
 
 func (app *application) fetchClusterStatus(ctx context.Context) (status *tessalyv1.ClusterStatus, err error) {
@@ -129,6 +167,19 @@ func newGroupOutput(group *tessalyv1.GroupStatus) groupOutput {
 		Leader: group.Leader, Term: group.Term, AppliedIndex: group.AppliedIndex,
 		Voters: append([]string{}, group.Voters...), Learners: append([]string{}, group.Learners...), Placement: append([]string{}, group.Placement...),
 	}
+}
+
+// describeFirstProblem returns "" for a healthy cluster.
+func (s *clusterStatusOutput) describeFirstProblem() string {
+	if s.Healthy {
+		return ""
+	}
+	for _, node := range s.Nodes {
+		if len(node.Problems) > 0 {
+			return fmt.Sprintf("node %s: %s", node.Name, node.Problems[0])
+		}
+	}
+	return "a shard has no leader"
 }
 
 func (s *clusterStatusOutput) printText(output io.Writer) {

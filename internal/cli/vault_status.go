@@ -159,7 +159,10 @@ func newVaultGapOutput(gap *vaultv1.Gap) vaultGapOutput {
 }
 
 func (o vaultStatusOutput) print(output io.Writer) {
-	fields := []field{{"cluster", o.ClusterID}, {"copy", o.Copy}, {"archived through", cmp.Or(o.ArchivedThrough.String(), "nothing yet")}, {"lag", o.formatLag()}}
+	fields := []field{
+		{"cluster", o.ClusterID}, {"shards", fmt.Sprint(o.ShardCount)}, {"copy", o.Copy},
+		{"archived through", cmp.Or(o.ArchivedThrough.String(), "nothing yet")}, {"lag", o.formatLag()},
+	}
 	for _, interval := range o.RestorableIntervals {
 		fields = append(fields, field{"restorable", fmt.Sprintf("%s to %s", interval.Start, interval.End)})
 	}
@@ -172,16 +175,29 @@ func (o vaultStatusOutput) print(output io.Writer) {
 			retention, holds = fmt.Sprintf("%gd", each.Shards[0].RetentionDays), formatList(each.Shards[0].LegalHolds)
 		}
 		copies = append(copies, []string{each.Copy, each.ArchivedThrough.String(), each.formatLag(), strconv.Itoa(len(each.Gaps)), retention, holds, each.Error})
-		for _, alarm := range each.Alarms {
-			alarms = append(alarms, []string{alarm.Type, alarm.Node, formatOptional(alarm.Shard), alarm.Message})
-		}
+		alarms = append(alarms, formatAlarmRows(each.Alarms)...)
 	}
 	fmt.Fprintln(output)
 	printTable(output, []string{"COPY", "ARCHIVED THROUGH", "LAG", "GAPS", "RETENTION", "HOLDS", "ERROR"}, copies)
 	if len(alarms) > 0 {
 		fmt.Fprintln(output)
-		printTable(output, []string{"ALARM", "NODE", "SHARD", "MESSAGE"}, alarms)
+		printTable(output, []string{"ALARM", "NODE", "SHARDS", "MESSAGE"}, alarms)
 	}
+}
+
+// formatAlarmRows merges consecutive alarms that differ only in their shard.
+func formatAlarmRows(alarms []vaultAlarmOutput) (rows [][]string) {
+	const shardColumn = 2
+	var previous vaultAlarmOutput
+	for _, alarm := range alarms {
+		if alarm.Shard != nil && previous.Shard != nil && alarm.Type == previous.Type && alarm.Node == previous.Node && alarm.Message == previous.Message {
+			rows[len(rows)-1][shardColumn] += "," + formatOptional(alarm.Shard)
+		} else {
+			rows = append(rows, []string{alarm.Type, alarm.Node, formatOptional(alarm.Shard), alarm.Message})
+		}
+		previous = alarm
+	}
+	return rows
 }
 
 func (o vaultCopyOutput) formatLag() string {

@@ -127,6 +127,8 @@ type Placement struct {
 type Testing struct {
 	// FaultInjection serves TestingService to operators, and /debug/ to every HTTP caller.
 	FaultInjection bool `toml:"fault_injection,omitempty"`
+	// WatermarkLag replaces the hour that the sweep waits after a token's expiry, unless it is zero.
+	WatermarkLag Duration `toml:"watermark_lag,omitempty"`
 }
 
 // DefaultNode returns the values of the keys that a file may omit.
@@ -247,6 +249,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("store.flush_interval=%s, expected at least 10ms", n.Store.FlushInterval)
 	case n.Store.MaxTokenLifetime.Duration < time.Second:
 		return fmt.Errorf("store.max_token_lifetime=%s, expected at least 1s", n.Store.MaxTokenLifetime)
+	case n.Testing.WatermarkLag.Duration < 0 || n.Testing.WatermarkLag.Duration > 0 && !n.Testing.FaultInjection:
+		return fmt.Errorf("testing.watermark_lag=%s, expected none, or a positive duration with testing.fault_injection=true", n.Testing.WatermarkLag)
 	case n.Vault.Expected && n.HasRole(RoleStore) && n.TLS.VaultCAFile == "":
 		return errors.New("vault.expected=true requires tls.vault_ca_file")
 	}

@@ -185,7 +185,7 @@ func TestRebootDuringOutageWaitsForOperator(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.loadConfig("b1").RuntimeDirectory))
 	c.startNode("b1")
 	c.waitForStatus("b1 to name the store that it waits for", func(s clusterStatus) bool {
-		return strings.Contains(fmt.Sprint(s.findNode("b1").Problems), "wait for stores [c1]")
+		return strings.Contains(fmt.Sprint(s.findNode("b1").Problems), "shards [metadata 0 1 2 3 4 5]: waiting for stores [c1]")
 	})
 	c.requireFailure(2, "confirmation required", "cluster", "trust-disk", "b1")
 	c.runSuccessfully("cluster", "trust-disk", "b1", "--yes")

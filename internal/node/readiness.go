@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -99,19 +100,30 @@ func (n *node) listReplicaProblems() []string {
 	}
 	var problems []string
 	if len(recovering) > 0 {
-		problems = append(problems, fmt.Sprintf("groups %v are being recovered; see 'tessaly recovery status'", recovering))
+		problems = append(problems, fmt.Sprintf("%s: being recovered; see 'tessaly recovery status'", describeGroups(recovering)))
 	}
 	if len(unverified) > 0 {
 		names := slices.Compact(placement.NameStores(n.topology, awaited))
-		problems = append(problems, fmt.Sprintf("groups %v wait for stores %v to confirm that this disk is not an older copy", unverified, names))
+		problems = append(problems, fmt.Sprintf("%s: waiting for stores %v to confirm that this disk is not an older copy", describeGroups(unverified), names))
 	}
 	if len(joining) > 0 {
-		problems = append(problems, fmt.Sprintf("the store is still joining groups %v", joining))
+		problems = append(problems, describeGroups(joining)+": the store is still joining")
 	}
 	if len(leaderless) > 0 {
-		problems = append(problems, fmt.Sprintf("groups %v have no reachable leader", leaderless))
+		problems = append(problems, describeGroups(leaderless)+": no reachable leader")
 	}
 	return problems
+}
+
+// describeGroups names Raft groups as the SHARD column of 'tessaly cluster status' does.
+func describeGroups(groups []int) string {
+	names := make([]string, len(groups))
+	for index, group := range groups {
+		if names[index] = strconv.Itoa(group - 1); uint32(group) == placement.MetadataGroup {
+			names[index] = "metadata"
+		}
+	}
+	return fmt.Sprintf("shards %v", names)
 }
 
 // logReadiness logs each change of the node's problems until ctx ends.

@@ -74,7 +74,7 @@ func (n *node) buildStoreOptions() store.Options {
 			SnapshotBytesPerSecond: int64(n.config.Raft.SnapshotRate),
 		},
 		IsTopologyRecent:   n.monitor.IsTopologyRecent,
-		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration},
+		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration, WatermarkLag: n.config.Testing.WatermarkLag.Duration},
 		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
 		MinRestoreRate:     int64(n.config.Vault.MinimumRestoreRate),

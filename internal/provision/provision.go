@@ -36,6 +36,9 @@ func (d Directory) CAFile() string { return filepath.Join(string(d), caFileName)
 // CAKeyFile is the key of the live CA. No node needs it.
 func (d Directory) CAKeyFile() string { return filepath.Join(string(d), "ca.key") }
 
+// DenyListFile is the deny list that every new node starts with.
+func (d Directory) DenyListFile() string { return filepath.Join(string(d), denyListFileName) }
+
 // OperatorCertificateFile is the first operator's certificate.
 func (d Directory) OperatorCertificateFile() string {
 	return filepath.Join(string(d), operatorName+".crt")
@@ -142,12 +145,28 @@ func writeNodes(directory Directory, authority *pki.Authority, nodes []config.No
 			return err
 		}
 	}
+	denyList, err := loadDenyList(directory)
+	if err != nil {
+		return err
+	}
 	for index := range nodes {
-		if err := writeNode(directory, authority, &nodes[index], cluster.Hosts, vaultCA); err != nil {
+		if err := writeNode(directory, authority, &nodes[index], cluster.Hosts, vaultCA, denyList); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// loadDenyList returns the content of the directory's deny list, and creates an empty one if there is none.
+func loadDenyList(directory Directory) ([]byte, error) {
+	content, err := os.ReadFile(directory.DenyListFile())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return content, err
+	}
+	if err := os.MkdirAll(string(directory), 0o700); err != nil {
+		return nil, err
+	}
+	return []byte(denyListHeader), atomicfile.Write(directory.DenyListFile(), []byte(denyListHeader), 0o644)
 }
 
 // completeNodes returns validated copies of the new nodes with their TLS files and peers set.
@@ -187,7 +206,7 @@ func AddLoopbackHosts(hosts []string) []string {
 	return append([]string{"localhost", "127.0.0.1"}, hosts...)
 }
 
-func writeNode(directory Directory, authority *pki.Authority, node *config.Node, extraHosts []string, vaultCA []byte) error {
+func writeNode(directory Directory, authority *pki.Authority, node *config.Node, extraHosts []string, vaultCA, denyList []byte) error {
 	advertised := node.AdvertisedAddresses()
 	hosts := AddLoopbackHosts(extraHosts)
 	for _, address := range []string{advertised.NodeAddress, advertised.GRPCAddress, advertised.HTTPAddress} {
@@ -210,7 +229,7 @@ func writeNode(directory Directory, authority *pki.Authority, node *config.Node,
 	}
 	return errors.Join(
 		authority.WriteCertificate(locate(caFileName)),
-		atomicfile.Write(locate(denyListFileName), []byte(denyListHeader), 0o644),
+		atomicfile.Write(locate(denyListFileName), denyList, 0o644),
 		config.Write(directory.NodeConfigFile(node.Name), node),
 	)
 }
