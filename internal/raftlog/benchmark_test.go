@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -11,13 +13,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
-	benchmarkGroupCount = 32
-	benchmarkEntrySize  = 3 << 10
+	benchmarkEntrySize = 3 << 10
 	// Each group keeps between one and two times this many entries.
 	benchmarkRetainedCount = 500
 )
@@ -25,38 +27,49 @@ const (
 // BenchmarkAppend compares this log with one kept in Pebble, on the real disk. Each group appends one
 // incompressible entry with its hard state, waits for the fsync, and truncates periodically.
 func BenchmarkAppend(b *testing.B) {
-	b.Run("segments", func(b *testing.B) {
-		l, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()})
-		require.NoError(b, err)
-		runAppends(b, func(group uint32, index uint64, data []byte) error {
-			entry := &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data}
-			return l.Group(group).Commit(Write{HardState: &HardState{Term: 1, Commit: index}, Entries: []*raftpb.Entry{entry}})
-		}, func(group uint32, index uint64) error {
-			if err := l.Truncate(map[*Group]uint64{l.Group(group): index}); err != nil {
-				return err
+	for _, groupCount := range []int{2, 32} {
+		b.Run(fmt.Sprintf("groups=%d/segments", groupCount), func(b *testing.B) { appendToSegments(b, groupCount) })
+		b.Run(fmt.Sprintf("groups=%d/pebble", groupCount), func(b *testing.B) { appendToPebble(b, groupCount, &pebble.Options{}) })
+		b.Run(fmt.Sprintf("groups=%d/pebble-separated", groupCount), func(b *testing.B) {
+			options := &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation}
+			options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+				return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
 			}
-			return l.Compact()
+			appendToPebble(b, groupCount, options)
 		})
-		require.NoError(b, l.Close())
-	})
-	b.Run("pebble", func(b *testing.B) {
-		db, err := pebble.Open(b.TempDir(), &pebble.Options{MemTableSize: 64 << 20})
-		require.NoError(b, err)
-		encodeKey := func(group uint32, index uint64) []byte {
-			return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, group), index)
+	}
+}
+
+func appendToSegments(b *testing.B, groupCount int) {
+	l, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()})
+	require.NoError(b, err)
+	runAppends(b, groupCount, func(group uint32, index uint64, data []byte) error {
+		entry := &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data}
+		return l.Group(group).Commit(Write{HardState: &HardState{Term: 1, Commit: index}, Entries: []*raftpb.Entry{entry}})
+	}, func(group uint32, index uint64) error {
+		if err := l.Truncate(map[*Group]uint64{l.Group(group): index}); err != nil {
+			return err
 		}
-		runAppends(b, func(group uint32, index uint64, data []byte) error {
-			batch := db.NewBatch()
-			return errors.Join(batch.Set(encodeKey(group, 0), data[:24], nil), batch.Set(encodeKey(group, index), data, nil),
-				batch.Commit(pebble.Sync), batch.Close())
-		}, func(group uint32, index uint64) error {
-			return db.DeleteRange(encodeKey(group, 1), encodeKey(group, index+1), pebble.Sync)
-		})
-		metrics := db.Metrics()
-		total := metrics.Total()
-		b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(b.N*benchmarkEntrySize), "write-amplification")
-		require.NoError(b, db.Close())
+		return l.Compact()
 	})
+	require.NoError(b, l.Close())
+}
+
+func appendToPebble(b *testing.B, groupCount int, options *pebble.Options) {
+	options.MemTableSize = DefaultSegmentSize
+	db, err := pebble.Open(b.TempDir(), options)
+	require.NoError(b, err)
+	encodeKey := func(group uint32, index uint64) []byte {
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, group), index)
+	}
+	runAppends(b, groupCount, func(group uint32, index uint64, data []byte) error {
+		batch := db.NewBatch()
+		return errors.Join(batch.Set(encodeKey(group, 0), data[:24], nil), batch.Set(encodeKey(group, index), data, nil),
+			batch.Commit(pebble.Sync), batch.Close())
+	}, func(group uint32, index uint64) error {
+		return db.DeleteRange(encodeKey(group, 1), encodeKey(group, index+1), pebble.Sync)
+	})
+	require.NoError(b, db.Close())
 }
 
 func measureCPUTime(b *testing.B) time.Duration {
@@ -65,17 +78,28 @@ func measureCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func runAppends(b *testing.B, appendEntry func(group uint32, index uint64, data []byte) error, truncate func(group uint32, index uint64) error) {
+// readWrittenBytes returns the bytes that the process has passed to write calls.
+func readWrittenBytes(b *testing.B) uint64 {
+	process, err := procfs.Self()
+	require.NoError(b, err)
+	counters, err := process.IO()
+	require.NoError(b, err)
+	return counters.WChar
+}
+
+func runAppends(b *testing.B, groupCount int, appendEntry func(group uint32, index uint64, data []byte) error, truncate func(group uint32, index uint64) error) {
 	data := make([]byte, 1<<20)
 	_, _ = rand.Read(data)
-	b.SetBytes(benchmarkEntrySize)
+	latencies := make([][]time.Duration, groupCount)
 	b.ResetTimer()
-	initialCPUTime := measureCPUTime(b)
+	initialCPUTime, initialBytes := measureCPUTime(b), readWrittenBytes(b)
 	var groups sync.WaitGroup
-	for group := range uint32(benchmarkGroupCount) {
+	for group := range uint32(groupCount) {
 		groups.Go(func() {
-			for index := uint64(1); index <= uint64(b.N/benchmarkGroupCount); index++ {
+			for index := uint64(1); index <= uint64(max(b.N/groupCount, 1)); index++ {
+				startTime := time.Now()
 				err := appendEntry(group, index, data[index%256*benchmarkEntrySize:][:benchmarkEntrySize])
+				latencies[group] = append(latencies[group], time.Since(startTime))
 				if err == nil && index%benchmarkRetainedCount == 0 {
 					err = truncate(group, index-benchmarkRetainedCount)
 				}
@@ -89,4 +113,8 @@ func runAppends(b *testing.B, appendEntry func(group uint32, index uint64, data 
 	groups.Wait()
 	b.StopTimer()
 	b.ReportMetric(float64(measureCPUTime(b)-initialCPUTime)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(readWrittenBytes(b)-initialBytes)/float64(b.N*benchmarkEntrySize), "write-amplification")
+	sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
+	b.ReportMetric(float64(sorted[len(sorted)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(sorted[len(sorted)*99/100].Microseconds()), "p99-µs")
 }
