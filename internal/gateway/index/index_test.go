@@ -214,3 +214,31 @@ func BenchmarkLookup(b *testing.B) {
 	}
 	b.ReportMetric(float64(index.ComputeStatistics().Bytes)/tokenCount, "bytes/token")
 }
+
+// A pending watermark must delay the check of every token that it expires, whatever is applied meanwhile.
+func TestCheckDependsOnAWatermarkThatReachesItsToken(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		index := New(token.MaxShardCount)
+		defer index.Free()
+		drawExpiry := func(minimum token.Expiry) token.Expiry {
+			return minimum + token.Expiry(rapid.IntRange(0, 2*watermarkStep).Draw(t, "distance"))
+		}
+		applyWatermark := func(expiry token.Expiry) {
+			applyPut(t, index, logentry.SingletonKey(logentry.KindWatermark), &logentry.WatermarkRow{Expiry: uint32(expiry)})
+		}
+		first := drawExpiry(1)
+		applyWatermark(first)
+		second := drawExpiry(first)
+		pending := &Change{key: logentry.Key{Kind: logentry.KindWatermark}, watermark: drawExpiry(second)}
+		key, expiry := index.KeyOf(pending), drawExpiry(second)
+		applyWatermark(second)
+
+		var id token.ID
+		binary.BigEndian.PutUint32(id[:], uint32(expiry))
+		if dependencies := index.Lookup(&id, new(Record)); expiry <= pending.watermark {
+			require.Contains(t, dependencies, key)
+		} else if expiry > second+watermarkStep {
+			require.NotContains(t, dependencies, watermarkKey)
+		}
+	})
+}

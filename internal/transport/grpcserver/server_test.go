@@ -306,3 +306,39 @@ func TestGracefulStopFinishesRunningCalls(t *testing.T) {
 	require.NoError(t, <-running)
 	<-stopped
 }
+
+// A stream that has exchanged messages alone on its connection is the connection's reader.
+func TestBorrowerReturnsTheConnection(t *testing.T) {
+	server := startServer(t, nil)
+	client, _ := server.dial(t)
+	hasBorrower := func() bool {
+		open := server.listConnections()[0]
+		open.mutex.Lock()
+		defer open.mutex.Unlock()
+		return open.loan.borrower != nil
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stream, err := client.FullDuplexCall(ctx)
+	require.NoError(t, err)
+	exchangeUntilBorrowed := func() {
+		require.Eventually(t, func() bool {
+			_ = stream.Send(&testpb.StreamingOutputCallRequest{}) // Recv reports the failure.
+			_, err := stream.Recv()
+			return err == nil && hasBorrower()
+		}, testTimeout, pollInterval)
+	}
+
+	exchangeUntilBorrowed()
+	waiting := startWaitingCall(t.Context(), client)
+	server.waitForWaitingCount(t, 1)
+	require.NoError(t, callEcho(t.Context(), client, []byte("beside the stream")))
+	require.False(t, hasBorrower())
+	close(server.service.release)
+	require.NoError(t, <-waiting)
+
+	exchangeUntilBorrowed()
+	cancel()
+	require.NoError(t, callEcho(t.Context(), client, []byte("after the stream")))
+	require.False(t, hasBorrower())
+}
