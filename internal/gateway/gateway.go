@@ -83,7 +83,7 @@ type Gateway struct {
 	snapshotSlots *semaphore.Weighted
 	admission     admission
 	allowances    allowances
-	writeWorkers  *workerPool
+	writeWorkers  workerPool
 	accessCache   accessCache
 	ownAddresses  ownAddresses
 }
@@ -100,7 +100,6 @@ func New(options Options) (*Gateway, error) {
 		stopped:       make(chan struct{}),
 		snapshotSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		admission:     newAdmission(),
-		writeWorkers:  newWorkerPool(),
 		ownAddresses:  addresses,
 	}
 	gateway.shards.Store(new([]*shard))
@@ -127,6 +126,7 @@ func (g *Gateway) GetServices() (tessalyv1.CheckServiceServer, tessalyv1.Registr
 // Run waits for a topology and then follows every shard. When ctx ends, it stops answering, returns its
 // leases and ends the open check streams.
 func (g *Gateway) Run(ctx context.Context) error {
+	defer g.writeWorkers.close()
 	current, err := g.options.Topology.Wait(ctx)
 	if err != nil {
 		close(g.stopped)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"reflect"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -11,12 +13,14 @@ import (
 type resultCounts [tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE + 1]int
 
 type metrics struct {
-	checks          [len(resultCounts{})]prometheus.Counter
-	waitingChecks   prometheus.Counter
-	operations      *prometheus.CounterVec
-	writeDuration   prometheus.Histogram
-	snapshotLoads   prometheus.Counter
-	refusedRequests *prometheus.CounterVec
+	checks        [len(resultCounts{})]prometheus.Counter
+	waitingChecks prometheus.Counter
+	operations    *prometheus.CounterVec
+	// committedOperations holds the series of operations that almost every write uses, by the type of its kind.
+	committedOperations map[reflect.Type]prometheus.Counter
+	writeDuration       prometheus.Histogram
+	snapshotLoads       prometheus.Counter
+	refusedRequests     *prometheus.CounterVec
 }
 
 func newMetrics(gateway *Gateway) *metrics {
@@ -58,8 +62,11 @@ func newMetrics(gateway *Gateway) *metrics {
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE] = checks.WithLabelValues("unavailable")
 	// A series that first appears with a burst of deletes would show Prometheus no increase.
 	kinds := new(tessalyv1.Operation).ProtoReflect().Descriptor().Fields()
+	created.committedOperations = make(map[reflect.Type]prometheus.Counter)
 	for index := range kinds.Len() {
-		created.operations.WithLabelValues(string(kinds.Get(index).Name()), "committed")
+		operation := new(tessalyv1.Operation)
+		operation.ProtoReflect().Mutable(kinds.Get(index))
+		created.committedOperations[reflect.TypeOf(operation.GetKind())] = created.operations.WithLabelValues(string(kinds.Get(index).Name()), "committed")
 	}
 	for _, class := range []budget{gateway.admission.revocations, gateway.admission.writes, gateway.admission.reads} {
 		created.refusedRequests.WithLabelValues(class.name)
@@ -83,7 +90,8 @@ func (m *metrics) countOperation(operation *tessalyv1.Operation, result *tessaly
 	outcome := "rejected"
 	switch result.GetError().GetReason() {
 	case tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED:
-		outcome = "committed"
+		m.committedOperations[reflect.TypeOf(operation.GetKind())].Inc()
+		return
 	case tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED:
 		outcome = "overloaded"
 	case tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE:

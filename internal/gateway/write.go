@@ -207,7 +207,10 @@ func attachSecret(result *tessalyv1.WriteResult, prepared registry.Prepared) {
 
 // runInParallel calls run for every item and waits. The first item uses the calling goroutine.
 func runInParallel[Item any](items []Item, run func(Item)) {
-	if len(items) == 0 {
+	if len(items) <= 1 {
+		for _, item := range items {
+			run(item)
+		}
 		return
 	}
 	var group sync.WaitGroup

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,9 +20,6 @@ const (
 	maxStreamWrites = transport.MaxPublicStreams
 	// writeReplyInterval is the shortest average time between two messages with replies on one stream.
 	writeReplyInterval = 500 * time.Microsecond
-	// maxIdleWriteWorkers bounds the goroutines of a gateway that wait for a write. They are reused, because
-	// growing the stack of a new one costs about as much as the rest of a small write.
-	maxIdleWriteWorkers = 512
 )
 
 func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStreamServer) error {
@@ -70,7 +66,7 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 			if err := s.slots.Acquire(s.ctx, 1); err != nil {
 				return err
 			}
-			s.caller.gateway.writeWorkers.start(s.caller.gateway.stopped, func() { s.serveCall(call) })
+			s.caller.gateway.writeWorkers.start(func() { s.serveCall(call) })
 		}
 	}
 	return s.ctx.Err()
@@ -90,35 +86,4 @@ func (s *writeStream) serveCall(call *tessalyv1.WriteCall) {
 		result = &tessalyv1.WriteResult{Error: apierror.ToProto(err)}
 	}
 	s.replies.Add(&tessalyv1.WriteReply{CallId: call.GetCallId(), Result: result})
-}
-
-// workerPool runs each task on a goroutine of its own, which is an idle one if possible.
-type workerPool struct {
-	tasks     chan func()
-	idleCount atomic.Int32
-}
-
-func newWorkerPool() *workerPool { return &workerPool{tasks: make(chan func())} }
-
-// start runs task without waiting for it. Idle goroutines end when stopped is closed.
-func (p *workerPool) start(stopped <-chan struct{}, task func()) {
-	select {
-	case p.tasks <- task:
-	default:
-		go p.runWorker(stopped, task)
-	}
-}
-
-func (p *workerPool) runWorker(stopped <-chan struct{}, task func()) {
-	for task != nil {
-		task()
-		task = nil
-		if p.idleCount.Add(1) <= maxIdleWriteWorkers {
-			select {
-			case task = <-p.tasks:
-			case <-stopped:
-			}
-		}
-		p.idleCount.Add(-1)
-	}
 }

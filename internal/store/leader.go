@@ -34,6 +34,9 @@ const (
 	// idleInterval is the period of sweep steps otherwise. A step commits an entry even if it is empty,
 	// which tells readers and the vault that the shard is idle and not lagging.
 	idleInterval = time.Second
+	// The leaders of a cluster cache cachedRowCount rows in 24 MiB, and each at most a minCacheDivisor-th of them.
+	cachedRowCount  = 128 << 10
+	minCacheDivisor = 12
 )
 
 // leader is the write path of one shard for one term. The store's rounds propose its small jobs, and its own
@@ -87,6 +90,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		replica:    r,
 		options:    &r.store.options,
 		term:       term,
+		overlay:    overlay.Overlay{CacheRowCount: cachedRowCount / int(max(r.store.options.Topology.Get().GetShardCount(), minCacheDivisor))},
 		position:   r.applier.applied.get().GetPosition(),
 	}
 	l.publisher = r.store.hub.NewPublisher(follow.Term{
@@ -97,10 +101,10 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		Roster:            roster,
 		NewLogReader:      r.newLogReader,
 	})
+	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	// A gateway writes here as soon as it hears of the term.
 	r.leader.Store(l)
 	l.publisher.Announce()
-	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	defer func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

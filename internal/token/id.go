@@ -45,7 +45,15 @@ func (id ID) Expiry() Expiry { return Expiry(binary.BigEndian.Uint32(id[:])) }
 func (id ID) Slot() Slot { return Slot(binary.BigEndian.Uint16(id[slotOffset:])) }
 
 // String returns the text form, which is not secret.
-func (id ID) String() string { return IDPrefix + encoding.EncodeToString(id[:]) }
+func (id ID) String() string {
+	text := id.encodeText()
+	return string(text[:])
+}
+
+func (id ID) encodeText() (text [idLength]byte) {
+	encoding.Encode(text[copy(text[:], IDPrefix):], id[:])
+	return text
+}
 
 // ParseID parses the text form of an ID. Its errors omit the text, because callers may have pasted a
 // token by mistake.
@@ -60,7 +68,8 @@ func ParseID(text string) (ID, error) {
 		return ID{}, fmt.Errorf("%w: length=%d, expected %d", ErrMalformedID, len(text), idLength)
 	}
 	var id ID
-	if _, err := encoding.Decode(id[:], []byte(text[len(IDPrefix):])); err != nil || id.String() != text {
+	_, err := encoding.Decode(id[:], []byte(text[len(IDPrefix):]))
+	if canonical := id.encodeText(); err != nil || string(canonical[:]) != text {
 		return ID{}, fmt.Errorf("%w: not canonical base32 (a-z, 2-7)", ErrMalformedID)
 	}
 	return id, nil

@@ -8,15 +8,12 @@ import (
 	"github.com/tessaly/registry/internal/logentry"
 )
 
-const (
-	// A cache takes 1.5 MiB, and holds no pointer for the garbage collector to follow.
-	cacheSlotCount = 8192
-	// cacheSlotBytes bounds the key and value of a cached row.
-	cacheSlotBytes = 189
-)
+// cacheSlotBytes bounds the key and value of a cached row.
+const cacheSlotBytes = 189
 
-// rowCache is a direct-mapped cache of applied rows, and of their absence.
-type rowCache [cacheSlotCount]cacheSlot
+// rowCache is a direct-mapped cache of applied rows, and of their absence. It holds no pointer for the garbage
+// collector to follow.
+type rowCache []cacheSlot
 
 // cacheSlot is empty if keySize is zero.
 type cacheSlot struct {
@@ -31,7 +28,7 @@ func isCacheable(key []byte) bool {
 	return len(key) == 1 || len(key) > 1 && (logentry.KindOf(key) == logentry.KindAccount || logentry.KindOf(key) == logentry.KindAccountRevocation)
 }
 
-func (c *rowCache) findSlot(key []byte) *cacheSlot { return &c[xxhash.Sum64(key)%cacheSlotCount] }
+func (c rowCache) findSlot(key []byte) *cacheSlot { return &c[xxhash.Sum64(key)%uint64(len(c))] }
 
 func (s *cacheSlot) hasKey(key []byte) bool { return bytes.Equal(s.data[:s.keySize], key) }
 

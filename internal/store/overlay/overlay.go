@@ -2,18 +2,32 @@
 package overlay
 
 import (
+	"math"
+	"unsafe"
+
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/registry"
 )
 
+// The map of rows is rebuilt once it has fallen to a shrinkFactor-th of a size above minShrunkRowCount.
+const (
+	shrinkFactor      = 8
+	minShrunkRowCount = 8192
+)
+
 // Overlay holds consecutive in-flight entries. The zero value is empty. It is not safe for concurrent use.
 type Overlay struct {
+	// CacheRowCount is the number of applied rows that readers cache. It must not change after NewReader.
+	CacheRowCount int
+
 	entries   []sizedEntry
 	byteCount int
 	// rows holds the newest in-flight put or delete of each key.
 	rows map[string]*logentry.Mutation
+	// peakRowCount is the largest size of rows since it was created.
+	peakRowCount int
 	// cache saves reads of the base. It agrees with every base for the keys that are not in rows.
-	cache *rowCache
+	cache rowCache
 }
 
 type sizedEntry struct {
@@ -33,9 +47,11 @@ func (o *Overlay) Add(entry *logentry.Entry, byteCount int) {
 	o.byteCount += byteCount
 	for _, mutation := range entry.GetMutations() {
 		if mutation.GetType() != logentry.MutationType_MUTATION_TYPE_DELETE_RANGE {
-			o.rows[string(mutation.GetKey())] = mutation
+			// The key does not change, and assigning to an existing key also replaces the map's copy of it.
+			o.rows[unsafe.String(unsafe.SliceData(mutation.GetKey()), len(mutation.GetKey()))] = mutation
 		}
 	}
+	o.peakRowCount = max(o.peakRowCount, len(o.rows))
 }
 
 // RemoveApplied drops the entries through sequence. Every base passed to NewReader afterwards must
@@ -52,6 +68,10 @@ func (o *Overlay) RemoveApplied(sequence uint64) {
 		o.entries[0] = sizedEntry{}
 		o.entries = o.entries[1:]
 	}
+	// A map never shrinks, and one that a bulk load has grown does not fit the CPU cache.
+	if o.peakRowCount > max(shrinkFactor*len(o.rows), minShrunkRowCount) {
+		o.DiscardAfter(math.MaxUint64)
+	}
 }
 
 func (o *Overlay) updateCache(applied *logentry.Mutation) {
@@ -63,7 +83,7 @@ func (o *Overlay) updateCache(applied *logentry.Mutation) {
 // DiscardAfter drops the entries above sequence, which never entered the log.
 func (o *Overlay) DiscardAfter(sequence uint64) {
 	entries := o.entries
-	*o = Overlay{cache: o.cache}
+	*o = Overlay{CacheRowCount: o.CacheRowCount, cache: o.cache}
 	for _, held := range entries {
 		if held.entry.GetSequence() <= sequence {
 			o.Add(held.entry, held.byteCount)
@@ -76,7 +96,7 @@ func (o *Overlay) DiscardAfter(sequence uint64) {
 // range deletions reflect base only. Only the overlay's entries may change the rows from one base to the next.
 func (o *Overlay) NewReader(base registry.Reader) registry.Reader {
 	if o.cache == nil {
-		o.cache = new(rowCache)
+		o.cache = make(rowCache, max(o.CacheRowCount, 1))
 	}
 	return reader{base, o}
 }

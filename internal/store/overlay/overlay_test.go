@@ -53,7 +53,7 @@ func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		var inFlight overlay.Overlay
+		inFlight := overlay.Overlay{CacheRowCount: rapid.IntRange(1, 8).Draw(t, "cache_row_count")}
 		var entries []*logentry.Entry
 		var appliedCount, removedCount int
 		t.Repeat(map[string]func(*rapid.T){
