@@ -72,6 +72,34 @@ func appendToPebble(b *testing.B, groupCount int, options *pebble.Options) {
 	require.NoError(b, db.Close())
 }
 
+// BenchmarkCatchUp reads twelve interleaved groups from the disk, one after the other, as a vault or a
+// follower does after an outage. An operation is one entry.
+func BenchmarkCatchUp(b *testing.B) {
+	const groupCount = 12
+	l, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), CacheSize: 1})
+	require.NoError(b, err)
+	end := uint64(b.N/groupCount + 2)
+	for index := uint64(1); index < end; index++ {
+		for group := range uint32(groupCount) {
+			require.NoError(b, l.Group(group).Enqueue(Write{Entries: []*raftpb.Entry{newEntry(index, 1, benchmarkEntrySize)}}, func(error) {}))
+		}
+	}
+	require.NoError(b, l.WaitDurable())
+	b.SetBytes(benchmarkEntrySize)
+	b.ResetTimer()
+	initialCPUTime := measureCPUTime(b)
+	for _, g := range l.Groups() {
+		for index := uint64(1); index < end; {
+			entries, err := g.ReadEntries(index, end, 1<<20)
+			require.NoError(b, err)
+			index += uint64(len(entries))
+		}
+	}
+	b.StopTimer()
+	b.ReportMetric(float64(measureCPUTime(b)-initialCPUTime)/float64(b.N), "cpu-ns/op")
+	require.NoError(b, l.Close())
+}
+
 func measureCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))

@@ -14,6 +14,8 @@ const (
 	segmentSuffix = ".log"
 	// spareSuffix marks a file without live contents: a dead segment, or a new one without a header.
 	spareSuffix = ".spare"
+	// prefetchChunkSize is the unit in which entries that are not in memory are read from the disk.
+	prefetchChunkSize = 512 << 10
 )
 
 var errSegmentDeleted = errors.New("segment was deleted")
@@ -36,6 +38,8 @@ type segment struct {
 	// fileMutex keeps the file from being closed and recycled during a read.
 	fileMutex sync.RWMutex
 	file      vfs.File
+	// prefetchedChunks is a bitmap.
+	prefetchedChunks [maxSegmentSize / prefetchChunkSize / 64]atomic.Uint64
 }
 
 func newSegment(number uint32, salt uint64, file vfs.File) *segment {
@@ -58,10 +62,23 @@ func (s *segment) readAt(buffer []byte, offset uint32) error {
 	if s.file == nil {
 		return errSegmentDeleted
 	}
+	s.prefetchChunk(offset)
 	if count, err := s.file.ReadAt(buffer, int64(offset)); count < len(buffer) {
 		return fmt.Errorf("read segment=%d offset=%d size=%d: %w", s.number, offset, len(buffer), err)
 	}
 	return nil
+}
+
+// prefetchChunk starts to read the chunk around offset into the page cache, the first time that the chunk
+// is needed. One group's entries are too far apart for the kernel's read-ahead, and the readers of the
+// other groups usually need the bytes between them. It requires s.fileMutex.
+func (s *segment) prefetchChunk(offset uint32) {
+	chunk := offset / prefetchChunkSize
+	word, bit := &s.prefetchedChunks[chunk/64%uint32(len(s.prefetchedChunks))], uint64(1)<<(chunk%64)
+	if word.Or(bit)&bit == 0 {
+		start := int64(chunk) * prefetchChunkSize
+		_ = s.file.Prefetch(start, min(prefetchChunkSize, s.size.Load()-start)) // It is only a hint.
+	}
 }
 
 func (s *segment) closeWriter() error {
