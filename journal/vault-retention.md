@@ -38,6 +38,17 @@ next gave 3.17 from segments alone, probably because the metric also counts the 
 copy running, two runs gave 1.20 and 1.19 from segments, and 2.90 and 2.89 from the index, which the plan and the job each
 scan for the 14 undone writes per account. The test's bounds are 1.5 for segments and 5 in total.
 
+On two cores the background writer then failed with "already exists". A clock step moves leaders, the write was retried,
+and a simulated day had passed between its attempts, which is beyond the life of a request ID. That was the test's fault, so
+no background write now spans a step.
+
+## Long outage and memory
+
+`TESSALY_VAULT_OUTAGE=10m go test ./tests -run TestVaultOutage` passed once, in 660 s, on a heavily loaded 32-core machine.
+
+Five loads of 220,000 records into a local cluster of three shards grew one vault node's index from 44 to 350 MB. Its resident
+memory after each was 256, 269, 237, 218 and 274 MB. That is one run and a short history.
+
 ## When a gap is permanent
 
 Taking a store's image and declaring loss are separate steps. The image is taken as soon as the next entry is unavailable,

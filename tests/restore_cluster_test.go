@@ -31,6 +31,9 @@ type restoreCluster struct {
 	// liveRunner and vaultRunner have one profile each, and runner has both.
 	liveRunner, vaultRunner, runner commandRunner
 
+	// writeMutex is held during each background write.
+	writeMutex sync.Mutex
+
 	mutex          sync.Mutex
 	revokedSecrets []string
 	// refutedCount counts the background checks that found a revoked token invalid.
@@ -89,7 +92,9 @@ func (c *restoreCluster) startBackgroundLoad() {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() {
 		for index := 0; ctx.Err() == nil; index++ {
-			if _, err := c.operator.Write(ctx, client.CreateAccount{Name: fmt.Sprint("background/", index)}); err != nil && ctx.Err() == nil {
+			c.writeMutex.Lock()
+			_, err := c.operator.Write(ctx, client.CreateAccount{Name: fmt.Sprint("background/", index)})
+			if c.writeMutex.Unlock(); err != nil && ctx.Err() == nil {
 				c.t.Errorf("background write: %v", err)
 			}
 			time.Sleep(backgroundWriteInterval)
@@ -104,6 +109,17 @@ func (c *restoreCluster) startBackgroundLoad() {
 		cancel()
 		goroutines.Wait()
 	})
+}
+
+// setLiveClockOffset steps every live node's clock forward, and returns when every shard commits at the new time. No
+// background write spans the step, because its request ID would expire between two of its attempts.
+func (c *restoreCluster) setLiveClockOffset(offset time.Duration) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for _, name := range c.listGateways() {
+		require.NoError(c.t, c.SetClockOffset(c.ctx, name, offset))
+	}
+	c.waitForArchive(time.Now().Add(offset))
 }
 
 func (c *restoreCluster) checkRevokedTokens(ctx context.Context, gateway string, check checkFunc) {

@@ -201,9 +201,7 @@ func (m *restoreModel) deleteAllAndSweep() {
 	for _, name := range slices.Sorted(maps.Keys(m.accounts)) {
 		m.tryWrite(client.DeleteAccount{Name: name}, func(client.WriteResult) { delete(m.accounts, name) })
 	}
-	for _, name := range m.listGateways() {
-		require.NoError(m.t, m.SetClockOffset(m.ctx, name, sweepClockStep))
-	}
+	m.setLiveClockOffset(sweepClockStep)
 	for _, token := range m.issued {
 		if m.accounts[token.account].uid == token.AccountUID {
 			continue

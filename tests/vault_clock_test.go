@@ -51,14 +51,6 @@ func (c *agingCluster) stepVaultClock(step time.Duration) {
 	require.NoError(c.t, config.Write(c.clockFile, &vault.ClockOffsets{Elapsed: config.Duration{Duration: c.elapsed}, StepSeconds: int64(step.Seconds())}))
 }
 
-// stepLiveClocks does the same for the cluster, and returns when every shard commits at the new time.
-func (c *agingCluster) stepLiveClocks(step time.Duration) {
-	for _, name := range c.listGateways() {
-		require.NoError(c.t, c.SetClockOffset(c.ctx, name, c.elapsed+step))
-	}
-	c.waitForArchive(time.Now().Add(c.elapsed + step))
-}
-
 // waitForImages waits until every copy has a recent image of every shard.
 func (c *agingCluster) waitForImages() {
 	for _, name := range c.listVaultNodes() {
@@ -97,7 +89,7 @@ func (c *agingCluster) generateHistory() (documents [historyDayCount + 1][dailyA
 	for dayIndex := 1; dayIndex <= historyDayCount; dayIndex++ {
 		c.elapsed += day
 		c.stepVaultClock(0)
-		c.stepLiveClocks(0)
+		c.setLiveClockOffset(c.elapsed)
 		c.writeInBulk(dailyAccountCount, func(index int) client.Operation {
 			documents[dayIndex][index] = generateDocument(dailyDocumentBytes)
 			return client.UpdateAccount{Name: formatDailyName(index), Document: &documents[dayIndex][index]}
@@ -173,7 +165,7 @@ func (c *agingCluster) requireNarrowRestore(target time.Time, expectedDocuments 
 func (c *agingCluster) requireNoExpiryAfterClockJumps() {
 	expected := c.listOldestTimes()
 	// This is all that the live operator's credential can do to a clock.
-	c.stepLiveClocks(clockJump)
+	c.setLiveClockOffset(c.elapsed + clockJump)
 	c.waitForAlarm("commit_time_ahead", true)
 	c.requireOldestTimes(expected, "a forward jump of the cluster's clocks")
 	c.waitForAlarm("clock_unconfirmed", false)
