@@ -11,7 +11,7 @@ import (
 // throttleDuration is how long writes stay throttled after a gateway has refused one.
 const throttleDuration = time.Second
 
-var errThrottled = newError(ReasonOverloaded, "not sent, because the cluster is refusing writes")
+var errThrottled = newError(ReasonOverloaded, "not sent, because the cluster is overloaded")
 
 // writeThrottle keeps writes from an overloaded cluster, which must receive and decode each one that it refuses.
 // Every refusal lowers the limit on attempts in flight by one, and every retry raises it by one, so the gateways

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -16,6 +17,10 @@ import (
 // frequent are sent at once.
 const writeInterval = time.Millisecond
 
+// maxSendWait is how long a write waits for a gateway that is still reading earlier ones. Such a gateway is
+// overloaded, but refuses nothing, because the excess never reaches it.
+const maxSendWait = 500 * time.Millisecond
+
 // writeStream carries the single writes of one connection.
 type writeStream struct {
 	*callstream.Client[*tessalyv1.WriteReply]
@@ -25,7 +30,9 @@ type writeStream struct {
 
 func (c *Client) newWriteStream(connection *grpc.ClientConn) *writeStream {
 	adminToken := getPinnedToken(c.pinAdminToken(context.Background()))
-	return &writeStream{adminToken: adminToken, Client: callstream.NewClient(writeInterval, buildStreamOpener(connection, adminToken))}
+	calls := callstream.NewClient(writeInterval, buildStreamOpener(connection, adminToken))
+	calls.MaxSendWait = maxSendWait
+	return &writeStream{adminToken: adminToken, Client: calls}
 }
 
 func buildStreamOpener(connection *grpc.ClientConn, adminToken *string) func(context.Context) (callstream.Stream[*tessalyv1.WriteReply], error) {
@@ -55,6 +62,8 @@ func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv
 	})
 	connection.isSentOnStream = mayHaveArrived
 	switch result := reply.GetResult(); {
+	case errors.Is(err, callstream.ErrBacklog):
+		return nil, newError(ReasonOverloaded, "not sent within %s, because the gateway is still reading earlier writes", maxSendWait)
 	case err != nil:
 		return nil, err
 	case result == nil:

@@ -16,13 +16,12 @@ import (
 	"github.com/tessaly/registry/internal/devcluster"
 )
 
+// maxResidentBytes bounds an overloaded node's memory, and leaves room for the race detector's shadow memory.
+const maxResidentBytes = 4 << 30
+
 // The callers keep several seconds of work outstanding at a node with one CPU, whatever that CPU's speed.
 func TestOverloadRefusesWritesButNoRevocation(t *testing.T) {
-	const (
-		callerCount, revocationCount, minRefusalCount = 3000, 10, 1000
-		// maxResidentBytes leaves room for the race detector's shadow memory.
-		maxResidentBytes = 4 << 30
-	)
+	const callerCount, revocationCount, minRefusalCount = 3000, 10, 1000
 	c := startCluster(t, devcluster.Options{Environment: []string{"GOMAXPROCS=1"}})
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	var tokens []client.WriteResult
@@ -68,7 +67,7 @@ func TestOverloadRefusesWritesButNoRevocation(t *testing.T) {
 	}
 	require.Positive(t, c.readMetric("a1", "tessaly_gateway_refused_requests_total"))
 	_, metrics := c.getHTTP("a1", "/metrics")
-	require.NotContains(t, metrics, `tessaly_gateway_refused_requests_total{class="revocations"}`)
+	require.NotRegexp(t, `tessaly_gateway_refused_requests_total\{class="revocations"\} [^0]`, metrics)
 	status, err := callUntilAnswered(c, func() (*tessalyv1.NodeStatus, error) { return c.GetNodeStatus(c.ctx, "a1") })
 	require.NoError(t, err)
 	require.Less(t, status.GetProcess().GetResidentBytes(), uint64(maxResidentBytes))

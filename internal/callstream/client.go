@@ -14,6 +14,9 @@ import (
 
 var errAbandoned = status.Error(codes.Unavailable, "the call was abandoned, or its stream has ended")
 
+// ErrBacklog reports that a call was not sent, because the peer reads more slowly than calls are made.
+var ErrBacklog = errors.New("the peer is too far behind")
+
 // Reply is the answer to the call with the same ID.
 type Reply interface{ GetCallId() uint64 }
 
@@ -28,6 +31,10 @@ type Stream[R Reply] struct {
 // Client makes calls on a stream that it opens on first use, and again after a failure. It is safe for
 // concurrent use.
 type Client[R Reply] struct {
+	// MaxSendWait, if set before the first call, is how long a call waits for a peer that is reading earlier
+	// ones. It then fails with ErrBacklog.
+	MaxSendWait time.Duration
+
 	interval   time.Duration
 	open       func(context.Context) (Stream[R], error)
 	lifetime   context.Context
@@ -77,7 +84,11 @@ func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build f
 	if current == nil {
 		return reply, false, status.Error(codes.Unavailable, "the call stream is closed")
 	}
-	if mayHaveArrived = current.waitUntilOpen(ctx, abandoned) && current.outbox.WaitForSpace(ctx, abandoned); mayHaveArrived {
+	if current.waitUntilOpen(ctx, abandoned) {
+		err = current.outbox.waitForBacklog(ctx, abandoned, maxUnsentBytes, c.MaxSendWait)
+		mayHaveArrived = err == nil
+	}
+	if mayHaveArrived {
 		current.outbox.Add(build(callID))
 		select {
 		case reply, isReplied := <-replied:
@@ -91,7 +102,7 @@ func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build f
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(current.replies, callID)
-	return reply, mayHaveArrived, cmp.Or(current.err, status.FromContextError(ctx.Err()).Err(), errAbandoned)
+	return reply, mayHaveArrived, cmp.Or(current.err, status.FromContextError(ctx.Err()).Err(), err, errAbandoned)
 }
 
 // registerCall returns a nil connection after Close.

@@ -92,32 +92,41 @@ func (o *Outbox) getOpenMessage() *encodedMessage {
 // WaitForSpace blocks while the peer is maxUnsentBytes behind. Whoever causes calls of Add uses it to bound
 // the outbox. It returns false if Run returns, ctx ends or abandoned is closed first.
 func (o *Outbox) WaitForSpace(ctx context.Context, abandoned <-chan struct{}) bool {
-	return o.waitForBacklog(ctx, abandoned, maxUnsentBytes)
+	return o.waitForBacklog(ctx, abandoned, maxUnsentBytes, 0) == nil
 }
 
 // WaitUntilSent blocks until the outbox is empty. It returns false if Run returns or ctx ends first.
-func (o *Outbox) WaitUntilSent(ctx context.Context) bool { return o.waitForBacklog(ctx, nil, 0) }
+func (o *Outbox) WaitUntilSent(ctx context.Context) bool {
+	return o.waitForBacklog(ctx, nil, 0, 0) == nil
+}
 
-func (o *Outbox) waitForBacklog(ctx context.Context, abandoned <-chan struct{}, maxBytes int) bool {
+// waitForBacklog returns ErrBacklog if a send ends after a positive maxWait and the backlog is still too large.
+func (o *Outbox) waitForBacklog(ctx context.Context, abandoned <-chan struct{}, maxBytes int, maxWait time.Duration) error {
+	var startTime time.Time
 	for {
 		o.mutex.Lock()
 		if o.unsentBytes <= maxBytes {
 			o.mutex.Unlock()
-			return true
+			return nil
 		}
 		if o.sent == nil {
 			o.sent = make(chan struct{})
 		}
 		sent := o.sent
 		o.mutex.Unlock()
+		if startTime.IsZero() {
+			startTime = time.Now()
+		} else if maxWait > 0 && time.Since(startTime) > maxWait {
+			return ErrBacklog
+		}
 		select {
 		case <-sent:
 		case <-o.ended:
-			return false
+			return errAbandoned
 		case <-abandoned:
-			return false
+			return errAbandoned
 		case <-ctx.Done():
-			return false
+			return errAbandoned
 		}
 	}
 }

@@ -62,6 +62,9 @@ type testStore struct {
 	isIsolated atomic.Bool
 	cannotLead atomic.Bool
 	isLagging  atomic.Bool
+	// isStarved stops the store's election timeouts. tickCount counts all ticks.
+	isStarved atomic.Bool
+	tickCount atomic.Int64
 
 	host        *Host
 	server      *grpc.Server
@@ -125,11 +128,16 @@ func (m mountedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, op
 }
 
 func (s *testStore) buildOptions() Options {
+	var probe runQueueProbe
 	options := Options{
 		StoreID: s.id, Directory: "log", RuntimeDirectory: "run", BootID: strconv.Itoa(s.bootCount),
 		FS: mountedFS{FS: s.disk, runtime: s.runtimeDirectory}, SegmentSize: 64 << 10,
 		Dialer: s, ElectionTimeout: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 		CanLead: func() bool { return !s.cannotLead.Load() }, IsLagging: s.isLagging.Load,
+		IsStarved: func() bool {
+			s.tickCount.Add(1)
+			return s.isStarved.Load() || probe.isStarved()
+		},
 		AuthorizeStore: func(ctx context.Context, storeID uint64) error {
 			if identity := metadata.ValueFromIncomingContext(ctx, identityKey); !slices.Equal(identity, []string{formatStoreID(storeID)}) {
 				return fmt.Errorf("the caller is %s", identity)
@@ -302,6 +310,24 @@ func (c *testCluster) waitForLeader(group uint32) (leader *testStore, term uint6
 		return leader != nil
 	})
 	return leader, term
+}
+
+// pinLeader stops every election timeout, so that the leader keeps its term however slow the machine is.
+func (c *testCluster) pinLeader() (leader *testStore, term uint64) {
+	c.t.Helper()
+	waitUntil(c.t, "a leader has committed with the timeouts stopped", func() bool {
+		c.setStarved(false)
+		leader, term = c.waitForLeader(testGroup)
+		c.setStarved(true)
+		return leader.tryCommit(testGroup, term, "pinned")
+	})
+	return leader, term
+}
+
+func (c *testCluster) setStarved(isStarved bool) {
+	for _, s := range c.stores {
+		s.isStarved.Store(isStarved)
+	}
 }
 
 func (c *testCluster) moveLeader(group uint32, storeID uint64) (term uint64) {

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// handoverDelayTicks is how long a leader's disk must be slow before it hands over.
-	handoverDelayTicks = 2 * electionTicks
+	// A leader hands over once its links or its disk have been slow for this long. A slow disk delays no commit,
+	// and fsyncs also seem slow while they wait for a CPU, so that delay is the longer one.
+	slowLinksDelayTicks = 2 * electionTicks
+	slowDiskDelayTicks  = 10 * electionTicks
 	// handoverRetryTicks separates two attempts, because each can refuse proposals for an election
 	// timeout.
 	handoverRetryTicks = 3 * electionTicks
@@ -161,8 +163,11 @@ func (r *Replica) considerHandover() {
 		return
 	}
 	e.unfitTicks++
-	isStalled := r.host.isStalled(health)
-	if health.canLead && !isStalled && e.unfitTicks < handoverDelayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
+	isStalled, delayTicks := r.host.isStalled(health), int64(slowDiskDelayTicks)
+	if health.hasSlowLinks() {
+		delayTicks = slowLinksDelayTicks
+	}
+	if health.canLead && !isStalled && e.unfitTicks < delayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
 		return
 	}
 	successorID := r.chooseSuccessor(health)

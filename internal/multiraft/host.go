@@ -231,16 +231,15 @@ func (h *Host) repeatTask(interval time.Duration, signal <-chan struct{}, task f
 }
 
 func (h *Host) runTicker() {
-	var probe runQueueProbe
 	tickCount := 0
 	h.repeatTask(h.tickInterval, nil, func() {
 		h.measureHealth()
 		if tickCount++; tickCount%healthReportTicks == 0 {
 			h.broadcastHealth()
 		}
-		isCounted := probe.restart()
+		isStarved := h.options.IsStarved()
 		for _, r := range h.getReplicaMap() {
-			if isCounted {
+			if !isStarved {
 				r.tick()
 			} else if tickCount%heartbeatTicks == 0 {
 				r.sendHeartbeats()

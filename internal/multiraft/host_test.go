@@ -70,11 +70,32 @@ func TestProposeRefusesAnotherTermAFollowerAndAnOversizedEntry(t *testing.T) {
 
 func TestLargestProposalIsReplicated(t *testing.T) {
 	t.Parallel()
-	c := startGroup(t, 3, func(o *Options) { o.ElectionTimeout = time.Second })
-	require.NoError(t, c.stores[1].getReplica().Campaign())
+	c := startGroup(t, 3, nil)
+	leader, term := c.pinLeader()
 	value := strings.Repeat("x", MaxProposalSize)
-	c.commit(testGroup, value)
+	require.True(t, leader.tryCommit(testGroup, term, value))
 	require.True(t, slices.Contains(c.waitForConvergence(testGroup, 1, 2, 3), value))
+}
+
+func TestStarvedStoresKeepTheirLeaderUntilTheyRecover(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, term := c.pinLeader()
+	// Only a heartbeat makes the leader repeat what the follower has missed.
+	follower := c.stores[leader.id%3+1]
+	follower.isIsolated.Store(true)
+	require.True(t, leader.tryCommit(testGroup, term, "missed"))
+	follower.isIsolated.Store(false)
+	waitUntil(t, "the follower has caught up", func() bool { return follower.getMachine(testGroup).hasValue("missed") })
+
+	leader.isIsolated.Store(true)
+	for _, s := range c.stores {
+		expectedCount := s.tickCount.Load() + 3*electionTicks
+		waitUntil(t, "the longest election timeout has passed", func() bool { return s.tickCount.Load() >= expectedCount })
+		require.Equal(t, Leadership{Term: term, LeaderID: leader.id, IsLeader: s == leader}, s.getReplica().Status().Leadership)
+	}
+	c.setStarved(false)
+	c.commit(testGroup, "after the election")
 }
 
 func TestLeaderRefusesProposalsBeyondItsUnappliedLimit(t *testing.T) {

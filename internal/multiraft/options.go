@@ -67,6 +67,9 @@ type Options struct {
 	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
 	// leader that hands over chooses such a store only if it has no other successor.
 	IsLagging func() bool
+	// IsStarved is called once per tick, and reports that the process cannot keep up with its peers' messages.
+	// Election timeouts then stand still, and leaders go on sending heartbeats. The default probes the run queue.
+	IsStarved func() bool
 	// RetainedLogBytes is the amount of newest log, over all groups, that is kept even if the state
 	// machines allow truncation, so that a restarted follower needs no snapshot.
 	RetainedLogBytes int64
@@ -97,6 +100,9 @@ func (o *Options) normalize() error {
 	}
 	if o.IsLagging == nil {
 		o.IsLagging = func() bool { return false }
+	}
+	if o.IsStarved == nil {
+		o.IsStarved = new(runQueueProbe).isStarved
 	}
 	if o.CanLead == nil {
 		o.CanLead = func() bool { return true }

@@ -15,17 +15,17 @@ import (
 // runQueueProbe passes a goroutine through the run queue. The zero value is ready to use.
 type runQueueProbe struct{ isQueued atomic.Bool }
 
-// restart reports whether the previous probe has run, and if so starts the next one.
-func (p *runQueueProbe) restart() bool {
-	if !p.isQueued.CompareAndSwap(false, true) {
-		return false
+// isStarved reports whether the previous probe still waits, and otherwise starts the next one.
+func (p *runQueueProbe) isStarved() bool {
+	if p.isQueued.Swap(true) {
+		return true
 	}
 	go func() {
 		// A new goroutine runs next, but one that yields waits behind all others.
 		runtime.Gosched()
 		p.isQueued.Store(false)
 	}()
-	return true
+	return false
 }
 
 // sendHeartbeats replaces a tick that does not count. The followers may not be starved, and must go on hearing

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -129,4 +130,25 @@ func TestOlderDiskFromBeforeAConfigurationChangeFindsTheNewVoters(t *testing.T) 
 	})
 	c.stores[4].start()
 	c.waitForConvergence(testGroup, 1, 2, 4)
+}
+
+// A new replica looks like a disk from before the bootstrap, which may have lost what it acknowledged.
+func TestVoterThatMissedTheBootstrapWaitsForBothOthers(t *testing.T) {
+	t.Parallel()
+	c, voters := newTestCluster(t, 3, nil), []uint64{1, 2, 3}
+	for _, id := range voters[:2] {
+		require.NoError(t, c.stores[id].host.Bootstrap(testGroup, voters))
+	}
+	waitUntil(t, "two voters are verified", func() bool { return c.stores[1].getReplica().IsVerified() && c.stores[2].getReplica().IsVerified() })
+	c.stores[3].stop()
+	c.commit(testGroup, "first")
+	c.stores[1].stop()
+	c.stores[3].restoreDisk(diskImage{disk: vfs.NewCrashableMem(), durable: newDurableStates()})
+	c.stores[3].start()
+	require.NoError(t, c.stores[3].host.Bootstrap(testGroup, voters))
+	waitUntil(t, "the third voter waits for the first alone", func() bool { return slices.Equal(c.stores[3].getReplica().Status().AwaitedStores, voters[:1]) })
+	require.False(t, c.stores[3].getReplica().IsVerified())
+
+	c.stores[1].start()
+	require.Contains(t, c.waitForConvergence(testGroup, voters...), "first")
 }

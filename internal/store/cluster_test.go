@@ -45,10 +45,11 @@ type testCluster struct {
 	t         testing.TB
 	configure func(*Options)
 	nodes     []*testNode
-	// pinnedLeader, if set, is the only node that may lead. Without it, a busy machine makes the in-memory
-	// disks differ in speed, and the Raft host moves the leadership to the fastest one.
-	pinnedLeader atomic.Pointer[testNode]
-	shardCount   uint32
+	// pinnedLeader, if set, is the only node that may lead, and election timeouts stand still. Without it, a
+	// busy machine causes elections, and handovers between in-memory disks that differ in speed.
+	pinnedLeader   atomic.Pointer[testNode]
+	isTransferring atomic.Bool
+	shardCount     uint32
 
 	// mutex guards links and each node's id, listener and isIsolated.
 	mutex sync.Mutex
@@ -191,7 +192,7 @@ func (n *testNode) buildOptions() Options {
 				pinned := n.cluster.pinnedLeader.Load()
 				return pinned == nil || pinned == n
 			},
-			// A busy machine must not cause an election that a test does not expect.
+			IsStarved:       func() bool { return n.cluster.pinnedLeader.Load() != nil && !n.cluster.isTransferring.Load() },
 			ElectionTimeout: time.Second,
 			SegmentSize:     1 << 20,
 		},
@@ -298,6 +299,9 @@ func (c *testCluster) waitForLeader(shard uint32) (found *testNode) {
 				}
 			}
 		}
+		if pinned := c.pinnedLeader.Load(); pinned != nil && !pinned.getRaft().Status().IsLeader {
+			c.pinnedLeader.Store(nil)
+		}
 		return found != nil
 	})
 	if c.shardCount == 1 {
@@ -311,6 +315,8 @@ func (c *testCluster) listOtherNodes(excluded *testNode) []*testNode {
 }
 
 func (c *testCluster) transferLeadership(source, target *testNode) {
+	c.isTransferring.Store(true)
+	defer c.isTransferring.Store(false)
 	c.pinnedLeader.Store(target)
 	waitUntil(c.t, "the leadership has moved", func() bool {
 		_ = source.getRaft().TransferLeadership(target.id)

@@ -139,6 +139,17 @@ func TestWritesDoNotWaitForTheLeadersDisk(t *testing.T) {
 	waitUntil(t, "the leader has applied the writes", func() bool { return leader.getStatus().AppliedSequence >= sequence })
 }
 
+func TestSilentHolderIsReportedUntilItLeavesTheRoster(t *testing.T) {
+	t.Parallel()
+	leader := startCluster(t, withLease(time.Hour)).waitForLeader(0)
+	require.False(t, leader.getStatus().HasUnresponsiveHolder)
+	gateway := subscribe(t, leader, 0)
+	gateway.obtainLease()
+	waitUntil(t, "the holder is reported", func() bool { return leader.getStatus().HasUnresponsiveHolder })
+	gateway.send(&nodepb.FollowRequest{LeaseReturns: []*nodepb.LeaseReturn{{HolderId: testHolderID}}})
+	waitUntil(t, "the holder has left the roster", func() bool { return !leader.getStatus().HasUnresponsiveHolder })
+}
+
 func TestWriteWaitsForLeaseHolder(t *testing.T) {
 	t.Parallel()
 	leader := startCluster(t, withLease(time.Hour)).waitForLeader(0)

@@ -171,7 +171,9 @@ func TestRefusedProposalIsRolledBack(t *testing.T) {
 	cluster.pinnedLeader.Store(leader)
 	requireCode(t, codes.Unavailable, <-leader.startWrite(buildCreateAccount("refused", nil)))
 
+	cluster.isTransferring.Store(true)
 	waitUntil(t, "the transfer has timed out", func() bool { return <-leader.startWrite(buildIssueToken("accepted")) == nil })
+	cluster.isTransferring.Store(false)
 	require.Equal(t, term, leader.getRaft().Status().Term)
 	leader.write(buildCreateAccount("refused", nil))
 	leader.write(buildIssueToken("accepted"))

@@ -48,7 +48,7 @@ const (
 )
 
 // A request is refused on arrival while the oldest one of its priority has waited this long.
-var maxQueueAges = [priorityCount]time.Duration{time.Second, 250 * time.Millisecond}
+var maxQueueAges = [priorityCount]time.Duration{time.Second, 500 * time.Millisecond}
 
 // ErrOverloaded reports a refused request.
 var ErrOverloaded = errors.New("the CPUs are saturated")
