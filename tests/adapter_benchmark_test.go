@@ -19,6 +19,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devcluster"
 )
 
@@ -27,7 +28,8 @@ const (
 	benchmarkCallerCount = 128
 	// benchmarkRoundSize is the number of requests after which the two handlers alternate, so that both
 	// meet the same load from the rest of the machine.
-	benchmarkRoundSize = 10_000
+	benchmarkRoundSize = 5_000
+	warmUpRequestCount = 100_000
 	// kubernetesReviewFormat has the fields that kube-apiserver sends.
 	kubernetesReviewFormat = `{"kind":"TokenReview","apiVersion":"authentication.k8s.io/v1","metadata":{"creationTimestamp":null},` +
 		`"spec":{"token":%q,"audiences":["https://kubernetes.default.svc"]},"status":{"user":{}}}`
@@ -52,6 +54,8 @@ type adapterBenchmark struct {
 func BenchmarkAdapters(b *testing.B) {
 	bench := startAdapterBenchmark(b)
 	form, review := encodeTokenForm(bench.secret), fmt.Sprintf(kubernetesReviewFormat, bench.secret)
+	// The first requests fault in the heap's pages.
+	bench.measureCPUTime(b, bench.newHTTPSender("/debug/empty", nil, ""), warmUpRequestCount)
 	const lease = "?trust_send_time=true"
 	for _, adapter := range []struct {
 		name, path, expectedBody string
@@ -75,6 +79,7 @@ func BenchmarkAdapters(b *testing.B) {
 func startAdapterBenchmark(b *testing.B) *adapterBenchmark {
 	cluster, err := devcluster.UpTemporary(b.Context(), devcluster.Options{
 		GatewaysPerZone: 1, ShardCount: testShardCount, DisableVault: true, ZoneRTT: devcluster.DefaultZoneRTT, Environment: []string{"GOMAXPROCS=2"},
+		ConfigOverrides: map[string]any{"heap_headroom": config.DefaultNode().HeapHeadroom.String()},
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.Destroy()) })

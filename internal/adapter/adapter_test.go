@@ -205,7 +205,7 @@ func TestCheckResponseEqualsProtobufJSON(t *testing.T) {
 	} {
 		expected, err := jsonMarshaler.Marshal(checked)
 		require.NoError(t, err)
-		document := new(jx.Encoder)
+		document := new(jx.Writer)
 		encodeCheckResponse(document, checked)
 		require.JSONEq(t, string(expected), document.String())
 	}

@@ -37,7 +37,7 @@ func (s *Services) newCheckHandler(generated http.Handler) http.Handler {
 			writeStatus(response, err)
 			return
 		}
-		writeDocument(response, func(document *jx.Encoder) { encodeCheckResponse(document, checked) })
+		writeDocument(response, func(document *jx.Writer) { encodeCheckResponse(document, checked) })
 	})
 }
 
@@ -51,7 +51,7 @@ func parseUsualCheck(body []byte) (parsed *tessalyv1.CheckRequest, isUsual bool)
 	err := decodeObject(body, func(input *jx.Decoder, key []byte) (err error) {
 		switch {
 		case string(key) == "token" && !hasToken:
-			parsed.Token, err = input.Str()
+			parsed.Token, err = decodeString(input)
 			hasToken = true
 		case (string(key) == "send_time_unix_nanos" || string(key) == "sendTimeUnixNanos") && !hasSendTime:
 			parsed.SendTimeUnixNanos, err = decodePositiveInteger(input)
@@ -75,17 +75,15 @@ func decodePositiveInteger(input *jx.Decoder) (int64, error) {
 }
 
 // encodeCheckResponse gives the same document as jsonMarshaler.
-func encodeCheckResponse(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
-	document.ObjStart()
-	addString(document, "result", tessalyv1.CheckResult_name[int32(checked.GetResult())])
-	addString(document, "invalid_reason", tessalyv1.InvalidReason_name[int32(checked.GetInvalidReason())])
-	addString(document, "account", checked.GetAccount())
-	var digits [20]byte
-	document.FieldStart("account_uid")
-	document.ByteStr(strconv.AppendUint(digits[:0], checked.GetAccountUid(), 10))
-	addStrings(document, "scopes", "", checked.GetScopes())
-	addStrings(document, "audiences", "", checked.GetAudiences())
-	document.FieldStart("expire_time_unix_seconds")
-	document.ByteStr(strconv.AppendInt(digits[:0], checked.GetExpireTimeUnixSeconds(), 10))
-	document.ObjEnd()
+func encodeCheckResponse(document *jx.Writer, checked *tessalyv1.CheckResponse) {
+	addString(document, `{"result":`, tessalyv1.CheckResult_name[int32(checked.GetResult())])
+	addString(document, `,"invalid_reason":`, tessalyv1.InvalidReason_name[int32(checked.GetInvalidReason())])
+	addString(document, `,"account":`, checked.GetAccount())
+	document.RawStr(`,"account_uid":"`)
+	document.UInt64(checked.GetAccountUid())
+	addStrings(document, `","scopes":`, "", checked.GetScopes())
+	addStrings(document, `,"audiences":`, "", checked.GetAudiences())
+	document.RawStr(`,"expire_time_unix_seconds":"`)
+	document.Int64(checked.GetExpireTimeUnixSeconds())
+	document.RawStr(`"}`)
 }

@@ -26,24 +26,34 @@ func decodeObject(body []byte, decodeField func(input *jx.Decoder, key []byte) e
 	return nil
 }
 
-// writeDocument sends what encode produces, with status 200.
-func writeDocument(response http.ResponseWriter, encode func(*jx.Encoder)) {
-	document := jx.GetEncoder()
-	defer jx.PutEncoder(document)
-	encode(document)
-	writeEncodedJSON(response, http.StatusOK, document.Bytes())
+// decodeString returns a string that may share the body's memory.
+func decodeString(input *jx.Decoder) (string, error) {
+	text, err := input.StrBytes()
+	return shareAsString(text), err
 }
 
-func addString(document *jx.Encoder, key, value string) {
-	document.FieldStart(key)
+// writeDocument sends what encode produces, with status 200.
+func writeDocument(response http.ResponseWriter, encode func(*jx.Writer)) {
+	document := jx.GetWriter()
+	defer jx.PutWriter(document)
+	encode(document)
+	writeEncodedJSON(response, http.StatusOK, document.Buf)
+}
+
+// addString adds syntax as it is, and then value as a JSON string.
+func addString(document *jx.Writer, syntax, value string) {
+	document.RawStr(syntax)
 	document.Str(value)
 }
 
-// addStrings adds an array, and puts prefix before each of its values.
-func addStrings(document *jx.Encoder, key, prefix string, values []string) {
-	document.FieldStart(key)
+// addStrings adds syntax as it is, and then an array that has prefix before each of the values.
+func addStrings(document *jx.Writer, syntax, prefix string, values []string) {
+	document.RawStr(syntax)
 	document.ArrStart()
-	for _, value := range values {
+	for index, value := range values {
+		if index > 0 {
+			document.Comma()
+		}
 		document.Str(prefix + value)
 	}
 	document.ArrEnd()

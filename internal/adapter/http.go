@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/credentials"
@@ -102,6 +103,7 @@ func parseBearerToken(authorization string) string {
 	return strings.TrimSpace(credential)
 }
 
+// readSmallBody returns memory that is never modified or reused.
 func readSmallBody(response http.ResponseWriter, request *http.Request) (body []byte, err error) {
 	if size := request.ContentLength; size >= 0 && size <= maxSmallBodyBytes {
 		body = make([]byte, size)
@@ -114,6 +116,9 @@ func readSmallBody(response http.ResponseWriter, request *http.Request) (body []
 	}
 	return body, nil
 }
+
+// shareAsString does not copy text, which must never change.
+func shareAsString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
 func newArgumentError(format string, args ...any) error {
 	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, format, args...)

@@ -32,27 +32,23 @@ func (s *Services) handleIntrospection(response http.ResponseWriter, request *ht
 		// Section 2.3 has 401 also for a caller that lacks the privilege.
 		writeOAuthError(response, request, err, http.StatusUnauthorized)
 	case isValid(checked):
-		writeDocument(response, func(document *jx.Encoder) { encodeIntrospection(document, checked) })
+		writeDocument(response, func(document *jx.Writer) { encodeIntrospection(document, checked) })
 	default:
 		writeEncodedJSON(response, http.StatusOK, inactiveIntrospection)
 	}
 }
 
-func encodeIntrospection(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
-	document.ObjStart()
-	document.FieldStart("active")
-	document.Bool(true)
-	addString(document, "token_type", "Bearer")
-	addString(document, "sub", checked.GetAccount())
-	addString(document, "client_id", checked.GetAccount())
-	addString(document, "account_uid", formatUID(checked.GetAccountUid()))
-	document.FieldStart("exp")
+func encodeIntrospection(document *jx.Writer, checked *tessalyv1.CheckResponse) {
+	addString(document, `{"active":true,"token_type":"Bearer","sub":`, checked.GetAccount())
+	addString(document, `,"client_id":`, checked.GetAccount())
+	addString(document, `,"account_uid":`, formatUID(checked.GetAccountUid()))
+	document.RawStr(`,"exp":`)
 	document.Int64(checked.GetExpireTimeUnixSeconds())
 	if scopes := checked.GetScopes(); len(scopes) > 0 {
-		addString(document, "scope", strings.Join(scopes, " "))
+		addString(document, `,"scope":`, strings.Join(scopes, " "))
 	}
 	if audiences := checked.GetAudiences(); len(audiences) > 0 {
-		addStrings(document, "aud", "", audiences)
+		addStrings(document, `,"aud":`, "", audiences)
 	}
 	document.ObjEnd()
 }
@@ -89,7 +85,7 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 // access logs record, and token_type_hint, because there is one type of token. It builds no url.Values,
 // to save that map's allocations on every check.
 func parseOAuthRequest(response http.ResponseWriter, request *http.Request) (authorization []string, tokenString string, err error) {
-	if mediaType, _, _ := strings.Cut(request.Header.Get("Content-Type"), ";"); !strings.EqualFold(strings.TrimSpace(mediaType), formContentType) {
+	if !hasFormContentType(request) {
 		return nil, "", newArgumentError("Content-Type must be %s", formContentType)
 	}
 	body, err := readSmallBody(response, request)
@@ -98,7 +94,7 @@ func parseOAuthRequest(response http.ResponseWriter, request *http.Request) (aut
 	}
 	authorization = convertBasicCredential(request)
 	tokenCount := 0
-	for parameter := range strings.SplitSeq(string(body), "&") {
+	for parameter := range strings.SplitSeq(shareAsString(body), "&") {
 		name, encoded, _ := strings.Cut(parameter, "=")
 		switch value, err := url.QueryUnescape(encoded); {
 		case err != nil:
@@ -114,6 +110,15 @@ func parseOAuthRequest(response http.ResponseWriter, request *http.Request) (aut
 		return nil, "", newArgumentError("the body must have exactly one non-empty token parameter")
 	}
 	return authorization, tokenString, nil
+}
+
+func hasFormContentType(request *http.Request) bool {
+	values := request.Header["Content-Type"]
+	if len(values) == 0 {
+		return false
+	}
+	mediaType, _, _ := strings.Cut(values[0], ";")
+	return mediaType == formContentType || strings.EqualFold(strings.TrimSpace(mediaType), formContentType)
 }
 
 // convertBasicCredential returns the Authorization values, with an admin token that was sent as a client

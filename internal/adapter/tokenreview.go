@@ -36,7 +36,7 @@ func (s *Services) handleTokenReview(response http.ResponseWriter, request *http
 		writeStatus(response, err)
 		return
 	}
-	writeDocument(response, func(document *jx.Encoder) { review.encodeResponse(document, checked) })
+	writeDocument(response, func(document *jx.Writer) { review.encodeResponse(document, checked) })
 }
 
 func parseTokenReview(response http.ResponseWriter, request *http.Request) (review tokenReview, err error) {
@@ -57,9 +57,9 @@ func parseTokenReview(response http.ResponseWriter, request *http.Request) (revi
 func (r *tokenReview) decodeField(input *jx.Decoder, key []byte) (err error) {
 	switch {
 	case string(key) == "apiVersion":
-		r.apiVersion, err = input.Str()
+		r.apiVersion, err = decodeString(input)
 	case string(key) == "kind":
-		r.kind, err = input.Str()
+		r.kind, err = decodeString(input)
 	case string(key) == "spec" && input.Next() != jx.Null:
 		err = input.ObjBytes(r.decodeSpecField)
 	default:
@@ -71,10 +71,10 @@ func (r *tokenReview) decodeField(input *jx.Decoder, key []byte) (err error) {
 func (r *tokenReview) decodeSpecField(input *jx.Decoder, key []byte) (err error) {
 	switch isPresent := input.Next() != jx.Null; {
 	case string(key) == "token" && isPresent:
-		r.token, err = input.Str()
+		r.token, err = decodeString(input)
 	case string(key) == "audiences" && isPresent:
 		err = input.Arr(func(input *jx.Decoder) error {
-			audience, err := input.Str()
+			audience, err := decodeString(input)
 			r.audiences = append(r.audiences, audience)
 			return err
 		})
@@ -86,38 +86,26 @@ func (r *tokenReview) decodeSpecField(input *jx.Decoder, key []byte) (err error)
 
 // encodeResponse omits the spec, which holds the secret. It accepts a token with audiences only for those that
 // were requested. A token without audiences gets none, which Kubernetes takes as valid for the API server alone.
-func (r *tokenReview) encodeResponse(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
+func (r *tokenReview) encodeResponse(document *jx.Writer, checked *tessalyv1.CheckResponse) {
 	var audiences []string
 	for _, audience := range checked.GetAudiences() {
 		if slices.Contains(r.audiences, audience) {
 			audiences = append(audiences, audience)
 		}
 	}
-	isAuthenticated := isValid(checked) && (len(checked.GetAudiences()) == 0 || len(audiences) > 0)
-	document.ObjStart()
-	addString(document, "apiVersion", r.apiVersion)
-	addString(document, "kind", tokenReviewKind)
-	document.FieldStart("status")
-	document.ObjStart()
-	document.FieldStart("authenticated")
-	document.Bool(isAuthenticated)
-	if isAuthenticated {
-		encodeKubernetesUser(document, checked)
+	addString(document, `{"kind":"`+tokenReviewKind+`","apiVersion":`, r.apiVersion)
+	if !isValid(checked) || (len(checked.GetAudiences()) > 0 && len(audiences) == 0) {
+		document.RawStr(`,"status":{"authenticated":false}}`)
+		return
 	}
-	if isAuthenticated && len(audiences) > 0 {
-		addStrings(document, "audiences", "", audiences)
-	}
-	document.ObjEnd()
-	document.ObjEnd()
-}
-
-func encodeKubernetesUser(document *jx.Encoder, checked *tessalyv1.CheckResponse) {
-	document.FieldStart("user")
-	document.ObjStart()
-	addString(document, "username", kubernetesNamePrefix+checked.GetAccount())
-	addString(document, "uid", formatUID(checked.GetAccountUid()))
+	addString(document, `,"status":{"authenticated":true,"user":{"username":`, kubernetesNamePrefix+checked.GetAccount())
+	addString(document, `,"uid":`, formatUID(checked.GetAccountUid()))
 	if scopes := checked.GetScopes(); len(scopes) > 0 {
-		addStrings(document, "groups", kubernetesNamePrefix, scopes)
+		addStrings(document, `,"groups":`, kubernetesNamePrefix, scopes)
 	}
 	document.ObjEnd()
+	if len(audiences) > 0 {
+		addStrings(document, `,"audiences":`, "", audiences)
+	}
+	document.RawStr("}}")
 }

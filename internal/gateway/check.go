@@ -105,9 +105,16 @@ func (c *check) setResult(result tessalyv1.CheckResult, reason tessalyv1.Invalid
 
 // runCheck checks one token and waits for the result. It fails if the result is unavailable.
 func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, arrival freshness.Instant, sendTime int64) (*check, error) {
-	finished := new(check)
+	// One allocation holds the check, its response and a typical account name.
+	storage := new(struct {
+		check    check
+		response tessalyv1.CheckResponse
+		name     [48]byte
+	})
+	finished := &storage.check
+	finished.names = storage.name[:]
 	finished.begin(g, access, arrival, sendTime)
-	if !finished.tryNow(tokenString, new(tessalyv1.CheckResponse)) {
+	if !finished.tryNow(tokenString, &storage.response) {
 		results := make(chan *check, 1)
 		finished.submit(func(result *check) { results <- result })
 		select {
