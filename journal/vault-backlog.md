@@ -56,3 +56,9 @@ log can still take it. That shard then has the `ingest_failing` alarm until its 
 
 Their rows were kept because a row refuses a delayed or repeated open. No request is delayed for 30 days, and an approval
 names the fence sequences of its job, so a reused ID gains nothing. The sweep now removes them after that time.
+
+## A plan missed acknowledged writes
+
+A test once planned 34 accounts right after deleting 100. The plan took the cluster's position from the leader's state
+database, which a write reaches after it is acknowledged. The leader now first applies what it has committed. The restore
+itself was never affected, because it reads at its fence.

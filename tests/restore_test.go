@@ -58,6 +58,18 @@ func TestRestorePlanMatchesReportAndCanBeUndone(t *testing.T) {
 	c.requireValid(lateToken.Token)
 }
 
+func TestRestorePlanIncludesWritesThatAreNotAppliedYet(t *testing.T) {
+	c := startRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	target := c.commitWrite(client.CreateAccount{Name: "app/a"}).CommitTime
+	c.waitForArchive(target)
+	for _, name := range c.listGateways() {
+		require.NoError(t, c.SetApplyDelay(c.ctx, name, 300*time.Millisecond))
+	}
+	c.commitWrite(client.DeleteAccount{Name: "app/a"})
+	plan := c.vaultRunner.runRestoreCommand(exitSuccess, "plan", "--prefix", "app/", "--to", formatTime(target))
+	require.Equal(t, restoreCounts{AccountsRecreated: 1}, plan.restoreCounts)
+}
+
 func TestRestoreNeedsBothAuthorities(t *testing.T) {
 	c := startRestoreCluster(t, devcluster.Options{})
 	target := c.commitWrite(client.CreateAccount{Name: "app/a"}).CommitTime

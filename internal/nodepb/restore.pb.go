@@ -327,7 +327,8 @@ type ReadLiveRowsRequest struct {
 	// The names [start, end). An empty end is unbounded.
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
-	// The replica first waits until it has applied this sequence, normally the job's fence.
+	// The replica first waits until it has applied this sequence, normally the job's fence. Zero stands for the
+	// replica's newest committed entry.
 	MinimumSequence uint64 `protobuf:"varint,5,opt,name=minimum_sequence,json=minimumSequence,proto3" json:"minimum_sequence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -14,6 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/store/statedb"
+	"github.com/tessaly/registry/internal/store/storepb"
 )
 
 // restoreControlService serves gateways, and restoreApplyService the vault. They are separate services
@@ -115,6 +116,11 @@ func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, 
 	if names.IsEmpty() {
 		return status.Errorf(codes.InvalidArgument, "range %s is empty", names)
 	}
+	if request.GetMinimumSequence() == 0 {
+		if err := s.store.waitForCommittedEntries(stream.Context(), request.GetShard()); err != nil {
+			return err
+		}
+	}
 	if err := s.store.waitForSequence(stream.Context(), request.GetShard(), request.GetMinimumSequence()); err != nil {
 		return err
 	}
@@ -129,6 +135,17 @@ func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, 
 		}
 		return streamLiveRows(view, state.GetPosition(), kind, names, stream.Send)
 	})
+}
+
+// waitForCommittedEntries returns once the shard's views have every entry that has committed so far. A write is
+// acknowledged before it is applied, and a plan must include it.
+func (s *Store) waitForCommittedEntries(ctx context.Context, shard uint32) error {
+	found, err := s.findReplica(shard)
+	if err != nil {
+		return err
+	}
+	sequence := found.committed.Load().GetPosition().GetSequence()
+	return convertReadError(found.applier.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetPosition().GetSequence() >= sequence }))
 }
 
 // streamLiveRows sends the rows of one kind, with a digest in place of each document. A chunk is bounded
