@@ -149,10 +149,12 @@ func TestJSONAPI(t *testing.T) {
 
 	denied := admin.callJSON(http.StatusForbidden, http.MethodPost, "/v1/accounts", `{"name": "search/indexer"}`)
 	require.Contains(t, fmt.Sprint(denied["details"]), "PERMISSION_DENIED")
-	for _, path := range []string{"/v1/cluster", "/v1/node", "/v1/restores"} {
+	for _, path := range []string{"/v1/cluster", "/v1/node", "/v1/restores", "/v1/recovery"} {
 		admin.callJSON(http.StatusForbidden, http.MethodGet, path, "")
 		operator.callJSON(http.StatusOK, http.MethodGet, path, "")
 	}
+	admin.callJSON(http.StatusForbidden, http.MethodPost, "/v1/recovery:acceptLoss", "{}")
+	require.Equal(t, false, operator.callJSON(http.StatusOK, http.MethodPost, "/v1/recovery", `{"validate_only": true}`)["metadata_lost"])
 	c.openTokenCaller("a1", "").callJSON(http.StatusUnauthorized, http.MethodGet, "/v1/endpoints", "")
 	require.Len(t, admin.callJSON(http.StatusOK, http.MethodGet, "/v1/endpoints", "")["endpoints"], 3)
 }

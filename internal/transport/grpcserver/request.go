@@ -165,5 +165,5 @@ func parseTimeout(text []byte) (timeout time.Duration, isValid bool) {
 	if err != nil || unit == 0 {
 		return 0, false
 	}
-	return min(time.Duration(count), math.MaxInt64/unit) * unit, true
+	return time.Duration(min(count, uint64(math.MaxInt64/unit))) * unit, true
 }

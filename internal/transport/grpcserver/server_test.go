@@ -94,7 +94,7 @@ func newTestServer(service *echoService, adjust ...func(*Options)) *Server {
 	options := Options{
 		Credentials: insecure.NewCredentials(), Codec: codec.Codec{},
 		InlineMethods: []string{testpb.TestService_UnaryCall_FullMethodName, testpb.TestService_FullDuplexCall_FullMethodName},
-		MaxStreams: 64, MaxHeaderBytes: 64 << 10, MaxRequestBytes: 3 << 20, StreamWindow: testWindow, ConnectionWindow: testWindow,
+		MaxStreams:    64, MaxHeaderBytes: 64 << 10, MaxRequestBytes: 3 << 20, StreamWindow: testWindow, ConnectionWindow: testWindow,
 		HandshakeTimeout: testTimeout, KeepaliveTimeout: testTimeout,
 	}
 	for _, change := range adjust {
