@@ -56,6 +56,10 @@ type leader struct {
 	position *logentry.Position
 	overlay  overlay.Overlay
 	buffer   []byte
+	// view contains the entries through appliedSequence, which overlay lacks. It is opened on demand, and kept
+	// until the applier advances, because the first read of a view costs more than the later ones.
+	view            *statedb.View
+	appliedSequence uint64
 
 	sweeper       registry.Sweeper
 	nextSweepTime time.Duration
@@ -63,8 +67,6 @@ type leader struct {
 
 // draft is a proposal under construction.
 type draft struct {
-	// view is opened by the first evaluation.
-	view      *statedb.View
 	position  *logentry.Position
 	entries   [][]byte
 	byteCount int
@@ -111,6 +113,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		r.leader.Store(nil)
 		l.publisher.Stop()
 		l.queue.close()
+		l.closeView()
 	}()
 	l.run(ctx)
 	return nil
@@ -149,8 +152,12 @@ func (l *leader) run(ctx context.Context) {
 
 // evaluateQueuedJobs returns a draft of the first queued job, and of further ones up to targetBytes.
 func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
-	// Every later view contains the removed entries.
-	l.overlay.RemoveApplied(l.replica.applier.applied.get().GetPosition().GetSequence())
+	if sequence := l.replica.applier.applied.get().GetPosition().GetSequence(); sequence != l.appliedSequence {
+		// Every later view contains the removed entries.
+		l.closeView()
+		l.overlay.RemoveApplied(sequence)
+		l.appliedSequence = sequence
+	}
 	proposal := &draft{position: l.position}
 	for next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt); next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetBytes-proposal.byteCount) {
 		proposal.takenCount++
@@ -164,6 +171,13 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
 		next.finish(err)
 	}
 	return proposal
+}
+
+func (l *leader) closeView() {
+	if l.view != nil {
+		l.view.Close()
+		l.view = nil
+	}
 }
 
 // proposeJobs finishes a draft from evaluateQueuedJobs, and schedules the jobs that it has left. If it could take
@@ -217,8 +231,8 @@ func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environ
 
 // evaluateTask appends the task's entry to proposal and to the overlay. After an error both are unchanged.
 func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Outcome, err error) {
-	if proposal.view == nil {
-		if proposal.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
+	if l.view == nil {
+		if l.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
 			return registry.Outcome{}, err
 		}
 	}
@@ -228,7 +242,7 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 		Random:     rand.Uint64,
 		Limits:     l.options.Limits,
 	}
-	if outcome, err = task.Evaluate(l.overlay.NewReader(proposal.view), environment); err != nil {
+	if outcome, err = task.Evaluate(l.overlay.NewReader(l.view), environment); err != nil {
 		return registry.Outcome{}, err
 	}
 	entry := &logentry.Entry{
@@ -267,9 +281,6 @@ func computeCommitTime(now, previous, observed int64) int64 {
 // its last entry. If it did not enter the log, they fail and the in-flight state is as before the draft.
 // The caller then calls multiraft.Host.Flush.
 func (l *leader) propose(proposal *draft) bool {
-	if proposal.view != nil {
-		proposal.view.Close()
-	}
 	if len(proposal.entries) == 0 {
 		return false
 	}

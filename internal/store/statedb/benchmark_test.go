@@ -51,10 +51,10 @@ func BenchmarkStandardWrites(b *testing.B) {
 	})
 }
 
-// BenchmarkOverwrites measures the cost of replacing documents at random, and the space that 300 MB of them take.
+// BenchmarkOverwrites measures the cost of replacing documents at random, and the space that 1.2 GB of them take.
 func BenchmarkOverwrites(b *testing.B) {
 	runWithAndWithoutSeparation(b, func(b *testing.B, w *workload) {
-		w.loadAccounts(100_000, benchmarkDocumentBytes)
+		w.loadAccounts(400_000, benchmarkDocumentBytes)
 		w.measureWrites(func(shard uint32) { w.addAccountUpdate(buildName(shard, w.random.IntN(w.accountCount))) })
 	})
 }

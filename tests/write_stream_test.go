@@ -1,0 +1,78 @@
+package tests
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+)
+
+func buildCreateCall(callID uint64, name, requestID string) *tessalyv1.WriteCall {
+	request := &tessalyv1.CreateAccountRequest{Name: name, RequestId: requestID}
+	return &tessalyv1.WriteCall{
+		CallId: callID, SendTimeUnixNanos: time.Now().UnixNano(),
+		Operation: &tessalyv1.Operation{Kind: &tessalyv1.Operation_CreateAccount{CreateAccount: request}},
+	}
+}
+
+func TestWriteStreamAnswersEachCallBeforeItEnds(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	stream, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).WriteStream(c.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&tessalyv1.WriteStreamRequest{Calls: []*tessalyv1.WriteCall{
+		buildCreateCall(1, ledgerAccount, "create"), buildCreateCall(2, "bad name", ""), {CallId: 3}, buildCreateCall(4, ledgerAccount, "create"),
+		{CallId: 5, Operation: &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: &tessalyv1.IssueTokenRequest{Account: "absent"}}}},
+	}}))
+	require.NoError(t, stream.CloseSend())
+	results := make(map[uint64]*tessalyv1.WriteResult)
+	for {
+		message, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		for _, reply := range message.GetReplies() {
+			results[reply.GetCallId()] = reply.GetResult()
+		}
+	}
+	require.Len(t, results, 5)
+	require.NotZero(t, results[1].GetAccountUid(), "result=%v", results[1])
+	require.Equal(t, results[1].GetAccountUid(), results[4].GetAccountUid(), "a repeated request ID has the same result")
+	require.Equal(t, client.ReasonInvalidArgument, results[2].GetError().GetReason())
+	require.Equal(t, client.ReasonInvalidArgument, results[3].GetError().GetReason())
+	require.Equal(t, client.ReasonNotFound, results[5].GetError().GetReason())
+}
+
+func TestRevokedAdminTokenCannotWriteOnItsOpenStream(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
+		adminToken := c.createAccountWithToken("admins/writer", "tessaly:write:payments/")
+		service := tessalyv1.NewRegistryServiceClient(c.openAdminClient("c1", "").Connection())
+		ctx := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+adminToken.Token)
+		stream, err := service.WriteStream(ctx)
+		require.NoError(t, err)
+		createOnStream := func(name string) *tessalyv1.Error {
+			require.NoError(t, stream.Send(&tessalyv1.WriteStreamRequest{Calls: []*tessalyv1.WriteCall{buildCreateCall(1, name, "")}}))
+			message, err := stream.Recv()
+			require.NoError(t, err)
+			return message.GetReplies()[0].GetResult().GetError()
+		}
+		require.Nil(t, createOnStream("payments/first"))
+		require.Equal(t, client.ReasonPermissionDenied, createOnStream("search/first").GetReason())
+
+		c.commitWrite(client.RevokeToken{TokenID: adminToken.TokenID})
+		require.Equal(t, client.ReasonUnauthenticated, createOnStream("payments/second").GetReason())
+		anonymous, err := service.WriteStream(c.ctx)
+		require.NoError(t, err)
+		_, err = anonymous.Recv()
+		require.Equal(t, codes.Unauthenticated, status.Code(err))
+	})
+}
