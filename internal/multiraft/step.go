@@ -143,7 +143,7 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		r.sendAcknowledgement(message)
 	default:
 		// No write waits for an append that only carries a new commit index.
-		r.host.sendMessage(r.log, message, message.GetType() == raftpb.MsgApp && (len(message.GetEntries()) == 0 || r.isSpareFollower(message.GetTo())))
+		r.host.sendMessage(r.log, message, message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0)
 	}
 }
 
