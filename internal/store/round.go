@@ -9,12 +9,9 @@ import (
 	"github.com/tessaly/registry/internal/multiraft"
 )
 
-// While earlier proposals await their release, a round starts at least this long after the previous one.
+// roundInterval is the shortest time between the starts of two rounds while earlier proposals await their release.
 // A write that overlaps no other never waits. See journal/write-path-cost.md.
-const (
-	revocationRoundInterval = time.Millisecond
-	writeRoundInterval      = 2 * time.Millisecond
-)
+const roundInterval = 2 * time.Millisecond
 
 // maxRoundQueueBytes is the queue size from which a shard's own goroutine evaluates, in parallel with the
 // rounds. It bounds how long one shard delays the others.
@@ -23,8 +20,8 @@ const maxRoundQueueBytes = 64 << 10
 // roundScheduler proposes the small jobs of all led shards together, in rounds. The proposals of one round
 // share their messages, their fsync and the wake-ups of every later stage, which cost more than the jobs.
 type roundScheduler struct {
-	// scheduled has a value after a leader was added, and urgent after one with a revocation was.
-	scheduled, urgent chan struct{}
+	// scheduled has a value after a leader was added.
+	scheduled chan struct{}
 	// unreleasedCount is the number of proposals whose jobs await their release.
 	unreleasedCount atomic.Int64
 
@@ -33,7 +30,7 @@ type roundScheduler struct {
 }
 
 func newRoundScheduler() *roundScheduler {
-	return &roundScheduler{scheduled: make(chan struct{}, 1), urgent: make(chan struct{}, 1), leaders: make(map[*leader]struct{})}
+	return &roundScheduler{scheduled: make(chan struct{}, 1), leaders: make(map[*leader]struct{})}
 }
 
 // schedule has the leader's queued jobs proposed.
@@ -46,16 +43,11 @@ func (s *roundScheduler) schedule(target *leader) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leaders[target] = struct{}{}
-	if byteCounts[PriorityRevocation] > 0 {
-		sendSignal(s.urgent)
-	}
 	sendSignal(s.scheduled)
 }
 
 // run runs rounds until ctx ends.
 func (s *roundScheduler) run(ctx context.Context, host *multiraft.Host) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	var leaders []*leader
 	var startTime time.Time
 	for {
@@ -64,14 +56,8 @@ func (s *roundScheduler) run(ctx context.Context, host *multiraft.Host) {
 		case <-ctx.Done():
 			return
 		}
-		if elapsed := time.Since(startTime); elapsed < writeRoundInterval && s.unreleasedCount.Load() > 0 {
-			time.Sleep(revocationRoundInterval - elapsed)
-			timer.Reset(writeRoundInterval - time.Since(startTime))
-			select {
-			case <-s.urgent:
-				timer.Stop()
-			case <-timer.C:
-			}
+		if s.unreleasedCount.Load() > 0 {
+			time.Sleep(roundInterval - time.Since(startTime))
 		}
 		startTime, leaders = time.Now(), s.takeLeaders(leaders[:0])
 		runRound(leaders)
@@ -80,7 +66,7 @@ func (s *roundScheduler) run(ctx context.Context, host *multiraft.Host) {
 	}
 }
 
-// takeLeaders appends the scheduled leaders to leaders, and clears the signals that they have caused.
+// takeLeaders appends the scheduled leaders to leaders, and clears the signal that they have caused.
 func (s *roundScheduler) takeLeaders(leaders []*leader) []*leader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -88,11 +74,9 @@ func (s *roundScheduler) takeLeaders(leaders []*leader) []*leader {
 		leaders = append(leaders, scheduled)
 	}
 	clear(s.leaders)
-	for _, signal := range [...]chan struct{}{s.scheduled, s.urgent} {
-		select {
-		case <-signal:
-		default:
-		}
+	select {
+	case <-s.scheduled:
+	default:
 	}
 	return leaders
 }
