@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/token"
 )
 
 // clockStep exceeds every token's lifetime and the expiry watermark's lag.
@@ -83,4 +85,26 @@ func (c *testCluster) leadLoadedShards(load *steadyLoad, name string) {
 		}
 	}
 	load.waitForProgress()
+}
+
+// Slow links make the other zones' clocks look late, which must not keep a token valid. The delay ends just
+// before the expiry, so that the check's grant arrives with the last late clock readings.
+func TestSlowLinksDoNotPostponeExpiry(t *testing.T) {
+	const linkDelay, tokenCount = 350 * time.Millisecond, 2
+	c := startCluster(t, devcluster.Options{})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	c.pinLeader(ledgerAccount, "a1")
+	writer, checker := c.openGatewayClient("a1"), c.openGatewayClient("c1")
+	for range tokenCount {
+		secret, tokenID := token.Generate(token.SlotOf(ledgerAccount), token.ExpiryAt(time.Now().Add(4*time.Second)))
+		_, err := writer.Write(c.ctx, client.IssueToken{Account: ledgerAccount, TokenID: tokenID.String()})
+		if client.ReasonOf(err) != client.ReasonInvalidArgument { // A slow machine can outlast the token.
+			require.NoError(t, err)
+		}
+		require.NoError(t, c.SetNetworkDelay("zone-c", linkDelay))
+		time.Sleep(time.Until(tokenID.Expiry().Time().Add(-clock.MaxSkew)))
+		require.NoError(t, c.SetNetworkDelay("zone-c", 0))
+		time.Sleep(time.Until(tokenID.Expiry().Time().Add(clock.MaxSkew)))
+		require.False(t, c.checkUntilAnswered(checker, secret).Valid)
+	}
 }

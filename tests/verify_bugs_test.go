@@ -203,7 +203,7 @@ func TestVerifyDetectsPlantedFailoverBugs(t *testing.T) {
 			}
 			return call.forward()
 		}}}.buildReport(t, cluster).ListFailedCheckers()
-		require.Subset(t, failed, []string{checker.Availability, checker.Recovery})
+		require.Subset(t, failed, []string{checker.Availability, checker.Recovery, checker.Progress})
 	})
 	t.Run("logs a data race", func(t *testing.T) {
 		log, err := os.OpenFile(cluster.Manifest().Nodes[0].LogFile, os.O_WRONLY|os.O_APPEND, 0)

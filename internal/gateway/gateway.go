@@ -47,6 +47,8 @@ type Options struct {
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
 	Credentials *pki.Credentials
+	// ReadMajorityTime returns the wall time in Unix nanoseconds, by probes that bound the links' delay.
+	ReadMajorityTime func() int64
 	// LocalStore is nil if the process has no store.
 	LocalStore LocalStore
 
@@ -220,7 +222,9 @@ func (g *Gateway) tick(rotateSamples bool) {
 			sampled.clockSample.rotate()
 		}
 	}
-	g.majorityClock.update(offsetsByZone, now)
+	// In this order, a pause between the two readings can only lower the offset.
+	probedTime := g.options.ReadMajorityTime()
+	g.majorityClock.update(offsetsByZone, probedTime-int64(g.options.Clock.Monotonic()), now)
 	g.allowances.removeExpired(now.Monotonic)
 
 	isReady := true

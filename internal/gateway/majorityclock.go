@@ -11,6 +11,9 @@ import (
 // messages that a paused gateway reads on resuming do not fill a window.
 const sampleWindowTicks = 25
 
+// maxSampleDelay is the link delay beyond which no check can be answered, because it outlasts the check's timeout.
+const maxSampleDelay = freshness.QueryTimeout
+
 // clockSample estimates a store's wall clock as an offset from the gateway's monotonic clock. Delay only
 // lowers an observation, so the estimate is the maximum of two windows. Zero means no observation.
 type clockSample struct {
@@ -37,8 +40,10 @@ type majorityClock struct {
 	offset atomic.Int64
 }
 
-// update takes the median over the zones of each zone's median.
-func (c *majorityClock) update(offsetsByZone map[string][]int64, now freshness.Instant) {
+// update takes the median over the zones of each zone's median. Slow links make that late, exactly as if the
+// gateway's clock were ahead, so probedOffset replaces it if it is later by a plausible delay. That one comes from
+// short round trips only, and may therefore be old.
+func (c *majorityClock) update(offsetsByZone map[string][]int64, probedOffset int64, now freshness.Instant) {
 	if len(offsetsByZone) == 0 {
 		return
 	}
@@ -46,7 +51,11 @@ func (c *majorityClock) update(offsetsByZone map[string][]int64, now freshness.I
 	if reference == 0 {
 		reference = now.Wall - int64(now.Monotonic)
 	}
-	c.offset.Store(clock.SelectMajority(offsetsByZone, reference))
+	offset := clock.SelectMajority(offsetsByZone, reference)
+	if delay := probedOffset - offset; delay > 0 && delay <= int64(maxSampleDelay) {
+		offset = probedOffset
+	}
+	c.offset.Store(offset)
 }
 
 // correct returns the time for expiry, and whether the gateway's own wall clock agrees with the majority's.

@@ -11,16 +11,19 @@ import (
 
 func TestMajorityClockOverridesOneWrongClock(t *testing.T) {
 	const trueOffset, monotonic, step = int64(1000 * time.Hour), time.Minute, int64(time.Hour)
+	const delay = int64(400 * time.Millisecond)
 	trueTime := trueOffset + int64(monotonic)
 	for name, test := range map[string]struct {
-		ownError      int64
-		zoneErrors    map[string]int64
-		expectedAgree bool
+		ownError, probeError int64
+		zoneErrors           map[string]int64
+		expectedAgree        bool
 	}{
-		"all agree":            {0, map[string]int64{"a": 0, "b": 0, "c": 0}, true},
-		"another zone stepped": {0, map[string]int64{"a": 0, "b": step, "c": 0}, true},
-		"own zone ahead":       {step, map[string]int64{"a": step, "b": 0, "c": 0}, false},
-		"own clock behind":     {-step, map[string]int64{"a": 0, "b": 0, "c": 0}, false},
+		"all agree":                            {0, 0, map[string]int64{"a": 0, "b": 0, "c": 0}, true},
+		"another zone stepped":                 {0, 0, map[string]int64{"a": 0, "b": step, "c": 0}, true},
+		"own zone ahead":                       {step, 0, map[string]int64{"a": step, "b": 0, "c": 0}, false},
+		"own clock behind":                     {-step, 0, map[string]int64{"a": 0, "b": 0, "c": 0}, false},
+		"slow links":                           {0, 0, map[string]int64{"a": 0, "b": -delay, "c": -delay}, true},
+		"own clock ahead, and no prompt probe": {step, step, map[string]int64{"a": step, "b": 0, "c": 0}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			offsets := map[string][]int64{}
@@ -29,7 +32,7 @@ func TestMajorityClockOverridesOneWrongClock(t *testing.T) {
 			}
 			var majority majorityClock
 			now := freshness.Instant{Monotonic: monotonic, Wall: trueTime + test.ownError}
-			majority.update(offsets, now)
+			majority.update(offsets, trueOffset+test.probeError, now)
 			expiryTime, agrees := majority.correct(now)
 			require.Equal(t, trueTime, expiryTime)
 			require.Equal(t, test.expectedAgree, agrees)

@@ -180,6 +180,7 @@ func (n *node) createGateway() (err error) {
 	}
 	options := gateway.Options{
 		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
+		ReadMajorityTime:     n.monitor.ReadMajorityTime,
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,
 		DisableLeases:        n.config.Gateway.DisableLeases,
