@@ -85,7 +85,7 @@ func buildName(shard uint32, account int) string {
 // buildID returns an ID with the given expiry and a digest that depends only on seed.
 func buildID(expiry uint32, seed uint64) (id token.ID) {
 	source := rand.NewPCG(seed, 0)
-	for offset := range len(id) {
+	for offset := range id {
 		id[offset] = byte(source.Uint64())
 	}
 	binary.BigEndian.PutUint32(id[:], expiry)

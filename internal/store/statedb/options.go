@@ -45,7 +45,8 @@ func buildPebbleOptions(options Options) *pebble.Options {
 	result.TargetFileSizes[0] = 4 << 20
 	// Each level-0 sublevel adds a filter probe to every look-up, so compactions run in parallel once they fall behind.
 	result.Experimental.L0CompactionConcurrency = 8
-	result.Experimental.CompactionDebtConcurrency = 256 << 20
+	// The debt counts documents, which no compaction rewrites. It is about 1 GB when one compaction keeps up.
+	result.Experimental.CompactionDebtConcurrency = 2 << 30
 	for level := range result.Levels {
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		result.Levels[level].IndexBlockSize = 256 << 10
