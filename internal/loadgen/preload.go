@@ -25,6 +25,8 @@ const (
 	maxBatchDocumentBytes  = 4 << 20
 	// batchesPerWriter is the number of batches in flight through each BatchWriteFunc.
 	batchesPerWriter = 4
+	// documentBatchesPerWriter replaces it for a preload with documents, whose batches have far fewer operations.
+	documentBatchesPerWriter = 16
 )
 
 // BatchWriteFunc returns nil if every operation is committed.
@@ -94,9 +96,13 @@ type preloader struct {
 // writeAll commits the operations with indexes 0 to count-1, in parallel batches.
 func (p preloader) writeAll(ctx context.Context, count int, buildOperation func(index int, document []byte) client.Operation) error {
 	batchSize := min(maxBatchOperationCount, maxBatchDocumentBytes/(p.options.DocumentBytes+1))
+	inFlightCount := batchesPerWriter
+	if p.options.DocumentBytes > 0 {
+		inFlightCount = documentBatchesPerWriter
+	}
 	var batchCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for workerIndex := range len(p.options.Writers) * batchesPerWriter {
+	for workerIndex := range len(p.options.Writers) * inFlightCount {
 		group.Go(func() error {
 			for {
 				first := int(batchCount.Add(1)-1) * batchSize
