@@ -19,14 +19,7 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
-const (
-	minProbeInterval = 200 * time.Millisecond
-	// intervalPerPeer lengthens the interval in a large cluster, to at most 100 probes per second.
-	intervalPerPeer = 10 * time.Millisecond
-	// minBootstrapProbeInterval replaces minProbeInterval until the node has a topology.
-	minBootstrapProbeInterval = 50 * time.Millisecond
-	probeTimeout              = time.Second
-)
+const probeTimeout = time.Second
 
 // Dialer is implemented by transport.Pool.
 type Dialer interface {
@@ -65,7 +58,7 @@ type Monitor struct {
 	options Options
 	// majorityOrigin is the majority's wall time minus this node's monotonic time, or zero if unknown.
 	majorityOrigin atomic.Int64
-	interval       atomic.Int64
+	schedule       atomic.Pointer[schedule]
 	// checkedThrough is the oldest checkedAt among the stores, or zero until each has one.
 	checkedThrough atomic.Int64
 
@@ -75,7 +68,9 @@ type Monitor struct {
 
 // NewMonitor returns a monitor that has probed no peer yet.
 func NewMonitor(options Options) *Monitor {
-	return &Monitor{options: options, peers: map[string]Peer{}}
+	m := &Monitor{options: options, peers: map[string]Peer{}}
+	m.schedule.Store(&schedule{})
+	return m
 }
 
 // Peers returns a copy of the state of every peer that has been probed, by name.
@@ -93,7 +88,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	for {
 		current, replaced := m.options.Topology.Watch()
 		names := m.listTargets(current)
-		m.interval.Store(int64(computeProbeInterval(len(names), current != nil)))
+		m.schedule.Store(planSchedule(current, m.options.Name, len(m.options.ConfiguredPeers)))
 		for name := range names {
 			if cancels[name] == nil {
 				proberContext, cancel := context.WithCancel(ctx)
@@ -115,16 +110,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-func computeProbeInterval(peerCount int, hasTopology bool) time.Duration {
-	interval := time.Duration(peerCount) * intervalPerPeer
-	if hasTopology {
-		return max(interval, minProbeInterval)
-	}
-	return max(interval, minBootstrapProbeInterval)
-}
-
 // GetProbeInterval returns the longest pause between two probes of one peer. It grows with the number of peers.
-func (m *Monitor) GetProbeInterval() time.Duration { return time.Duration(m.interval.Load()) }
+func (m *Monitor) GetProbeInterval() time.Duration { return m.schedule.Load().interval }
 
 func (m *Monitor) listTargets(current *nodepb.Topology) map[string]bool {
 	names := map[string]bool{}
@@ -142,7 +129,7 @@ func (m *Monitor) listTargets(current *nodepb.Topology) map[string]bool {
 // probeRepeatedly probes at once, because a store cannot lead until it has probed every other. It shortens the first
 // pause at random, so that the later probes of a large cluster do not arrive in bursts.
 func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
-	for pause := rand.N(m.GetProbeInterval()); ctx.Err() == nil; pause = m.GetProbeInterval() {
+	for pause := rand.N(m.schedule.Load().getInterval(name)); ctx.Err() == nil; pause = m.schedule.Load().getInterval(name) {
 		sent := m.options.Clock.Monotonic()
 		report, err := m.Probe(ctx, name)
 		if ctx.Err() == nil {

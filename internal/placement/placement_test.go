@@ -369,7 +369,7 @@ func TestMetadataState(t *testing.T) {
 }
 
 func TestReportCountsUntilItsSuccessorIsOverdue(t *testing.T) {
-	const probeInterval = 5 * time.Second // That of 500 stores.
+	const probeInterval = 5 * time.Second
 	current := buildTopology(t, 1, 1, 1, 1)
 	node := current.Nodes[0]
 	for age, expected := range map[time.Duration]bool{probeInterval + maxReportDelay: true, probeInterval + maxReportDelay + 1: false} {

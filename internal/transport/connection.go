@@ -40,6 +40,9 @@ type Connection struct {
 	authority         string
 	resolveAddress    func() (string, error)
 	directCredentials credentials.TransportCredentials
+	// unaryCallCount is the number of unary calls in progress. hasStreams is set by the first gRPC stream.
+	unaryCallCount atomic.Int64
+	hasStreams     atomic.Bool
 	// ctx ends on Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -56,6 +59,8 @@ func Dial(identity *pki.Credentials, name string, resolveAddress func() (string,
 		grpc.WithTransportCredentials(identity.TransportCredentials(identity.ClientConfig(pki.RoleNode, name))),
 		grpc.WithPerRPCCredentials(wireVersionSender{}),
 		grpc.WithContextDialer(c.openSharedSocket),
+		grpc.WithUnaryInterceptor(c.countUnaryCall),
+		grpc.WithStreamInterceptor(c.recordStream),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),
 		grpc.WithIdleTimeout(0),
 		grpc.WithStaticStreamWindowSize(nodeStreamWindow),
@@ -104,8 +109,24 @@ func (c *Connection) openSharedSocket(ctx context.Context, _ string) (net.Conn, 
 	return socket, nil
 }
 
+func (c *Connection) countUnaryCall(
+	ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	c.unaryCallCount.Add(1)
+	defer c.unaryCallCount.Add(-1)
+	return invoke(ctx, method, request, response, connection, options...)
+}
+
+func (c *Connection) recordStream(
+	ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	c.hasStreams.Store(true)
+	return open(ctx, description, connection, method, options...)
+}
+
 // monitorSocket detects a peer that stops answering without closing the socket, as in a partition.
-// Closing the socket fails the calls in progress, and the next call reconnects.
+// Closing the socket fails the calls in progress, and the next call reconnects. Silence counts only while a
+// call may be waiting, because a node has a mostly idle connection to every store of the cluster.
 func (c *Connection) monitorSocket(ctx context.Context) {
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
@@ -116,7 +137,7 @@ func (c *Connection) monitorSocket(ctx context.Context) {
 		case <-ticker.C:
 		}
 		socket := c.socket.Load()
-		if socket == nil || c.GetState() != connectivity.Ready {
+		if socket == nil || c.unaryCallCount.Load() == 0 && !c.hasStreams.Load() || c.GetState() != connectivity.Ready {
 			continue
 		}
 		switch silentIntervals := socket.CountSilentInterval(); {

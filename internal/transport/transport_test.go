@@ -172,6 +172,22 @@ func TestSilentPartitionEndsStreamsAndHeals(t *testing.T) {
 	require.Eventually(t, func() bool { return checkHealth(t.Context(), connection) == nil }, testTimeout, pollInterval)
 }
 
+func TestSilentPartitionEndsUnaryCallsAndHeals(t *testing.T) {
+	t.Parallel()
+	cluster := pkitest.NewCluster(t)
+	listener := startServer(t, cluster.IssueCredentials(t, serverIdentity))
+	connection := dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.NoError(t, checkHealth(ctx, connection, grpc.WaitForReady(true)))
+
+	listener.isCut.Store(true)
+	require.Equal(t, codes.Unavailable, status.Code(checkHealth(ctx, connection)))
+
+	listener.isCut.Store(false)
+	require.Eventually(t, func() bool { return checkHealth(t.Context(), connection) == nil }, testTimeout, pollInterval)
+}
+
 func TestIdleStreamStaysOpen(t *testing.T) {
 	t.Parallel()
 	cluster := pkitest.NewCluster(t)
