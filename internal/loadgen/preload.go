@@ -26,7 +26,7 @@ const (
 	// batchesPerWriter is the number of batches in flight through each BatchWriteFunc.
 	batchesPerWriter = 4
 	// documentBatchesPerWriter replaces it for a preload with documents, whose batches have far fewer operations.
-	documentBatchesPerWriter = 16
+	documentBatchesPerWriter = 32
 )
 
 // BatchWriteFunc returns nil if every operation is committed.
