@@ -112,3 +112,60 @@ hangs without it.
 
 `cluster remove-node` was once refused directly after `drain-node` had finished. The drain waits on a fresh status, but the removal is decided on the controller's
 periodic view, which can be older. For a draining node that refusal is now retryable, and the command waits.
+
+## Slow links kept an expired token valid
+
+**Symptom.** The seeded fault suite (seed 2) failed its `expiry` checker once. With 357 ms added to one zone's links, that
+zone's gateway answered valid to a check that was sent 244 ms after the token's expiry.
+
+**Cause.** The gateway takes the majority's time from readings that stores send one way. Two of the three zones looked
+357 ms late, so it held its own clock to be wrong and used theirs. A slow grant usually hides that, since expiry is judged
+again when it arrives. Here the delay had just ended.
+
+**Fix.** A one-way reading is only a lower bound. Where the node's probes, which count only with a round trip under 100 ms,
+give a time that is up to 2 s later, that one is used. Two versions of `TestSlowLinksDoNotPostponeExpiry` passed without
+the fix; it fails once the delay ends just before the expiry.
+
+## An isolated zone cost a second lease
+
+**Symptom.** After `--fault isolate-zone` the surviving gateways had a check p99.9 of 942 ms, and writes stalled for 1.89 s.
+A killed zone had met the targets, but the kind of fault was not the cause, and neither was a split vote, the first guess.
+
+**Cause.** Logging the sequence that each slow check waited for showed 150 entries of one shard that the lost zone had
+never led. The elections had left 7 leaders on one store and 5 on the other, and the balancer moved one 350 ms later. The
+successor assumed a new lease for the unreachable gateway. It also inherited 350 ms of unreleased entries, which the old
+leader knew to be unreleased and it did not, so checks of those keys waited for that second too.
+
+**Fix.** The balancer skips a shard while a member of its roster is unresponsive. A failed transfer, which refuses the
+shard's writes for an election timeout, used to be repeated twice a second and now backs off.
+
+**Remaining.** The few entries that were in flight when a zone was lost may or may not have been released, so checks of
+their keys wait for the assumed lease. If one of them is a very popular account, that shows in the p99.9.
+
+## A slow disk delayed writes until the handover
+
+**Symptom.** With 100 ms added to one store's fsync, revocation p99 was 175 ms.
+
+**Cause.** Two followers commit an entry without the leader, but etcd raft lets the leader apply only what it has synced.
+
+**Fix.** The leader keeps its own entries until they commit, and publishes those that Raft holds back. Applying them was
+rejected: the state could get ahead of the log, and a crash would then discard log that the vault has not read. Faster
+detection would only have shortened the interval. The disk simulation now counts such entries as revealed, and
+`TestWritesDoNotWaitForTheLeadersDisk` writes with the leader's fsync blocked.
+
+The handover now waits 2 s instead of 400 ms, as nothing waits for it. Twelve CPU-bound stores with equal disks had logged
+253 handovers in 35 s, because an fsync's time includes its wait for a CPU. That run was not repeated.
+
+## A snapshot could overwrite an abandoned replica
+
+Found by reading. A store that was away during a forced recovery, and is a voter of the new epoch, could receive that epoch's
+snapshot before the topology, and so lose its old replica unsaved. Waiting for a recent topology would only narrow the
+window. A replica now refuses a snapshot whose recovery row names a later epoch than its own, until it has been retired.
+
+## In-process tests that depended on speed
+
+The four tests that had failed once under the race detector were run with 32 threads on one core. Four store tests failed,
+each after `stepped down to follower since quorum is not active`: the pin kept other stores from leading, but not the leader
+from stepping down. In `TestLargestProposalIsReplicated` the write itself counted as a stalled disk, the leader handed over,
+and each retry added another such write. Both are correct behavior. These tests now stop the election timeouts while a leader
+is pinned, through the hook that [overload](overload.md) uses, and pass on one core. Other tests of the Raft host keep running timeouts.

@@ -1,6 +1,6 @@
 # Overload
 
-All figures are from a three-node local cluster with three shards, no vault and 12 KB documents, confined with `GOMAXPROCS`,
+The figures before "Every kind of request at once" are from a three-node local cluster with three shards, no vault and 12 KB documents, confined with `GOMAXPROCS`,
 over 6 s. Other processes kept the 32-core machine at a load average of 30 to 140, which varied the peak by a factor of two
 between runs. Up to twelve idle clusters that the benchmark script had failed to stop were part of that load. Only large
 differences mean anything.
@@ -57,7 +57,7 @@ Closed-loop peak in writes/s, alternating with a build without the limiter:
 64 was chosen because it alone cost no visible peak throughput, and failed no revocation. It is the worst of the three
 under overload, and should be measured again on quiet machines.
 
-## Not solved
+## What the first version left
 
 The standard mix is 30% revocations, so at three times the peak they alone nearly reach it, and nothing sheds them before
 their 128 MiB budget. With two CPUs per node:
@@ -72,6 +72,58 @@ their 128 MiB budget. With two CPUs per node:
 In the last two rows the load generator was starved too, with up to 1.5 s of scheduling lag where that was recorded, so they do not show how much of
 the delay is the cluster's. A lower rate right afterwards was served without failures in all but one run, at a load average of 130. A store without a
 gateway has only its queue limits, and a flood of checks was not tested.
+
+## Every kind of request at once
+
+`tessaly bench check --rate 540000 --write-rate 18000 --gateway-cores 2` is three times the standard load on two cores per
+node, with the vault. It collapsed: no check was answered in time. Four causes showed one after the other.
+
+1. **Checks formed a standing queue.** A gateway answers a stream in order, so once 2 s of checks were queued, each timed
+   out just before its turn while the gateway worked at full speed. Refusing in the gateway was rejected on paper: the queue
+   is in the client and in the flow-control windows, and a refused check must still be read and decoded. The client now
+   limits its unanswered checks to half a second of answers. It does so only after 300 ms in which answers came but none
+   was prompt, so that the backlog of an election refuses nothing.
+2. **Revocations were outside the limit.** They filled the run queue themselves, and took nothing away from other writes.
+   They now count toward the same limit, may exceed it by three times the lowest limit, and wait first in line.
+3. **Receiving writes took over half of a node's CPU** in a profile, although most were refused: each is 12 KB to decode. The run
+   queue then delayed Raft's messages by more than the election timeout, and one node logged 21 changes of leadership for
+   one group. The client now keeps its writes in flight near the number that is accepted. And a Raft tick counts
+   toward a timeout only if a yielding goroutine has run since the last one. Slowing every tick was rejected: a leader
+   that alone is busy would stop its heartbeats.
+4. **Write streams moved the queue into the client.** Once single writes shared a stream, the gateway read only what it
+   could serve and refused nothing, and the rest waited in the client until they timed out. The new flood test hung on
+   this. A write that has waited 500 ms behind a stream that is moving is now refused, which starts the same throttle.
+
+Single runs of 6 or 7 s with 150,000 or 300,000 tokens, on a shared machine at a load average of 45 to 80 after the first.
+The write and check paths became cheaper between the rows, so only the failure columns belong to these changes. The two
+halves of step 3 were not measured separately.
+
+| Build | Checks/s | Timed-out checks | Writes/s | Timed-out writes | Revocation p99 | Failed revocations |
+|---|---|---|---|---|---|---|
+| Before | 0 | not counted | 62 | not counted | 11.7 s | most |
+| Steps 1 and 2 | 191,000 | 54,856 | 931 | 23,447 | 2.9 s | 357 of 4,074 |
+| Step 3 | 435,000 | 0 | 2,463 | 63 | 0.58 s | 0 of 7,075 |
+| Write streams | 292,000 | 411,947 | 477 | 64,467 | 2.8 s | 216 of 2,142 |
+| Step 4 | 540,000 | 0 | 5,853 | 241 | 0.23 s | 0 of 13,923 |
+
+A queue age of 250 ms instead of 500 ms at the gateway was tried and dropped: 1,024 closed-loop writers on one core per
+node then failed 18,301 writes in 4 s.
+
+Floods of checks at one gateway on one core, beside 300 writes/s, one 5 s run each. No check timed out and no write failed.
+
+| Flood | Offered/s | Answered/s | Revocation p99 | Elections |
+|---|---|---|---|---|
+| Go client | 1,500,000 | 355,000 | 0.71 s | 0 |
+| Unary gRPC, 64 connections | 300,000 | 47,000 | 0.20 s | 0 |
+| Unary gRPC, 3,000 connections | 150,000 | 14,000 | 1.5 s | 7 |
+
+What remains:
+
+- A gateway does not refuse a single check for lack of CPU, because a refusal costs as much as the answer. Such callers
+  are slowed by their connections, and each busy connection lengthens the run queue, as the last row shows.
+- The generator revokes only tokens that it has replaced, so refused issues lower its rate of revocations.
+  `TestFloodsFailNoRevocationAndEndByThemselves` therefore has 300 callers that do nothing but revoke.
+- Callers that do not use the Go client must back off themselves, or refusals use up the CPU as in step 3.
 
 ## Large batches
 

@@ -41,4 +41,4 @@ Detection is not free. With 100 ms added to one store's fsync one second into a 
 second, revocation p99 was 205 ms (one run). By the constants, four slow fsyncs and the 400 ms delay take about 0.8 s,
 during which the leader applies only what it has synced. Applying entries that two followers have committed would hide
 that interval, but etcd raft does not offer it with asynchronous storage writes, and the state could then be ahead of
-the log.
+the log. The leader now [publishes such entries without applying them](fault-findings.md#a-slow-disk-delayed-writes-until-the-handover).

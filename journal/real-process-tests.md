@@ -46,4 +46,6 @@ stalled for longer. The tests are unchanged. The race run now starts four packag
 
 A later race run failed three tests of the Raft host with "no leader". They injected a fault as soon as the group had a leader, which two voters can elect while the third
 still waits for both to confirm its disk; losing one of the two then correctly leaves no quorum. Their set-up now waits until every voter is verified. Three of six runs hung
-before and none of six after. No assertion or timeout changed, but nobody else has reviewed the change.
+before and none of six after. No assertion or timeout changed, and a separate review agreed. A new replica looks like a disk from
+before the bootstrap, so it must wait for both other voters. The set-up no longer reached that state, which
+`TestVoterThatMissedTheBootstrapWaitsForBothOthers` now covers. The store's tests had the same race, and wait too.

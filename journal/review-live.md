@@ -114,8 +114,8 @@ the third had a failing test; the assertion for the seed's path was written afte
 **Rejected.** Refusing to start would also stop the store's healthy shards, and cannot apply to a paused process that
 resumes. Saving only a replica that is ahead needs the seed's last position, which the topology does not have.
 
-**Remaining.** No command reads a saved replica. An old disk whose store ID is a voter of the new epoch could, by reading,
-receive a snapshot before its first probe returns; that needs the survivor's disk to have been an older copy of it.
+**Remaining.** No command reads a saved replica. A race with the new epoch's snapshot was
+[closed later](fault-findings.md#a-snapshot-could-overwrite-an-abandoned-replica).
 
 ### A store could take a leadership that it could not use
 

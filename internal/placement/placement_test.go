@@ -261,8 +261,8 @@ func TestFailedTransfersBackOffUntilOneSucceeds(t *testing.T) {
 			}
 		}
 	}
-	for _, expectedSeconds := range []time.Duration{2, 4, 8, 16, 32, 60, 60} {
-		require.Equal(t, expectedSeconds*time.Second, measureBackoff(multiraft.Status{Group: 1}, multiraft.Status{Group: 2}))
+	for _, expectedSeconds := range []int{2, 4, 8, 16, 32, 60, 60} {
+		require.Equal(t, time.Duration(expectedSeconds)*time.Second, measureBackoff(multiraft.Status{Group: 1}, multiraft.Status{Group: 2}))
 	}
 	require.Zero(t, measureBackoff())
 	require.Equal(t, minTransferBackoff, measureBackoff(multiraft.Status{Group: 1}))
