@@ -34,7 +34,7 @@ average of 10 to 15; the first run also had the CPU profiler on. Times are per t
 The guess was that memtable inserts and compactions would dominate. The first profile gave them 10% and 15%, and
 gave 36% to look-ups, although there are only 1.13 per token and the filters answer 98.8% of the probes. Each
 level-0 sublevel costs one more probe, with a block cache access and a memory miss, so a look-up took 13 µs.
-The second row keeps level 0 shallow and is the default. Its four options were changed together, so their
+The second row keeps level 0 shallow and was the first default. Its four options were changed together, so their
 separate gains are unknown, and the difference is within what this machine's noise can produce.
 
 The longer write time in the second row suggests that the single flush goroutine is the next limit. Not tried:
@@ -44,3 +44,44 @@ Through three stores in one process, with Raft and one shared disk (`go test ./i
 BulkLoad -benchtime 96x`), 0.9 million tokens loaded at 261,000 per second, and the validity snapshots of 12 shards
 were read at 7.0 million rows per second. That is one run of 3.4 s on a busy machine, too short for compactions to
 reach a steady state, so it does not predict the time for 30 million.
+
+## Compactions at the standard load
+
+The threshold above was chosen for a bulk load, and was the worst one for the standard load. There documents fill a memtable
+every 5 s, with only 3 MB of keys, which span every shard. Each flush then rewrote the whole base level: 2.7 GB of tables for
+265 MB of input. `BenchmarkStandardWrites` writes one replica's rows and does a third of the look-ups, on 3 million tokens, and
+waits for compactions. One run of 600,000 writes each, on the shared machine; CPU includes generating the rows:
+
+| Sublevels before a compaction | Other settings | CPU per write | Bytes written per write |
+|---|---|---|---|
+| 1 | | 123 µs | 7,071 |
+| 4 | | 67 µs | 3,738 |
+| 4 | 64 MiB base level, 16 KiB blocks | 65 µs | 4,061 |
+| 4 | 128 MiB memtables | 43 µs | 2,928 |
+| 8 | | 54 µs | 3,698 |
+| 8 | 1 GiB base level | 57 µs | 3,839 |
+| 8 | No compression, 16 KiB blocks | 56 µs | 4,430 |
+| 6 | Buffered file writes; two runs | 63, 49 µs | 3,638, 3,561 |
+
+The last row is the default. Look-ups took 12 to 15 µs per write in the first seven rows, so the deeper level 0 cost them little.
+Larger memtables are better still, but take 128 MiB more from the block cache; `store.memtable_size` selects them. A quarter of the
+first profile was system calls, most of them Pebble's 4 KiB writes, which `internal/yieldfs` now buffers.
+
+## Documents inline or in blob files
+
+`go test ./internal/store/statedb -run none -bench 'StandardWrites|Overwrites' -benchtime Nx` runs both. Documents have 3 KB and
+are incompressible. Blob files may be rewritten at any age, since the benchmark is faster than real time. One run each, on the
+shared machine; the disk size is that at the end of the run, with obsolete files that are not deleted yet.
+
+| Workload | Documents | CPU per write | Bytes written per write | Disk |
+|---|---|---|---|---|
+| Standard mix, 600,000 writes | Separated | 49 µs | 3,561 | 1,559 MB |
+| | Inline | 69 µs | 7,532 | 1,471 MB |
+| 300 MB, overwritten at random 10 times | Separated | 39 µs | 3,877 | 817 MB |
+| | Inline | 51 µs | 6,313 | 668 MB |
+| 1.2 GB, overwritten at random 4 times | Separated | 53 µs | 5,824 | 2,742 MB |
+| | Inline | 79 µs | 13,280 | 2,284 MB |
+
+Both reclaim space: after 3.3 and 6 GB of documents, less than half remains. Separation keeps 20% more on disk under overwrites,
+and writes 40 to 55% less, with a gap that grows with the data. It stays on, with no switch, since a store holds up to 100 GB.
+Neither size was measured at that scale, where the levels above the last are a smaller share of the data.
