@@ -140,7 +140,8 @@ func (g *simulatedGateway) subscribe() {
 func (g *simulatedGateway) requestGrant() {
 	if now := g.readClocks(); g.holder.NeedsRequest(now) {
 		request := g.holder.CreateRequest(now, true)
-		g.send(func(leader *simulatedLeader) { leader.handleGrantRequest(g, request) })
+		witnessTerm := pickOne(g.world, 0, len(g.world.leaders))
+		g.send(func(leader *simulatedLeader) { leader.handleGrantRequest(g, request, witnessTerm) })
 	}
 }
 

@@ -1,6 +1,7 @@
 package freshness_test
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/freshness"
@@ -166,19 +167,24 @@ func (l *simulatedLeader) acknowledge(id freshness.HolderID, received uint64) {
 }
 
 // handleGrantRequest runs a quorum round, which succeeds only if no later leader exists when the peers
-// answer it. The answers may then be delayed past an election.
-func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest) {
+// answer it. The answers may then be delayed past an election. A witness's term, which is the number of
+// leaders when the request was created, replaces the round however late it arrives.
+func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest, witnessTerm int) {
 	w := l.world
 	arrivalTime := w.now
-	w.schedule(w.drawDelay(), func() {
-		if l != w.currentLeader() {
-			return
+	sendGrant := func() {
+		if l.protocol != nil {
+			grant := l.protocol.Grant(w.now, arrivalTime, request)
+			gateway.deliver(l, func() { gateway.holder.ReceiveGrant(grant, wallOrigin+int64(arrivalTime)) })
 		}
-		w.schedule(w.drawDelay(), func() {
-			if l.protocol != nil {
-				grant := l.protocol.Grant(w.now, arrivalTime, request)
-				gateway.deliver(l, func() { gateway.holder.ReceiveGrant(grant, wallOrigin+int64(arrivalTime)) })
-			}
-		})
+	}
+	if term := slices.Index(w.leaders, l) + 1; witnessTerm != 0 && witnessTerm <= term {
+		sendGrant()
+		return
+	}
+	w.schedule(w.drawDelay(), func() {
+		if l == w.currentLeader() {
+			w.schedule(w.drawDelay(), sendGrant)
+		}
 	})
 }
