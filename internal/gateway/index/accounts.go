@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
+	"math"
 )
 
 const (
@@ -13,6 +14,11 @@ const (
 	minBucketLength    = 1024
 	// nameOnlyUID marks the entry that keeps a name's revocations while it has no account or token.
 	nameOnlyUID = 0
+	// maxChainedEntries bounds the entries of one name in its bucket. A name has more if it was deleted and created
+	// again many times, and the earlier UIDs still have tokens.
+	maxChainedEntries = 4
+	// notChained is the next of an entry that is in the overflow map instead of a bucket.
+	notChained accountReference = math.MaxUint32
 )
 
 // accountReference is the index of an accountEntry. Zero is no entry.
@@ -46,7 +52,9 @@ type accountTable struct {
 	blocks  []*accountBlock
 	buckets []accountReference
 	// longNames holds the names that exceed inlineNameSize.
-	longNames     map[accountReference][]byte
+	longNames map[accountReference][]byte
+	// overflow holds, by name and UID, the entries beyond maxChainedEntries. None has an account row or nameOnlyUID.
+	overflow      map[string]map[uint64]accountReference
 	lastReference accountReference
 	firstFree     accountReference
 	count         int
@@ -69,7 +77,7 @@ func (t *accountTable) selectBucket(nameHash uint64) *accountReference {
 	return &t.buckets[nameHash&uint64(len(t.buckets)-1)]
 }
 
-// iterateName yields every entry of a name. The loop body may remove the entry that it was given.
+// iterateName yields every chained entry of a name. The loop body may remove the entry that it was given.
 func (t *accountTable) iterateName(name []byte) iter.Seq2[accountReference, *accountEntry] {
 	return func(yield func(accountReference, *accountEntry) bool) {
 		if t.count == 0 {
@@ -87,14 +95,24 @@ func (t *accountTable) iterateName(name []byte) iter.Seq2[accountReference, *acc
 	}
 }
 
-// findOrAdd returns the entry for a name and UID. A new one inherits the name's revocations.
+// findOrAdd returns the entry for a name and UID, which is then chained. A new one inherits the name's revocations:
+// a name that has any also has a chained entry with nameOnlyUID.
 func (t *accountTable) findOrAdd(name []byte, uid uint64) (accountReference, *accountEntry) {
-	added := accountEntry{uid: uid, nameLength: uint16(len(name))}
+	added, chainedCount := accountEntry{uid: uid, nameLength: uint16(len(name))}, 0
 	for reference, entry := range t.iterateName(name) {
 		if entry.uid == uid {
 			return reference, entry
 		}
 		added.accountRevokedThrough, added.tokensRevokedThrough = entry.accountRevokedThrough, entry.tokensRevokedThrough
+		chainedCount++
+	}
+	if chainedCount >= maxChainedEntries {
+		t.moveToOverflow(name)
+	}
+	if reference, found := t.overflow[string(name)][uid]; found {
+		t.unlink(reference)
+		t.link(reference, t.getEntry(reference))
+		return reference, t.getEntry(reference)
 	}
 	if t.count >= len(t.buckets) {
 		t.growBuckets()
@@ -116,6 +134,39 @@ func (t *accountTable) link(reference accountReference, entry *accountEntry) {
 	entry.next, *bucket = *bucket, reference
 }
 
+// unlink removes an entry from its bucket or from the overflow map.
+func (t *accountTable) unlink(reference accountReference) {
+	entry := t.getEntry(reference)
+	if entry.next == notChained {
+		name := t.getName(reference)
+		references := t.overflow[string(name)]
+		if delete(references, entry.uid); len(references) == 0 {
+			delete(t.overflow, string(name))
+		}
+		return
+	}
+	link := t.selectBucket(entry.nameHash)
+	for *link != reference {
+		link = &t.getEntry(*link).next
+	}
+	*link = entry.next
+}
+
+// moveToOverflow takes the deleted UIDs of a name out of its bucket.
+func (t *accountTable) moveToOverflow(name []byte) {
+	references := t.overflow[string(name)]
+	if references == nil {
+		references = make(map[uint64]accountReference)
+		t.overflow[string(name)] = references
+	}
+	for reference, entry := range t.iterateName(name) {
+		if !entry.exists && entry.uid != nameOnlyUID {
+			t.unlink(reference)
+			entry.next, references[entry.uid] = notChained, reference
+		}
+	}
+}
+
 func (t *accountTable) allocateEntry() accountReference {
 	if reference := t.firstFree; reference != 0 {
 		t.firstFree = t.getEntry(reference).next
@@ -132,7 +183,7 @@ func (t *accountTable) allocateEntry() accountReference {
 func (t *accountTable) growBuckets() {
 	t.buckets = make([]accountReference, max(2*len(t.buckets), minBucketLength))
 	for reference := accountReference(1); reference <= t.lastReference; reference++ {
-		if entry := t.getEntry(reference); entry.nameLength > 0 {
+		if entry := t.getEntry(reference); entry.nameLength > 0 && entry.next != notChained {
 			t.link(reference, entry)
 		}
 	}
@@ -144,11 +195,7 @@ func (t *accountTable) removeIfUnused(reference accountReference) {
 	if entry.exists || entry.tokenCount > 0 || entry.uid == nameOnlyUID {
 		return
 	}
-	link := t.selectBucket(entry.nameHash)
-	for *link != reference {
-		link = &t.getEntry(*link).next
-	}
-	*link = entry.next
+	t.unlink(reference)
 	*entry = accountEntry{next: t.firstFree}
 	t.firstFree = reference
 	delete(t.longNames, reference)

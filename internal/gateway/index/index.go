@@ -49,7 +49,11 @@ func New(shardCount uint32) *Index {
 			seed:       maphash.MakeSeed(),
 			partitions: make([]tokenPartition, max(totalPartitionCount/shardCount, 1)),
 		},
-		accounts:          accountTable{seed: maphash.MakeSeed(), longNames: make(map[accountReference][]byte)},
+		accounts: accountTable{
+			seed:      maphash.MakeSeed(),
+			longNames: make(map[accountReference][]byte),
+			overflow:  make(map[string]map[uint64]accountReference),
+		},
 		profiles:          newProfileTable(),
 		prefixRevocations: make(map[string]uint64),
 	}
@@ -215,13 +219,19 @@ func (x *Index) applyAccount(change *Change) {
 }
 
 func (x *Index) applyNameRevocation(change *Change) {
-	x.accounts.findOrAdd(change.key.Name, nameOnlyUID)
-	for _, entry := range x.accounts.iterateName(change.key.Name) {
+	revokeEntry := func(entry *accountEntry) {
 		if change.key.Kind == logentry.KindAccountRevocation {
 			entry.accountRevokedThrough = change.sequence
 		} else {
 			entry.tokensRevokedThrough = change.sequence
 		}
+	}
+	x.accounts.findOrAdd(change.key.Name, nameOnlyUID)
+	for _, entry := range x.accounts.iterateName(change.key.Name) {
+		revokeEntry(entry)
+	}
+	for _, reference := range x.accounts.overflow[string(change.key.Name)] {
+		revokeEntry(x.accounts.getEntry(reference))
 	}
 }
 
