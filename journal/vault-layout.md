@@ -62,3 +62,40 @@ which runs over a document three times: chain, digest and segment.
 - A node started with a keyring from before a rotation took its newest manifests for damage, and signed their loss. An
   unknown key at the end of a chain now stops the start.
 - Verification rewrote wrong index records but left extra ones, which failed every later read of their row.
+
+## Scattered versions: by arrival or by name
+
+`BenchmarkLayout` reads 5,000 of 100,000 documents of 3 KB, uncached, from both layouts. The layout by name is an image
+at the target time, which is the best that repartitioned deltas could reach. A bucket is emulated by 20 ms per request. Three
+runs of one shard on the busy machine:
+
+| | By arrival | By name |
+|---|---|---|
+| Requests | 4,968 | 65 |
+| Local disk, MB/s | 76, 32, 79 | 353, 334, 355 |
+| CPU per document, µs | 107, 95, 122 | 14, 10, 15 |
+| Bucket, MB/s | 2.2, 2.1, 2.2 | 74, 71, 73 |
+| Extra work for every document written | none | 57 to 73 µs, and its bytes stored again |
+
+The order by name gains only with joined reads, which `LoadValues` now makes: without them it needed 5,000 requests too, and
+reached 215 and 2.3 MB/s. Arrival order stays for deltas. Rewriting them would triple the CPU of ingest and double the locked
+storage, while twelve shards on a local disk already read faster than the stores accept. Only rows written between the last
+image and the target time are scattered, whatever the age of that time. From a bucket those are slow, about 700 documents
+per second and shard, and a shorter `image_interval` is the remedy.
+
+## Plans that cost what has changed
+
+A plan had two costs that did not depend on the restore: one index key for every row of the range, and one look-up for every
+revocation of the shard since the target time, to find its account. Each index block now records the interval of the entries
+that wrote it, and a scan that meets 16 unchanged rows in a row asks a filtered iterator for the next written one. Images do
+not count as writes. Across a gap nothing is skipped. Revocations have a record under their account's name, so those that
+fell into a gap are no longer counted, which the plan reports as incomplete history.
+
+`BenchmarkPlan`, one shard, mean of three iterations, with the earlier queries patched back in for the first column:
+
+| Plan | Accounts | Before | After |
+|---|---|---|---|
+| Every name, 100 changed rows | 50,000 | 91 ms | 4.9 ms |
+| | 500,000 | 900 ms | 7.1 ms |
+| Ten names, after one revocation per account | 50,000 | 477 ms | 0.17 ms |
+| | 500,000 | 5,635 ms | 0.31 ms |

@@ -109,3 +109,26 @@ func BenchmarkLayout(b *testing.B) {
 	})
 	readRanges("name")
 }
+
+// BenchmarkAppendTokens archives four million issuances without documents, whose cost is that of the index and its
+// compactions. Run it with -benchtime=1x.
+func BenchmarkAppendTokens(b *testing.B) {
+	const entryCount, tokensPerEntry = 20_000, 200
+	f := newFixture(b, 1, useDisk(b))
+	for range entryCount {
+		entry := &logentry.Entry{CommitTime: f.clock.Now().UnixNano(), Principal: "client:issuer"}
+		for range tokensPerEntry {
+			name, id := formatAccountName(f.random.IntN(200_000)), token.ID(historytest.GenerateBytes(f.random, token.IDSize))
+			entry.Mutations = append(entry.Mutations,
+				&logentry.Mutation{Key: logentry.TokenKey(logentry.KindToken, name, 1, id), Value: historytest.GenerateBytes(f.random, 25)},
+				&logentry.Mutation{Key: logentry.IDKey(logentry.KindTokenMarker, id), Value: historytest.GenerateBytes(f.random, 25)})
+		}
+		f.log.Add(entry)
+	}
+	b.ResetTimer()
+	start := readCPUTime(b)
+	f.appendAll(10)
+	f.close()
+	b.ReportMetric(float64((readCPUTime(b)-start).Microseconds())/(entryCount*tokensPerEntry), "cpu-us/token")
+	b.ReportMetric(float64(measureDirectory(b, filepath.Join(f.options.Directory, "index")))/(entryCount*tokensPerEntry), "index-B/token")
+}

@@ -1,0 +1,53 @@
+# Pacing restores and the vault's catch-up
+
+## Problem
+
+A restore sent 1 MiB entries on every shard as fast as they committed, and a feed sent its backlog as fast as the vault
+read. Check p99 was 29 to 76 ms during a restore and 33 ms during a catch-up. Both must finish whatever the traffic does.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A fixed rate | Not built. The right value depends on the disks, the links and the load. It remains as the minimum. |
+| Pacing in the vault | Not built. The vault sees neither the latency of live requests nor what other copies send to the same store. |
+| A rate per store, with feedback from two latencies | Chosen: `internal/store/pacing`. |
+
+Every 100 ms a store takes the mean latency of its small writes, and that of the Go scheduler. Each is divided by the lower
+quartile of its samples from before the work. The rate falls by 30% if either ratio is above the tolerance, and rises by 10%
+if it was the limit. A restore tolerates 1.5 and never goes below `vault.minimum_restore_rate`. A catch-up tolerates 1.1,
+and its minimum is relative: seven seconds of history per second, so ten minutes of backlog take at most 100 s at any write
+rate that the machines can archive that fast.
+
+The leader splits a batch into entries, one in flight per shard. Several batches in flight were not needed: the unpaced
+runs below already queue for something that all shards share.
+
+## Measurements
+
+An otherwise idle 32-core virtual machine, standard traffic on 200,000 tokens, three alternating runs of `0df866c`, and of
+its parent with both minimum rates raised to 16 GiB/s. Latencies are in milliseconds.
+
+| Restore of 1 GB | Unpaced | Paced |
+|---|---|---|
+| MB/s | 127, 94, 110 | 88, 80, 87 |
+| Check p99 | 15.2, 11.3, 14.6 | 5.8, 6.8, 6.1 |
+| Revocation p50 | 28, 40, 32 | 14, 16, 14 |
+| Revocation p99 | 118, 122, 153 | 88, 81, 50 |
+
+| Catch-up after 12 s, 1 KB documents | Unpaced | Paced |
+|---|---|---|
+| Check p99 of the worst second | 8.6, 7.0, 9.5 | 4.6, 4.7, 4.7 |
+| Revocation p99 of the worst second | 28, 28, 29 | 16, 17, 15 |
+
+Before the catch-up, the p99 of a second was 1.0 to 3.2 ms for checks and 10 to 18 ms for revocations.
+
+The restore stayed at or just above its minimum rate, 34 to 65 MB/s per store, so on that machine the minimum decides the
+latency. Mean write latency was 6.5 ms before it, 7 to 16 ms in its first seconds, and up to 65 ms later, while scheduler
+latency stayed near 30 µs. That is not a lack of CPU. See [restore throughput](restore-throughput.md) for the disk.
+
+## Mistakes
+
+- The first version sized a part as 4 ms of the rate. With commits of 35 ms on a busy machine it restored 41 MB/s, half of
+  its own minimum. The size is now rate times commit latency, divided by the shards in flight.
+- The scheduler's baseline includes idle periods, so it is too low for a minute after traffic starts. That errs towards
+  the minimum rate, and was left.
