@@ -38,6 +38,12 @@ func (c *connection) recallReader() {
 	}
 }
 
+// isFlushDeferred reports whether queued frames may wait until the borrower next reads from the socket. Requests
+// that arrived together then share one write. It requires the mutex.
+func (c *connection) isFlushDeferred() bool {
+	return c.loan.borrower != nil && !c.loan.isReading && c.output.size() < maxFrameBytes
+}
+
 // readBorrowedFrame releases the mutex while the borrower reads and handles one frame.
 func (c *connection) readBorrowedFrame() {
 	c.loan.isReading = true

@@ -116,7 +116,11 @@ func (s *stream) SetTrailer(values metadata.MD) {
 func (s *stream) SendMsg(message any) error {
 	err := s.queueMessage(message)
 	s.connection.mutex.Lock()
-	s.connection.flushAndUnlock()
+	if s.connection.isFlushDeferred() {
+		s.connection.mutex.Unlock()
+	} else {
+		s.connection.flushAndUnlock()
+	}
 	return err
 }
 
