@@ -36,6 +36,38 @@ At 6,000 writes/s the shared costs dominate. One round of proposals takes about 
 60 µs per fsync, 1,500 rounds per second cost 170 µs per write, and the four messages of the write's own two hops up to 140 µs.
 Every cache is also cold, because other work has run since the previous round.
 
+## Result
+
+Three alternating runs on an otherwise idle 32-vCPU AMD EPYC virtual machine. The first run of `b0b76ff` had a noisy host. No
+answer was wrong and no write failed. `558298a` also has the changes to replication and to the validity stream.
+
+```sh
+tessaly bench write --no-vault --tokens 600000 --accounts 60000 --warm-up 1s --duration 5s --check-rate 0 \
+    [--rate 0] [--document-bytes 0] [--shards N]
+```
+
+| CPU per write on all replicas, µs | `b0b76ff` | `558298a` | Ratio of medians |
+|---|---|---|---|
+| Peak, small writes | 556, 446, 464 | 146, 143, 152 | 0.31 |
+| Peak, 12 KB documents | 859, 765, 736 | 282, 280, 283 | 0.37 |
+| 6,000 writes/s, 12 KB documents | 2,222, 2,169, 2,185 | 846, 842, 858 | 0.39 |
+| The same, with no interval between rounds | | 1,279, 1,284, 1,321 | |
+| The same, with 3 shards | | 768, 768, 790 | |
+| The same, with 192 shards | | 983, 1,028, 1,116 | |
+
+| Other figures of those runs | `b0b76ff` | `558298a` |
+|---|---|---|
+| Peak small writes per second | 31,075, 41,022, 39,427 | 81,716, 82,371, 79,132 |
+| Peak writes with documents per second | 21,463, 24,708, 25,855 | 61,043, 60,868, 61,018 |
+| Revocation p99 at 6,000 writes/s, ms | 16.3, 13.8, 13.5 | 12.0, 12.2, 12.0 |
+| The same, with no interval between rounds | | 10.5, 10.7, 11.1 |
+| Preload, s | 2.6, 2.4, 2.4 | 1.4, 1.5, 1.5; with 3 shards 3.3, 3.2, 3.4 |
+
+The target with documents is met at the peak rate, at 2.1 times the floor. That for small writes is missed, at 2.9 times the floor.
+The closed loop has 1,024 writes in flight and leaves 9 of 21 cores idle, so a round is still shared by few writes. At 6,000
+writes/s the interval between rounds saves a third of the CPU, for 1.4 ms of revocation p99. Runs of 5 s include almost no
+compaction, which adds about 30 µs per write and replica in the long run ([the state database](state-database.md)).
+
 ## Changes
 
 Each row includes those above it. One run each, *shared*, 300,000 tokens, 6 s. Replication changed at the same time, so only the
@@ -108,7 +140,7 @@ Three nodes, three alternating runs, *shared*, 150,000 tokens, no checks. CPU pe
 | 192 | 1,040, 1,155, 1,474 | 199, 216, 221 | 67, 71, 82 |
 
 Rounds share the messages and fsyncs of all shards, so what remains per shard is Raft's own work, the grants and smaller apply
-batches. The default stays 12: it costs no more than 3, and lets 12 stores lead. A cluster that will grow further should start
+batches. The default stays 12: it costs 10% more than 3 on the idle machine, loads twice as fast, and lets 12 stores lead. A cluster that will grow further should start
 with one to four shards per future store.
 
 ## What did not help
