@@ -22,6 +22,22 @@ gRPC's default pool has no tier between 32 KiB and 1 MiB, and zeroes a buffer's 
 message (`go test -bench . ./internal/transport/codec`, three runs) took 11.2 to 15.6 µs with it, and 1.2 to 2.3 µs with
 a tier for each power of two. The codec has its own pool.
 
+## Direct streams
+
+In a profile at the standard load, gRPC's writer goroutines took 13% of a server's CPU and its readers 12%, over all listeners, and each is a hand-off that usually
+wakes a thread. A stream between two nodes needs neither multiplexing nor HTTP/2's flow control, since every lane has a connection anyway.
+
+A direct stream implements gRPC's stream interfaces on a TLS connection of its own, so stubs, handlers and test dialers are unchanged, and a
+call selects it with one option. The listener tells the two apart by ALPN, and takes the connection from gRPC with `ErrConnDispatched`.
+`BenchmarkRoundTrip`, three alternating runs on the loopback interface: 22 to 24 µs and 8 allocations, against 107 to 119 µs and 28.
+[The cost of replication](replication-cost.md) has the effect on a cluster.
+
+- **Sends that cannot block.** TLS cannot resume a partial write, so the socket beneath it keeps what the kernel refuses, and a temporary
+  goroutine writes that. While this backlog is empty, a producer may send from its own goroutine.
+- **System calls bypass the scheduler**, which otherwise wakes its monitor thread. This was not measured by itself. Builds with the race detector use
+  the ordinary calls, from which it learns that a write precedes the read of its data.
+- **The server waits up to 1 s for the client to close**, because closing a socket with unread data resets it and can discard the status.
+
 ## Verifying certificates
 
 The role selects the CA, and CAs and the deny list change at run time, so chains are verified in `VerifyConnection` and

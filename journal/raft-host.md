@@ -20,12 +20,14 @@ that one group's catch-up reads delay other groups' appends to the same peer.
 A change of the commit index alone is not written. A follower therefore answers the leader's commit notification without
 waiting for another group's fsync, and startup raises the commit index to the applied index.
 
+[The cost of replication](replication-cost.md) later removed the goroutines that sent and applied for each link and group.
+
 ## Confirmation per node pair
 
 ReadIndex sends one heartbeat per group and follower for each round. One request per peer covers all groups instead.
 `BenchmarkHost` (three stores in one process, no TLS or network, a busy machine, one run): a round over 32 groups takes 43
 µs and 62 µs of CPU over all three stores. Idle, the three use 58 ms of CPU per second together, or 2% of a core each. The
-machine was a 32-core AMD EPYC virtual machine at a load average of about 30.
+machine was a 32-core AMD EPYC virtual machine at a load average of about 30. [The alternatives](barrier-confirmation.md) were built later.
 
 ## Slow disks
 

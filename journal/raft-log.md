@@ -34,7 +34,49 @@ because entries die young; a long vault backlog would also go through its lower 
   it holds no record which supersedes an older one, and would hide a missing file from the sequence check.
 - **24 bytes of index per entry**, the term included. Run-length terms would halve that, but copied entries arrive out
   of order during recovery, which would then need its own index. Now writes and recovery share one function.
-- **No zero-filling** of new segments: it would double the writes exactly when the log grows. Not measured.
+- **No zero-filling** of new segments at first: it would double the writes exactly when the log grows. That was not measured, and was wrong for small frames.
+
+## Direct writes
+
+One thread wrote 7 to 8 KB and made it durable, 700 times per variant, twice, on ext4 and a virtio disk of a shared machine.
+
+| Segment | Write | p50, µs | CPU of the process, µs |
+|---|---|---|---|
+| Preallocated (the first design) | Page cache, `fdatasync` | 506, 444 | 320, 349 |
+| Preallocated | `O_DIRECT`, `fdatasync` | 325, 309 | 265, 224 |
+| Filled with zeros, not cached | Page cache, `fdatasync` | 285, 288 | 253, 274 |
+| Filled with zeros, cached | Page cache, `fdatasync` | 219, 211 | 190, 165 |
+| Filled with zeros | `O_DIRECT`, `fdatasync` | 193, 189 | 165, 139 |
+| Filled with zeros (chosen) | `O_DIRECT` and `O_DSYNC` | 194, 196 | 136, 131 |
+| Filled with zeros | The same through Linux AIO and the Go poller | 207, 301 | 119, 154 |
+
+- **Filling is conditional.** It starts when the active segment reaches 512 frames, and ends when the segment is needed. A restore
+  writes few large frames, so it never pays for it.
+- **The format did not change.** A frame's first block repeats the preceding bytes, as the page cache did. Padding frames to blocks would
+  have wasted 2 KB each. The in-memory file system of the crash tests gets the same blocks.
+- **The cache** held 64 MiB of decoded entries, each of several heap objects. Direct writes made a cache more important, so the newest 64 MiB of
+  frames are now one array without pointers, and 4 MiB of entries stay decoded.
+- **A regression, found by reasoning and then measured.** Readers that had fallen behind used to find the log in the page cache. From disk, one
+  group's entries are too far apart for the kernel's read-ahead: `BenchmarkCatchUp` read 44 to 53 MB/s. Prefetching 512 KiB around the
+  first entry read from a chunk gives 308 to 370 MB/s, at a third of the CPU (three alternating runs, shared machine).
+
+## Pebble again
+
+With direct writes, and with value separation as a third variant. Three alternating runs with `GOMAXPROCS=8` on a shared machine at a load average below 5;
+12,000 appends for 2 groups, 96,000 for 32. Written bytes are all that the process passed to write calls, the zero filling included.
+
+| Groups | Log | p50, µs | p99, µs | CPU per append, µs | Bytes written per byte |
+|---|---|---|---|---|---|
+| 2 | Segments | 434, 528, 581 | 1,073, 1,078, 1,196 | 183, 204, 228 | 4.2 |
+| 2 | Pebble | 600, 671, 671 | 1,277, 1,460, 1,374 | 238, 252, 255 | 1.0 |
+| 2 | Pebble, separated values | 649, 690, 687 | 1,178, 1,364, 1,798 | 252, 245, 257 | 1.0 |
+| 32 | Segments | 563, 673, 725 | 1,321, 1,557, 2,177 | 20, 21, 22 | 1.3 to 1.4 |
+| 32 | Pebble | 941, 1,008, 1,228 | 2,667, 3,032, 6,510 | 69, 68, 72 | 2.3 to 2.5 |
+| 32 | Pebble, separated values | 885, 918, 1,060 | 2,624, 2,724, 6,490 | 69, 62, 61 | 1.9 |
+
+With 2 groups the disk dominates. Those runs write 37 MB, so they end within the first segment, which is never filled, and before Pebble's first flush; the last column
+counts whole blocks for the segments but not for Pebble. Under load the segments take a third of the CPU and half the p99, and they stay. The Pebble log exists
+only in `BenchmarkAppend`: it was not run under a whole cluster.
 
 ## Open
 
