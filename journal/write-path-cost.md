@@ -147,6 +147,8 @@ with one to four shards per future store.
 
 - **Huge pages for memtables.** Pebble allocates them through C, so the experiment found them in `/proc/self/maps`. Commits took
   11.9 µs per write against 13.1 µs, and total CPU was 41.8 µs in both. It was removed.
+- **An average of 1 ms instead of 0.5 ms between a server's stream messages.** Peak small writes cost 220 to 236 µs against 221
+  to 246 µs in four alternating runs, *shared*.
 - **Larger or uncompressed table blocks.** No difference beyond the noise.
 
 ## What remains
