@@ -28,7 +28,7 @@ With that fixed, lag p99 during a restore fell from between 4.4 and 6.8 s to 0.9
 | Random phases for polls, flushes and seals | All shards of all copies started together, and so flushed together. Not measured alone. |
 | Stores poll four times per flush interval, not every 20 ms | A fifth of the messages. Up to 125 ms more lag. |
 | Hash a segment while writing it | A seal no longer reads and hashes up to 32 MiB at once. The total CPU is the same. |
-| `O_DIRECT` for segments, and for reads from 64 KiB | In one restore, writing took 1.48 of the vault's 5.5 cores, nearly all to clear new pages; with it, 0.47 of 3.6, hashing included in both. Another buffered run had only 0.4, because the cost depends on whether the host has backed those pages. `BenchmarkAppend` shows no difference: 41.7, 31.9, 26.3 µs against 34.9, 31.2, 26.5. Kept, since it also leaves the page cache to others. A restore of recent data now reads the disk. |
+| `O_DIRECT` for segments, and for reads from 64 KiB | In one restore, writing took 1.48 of the vault's 5.5 cores, nearly all to clear new pages; with it, 0.47 of 3.6, hashing included in both. Another buffered run had only 0.4, because the cost depends on whether the host has backed those pages. `BenchmarkAppend` shows no difference: 41.7, 31.9, 26.3 µs against 34.9, 31.2, 26.5. Kept, since it also leaves the page cache to others. A restore of recent data now reads the disk: `ReadAllRows` of scattered documents fell from 184 MB/s, cached, to 45. |
 | 128 MiB between garbage collections | Page faults fell from 0.70 to 0.22 cores in the same pair of runs. |
 | Compact level 0 of the index after eight flushes, not two | `BenchmarkAppendTokens`: 22.4, 21.4, 23.1 µs per token before; 18.2, 17.8, 18.5 after. |
 | No time, principal or operation in the records of documents and markers | The same benchmark: 255 to 228 bytes of index, and 20.3, 20.5, 20.9 µs to 18.2, 17.8, 18.5. |
