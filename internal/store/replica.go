@@ -27,6 +27,8 @@ type replica struct {
 	initialRaftState multiraft.AppliedState
 	// committed is the state after the first stage. The values that it points to never change.
 	committed atomic.Pointer[storepb.AppliedState]
+	// published is the state after the latest Publish, or nil. It counts only while it is ahead of committed.
+	published atomic.Pointer[storepb.AppliedState]
 	applier   *applier
 	// leader is set while this store leads the shard and has applied the inherited log.
 	leader atomic.Pointer[leader]
@@ -41,8 +43,6 @@ type replica struct {
 	electionTime time.Duration
 	// stopLeader ends the goroutine of the led term and waits for it. It is nil if there is none.
 	stopLeader func()
-	// published is the state after the latest Publish. It counts only while it is ahead of committed.
-	published *storepb.AppliedState
 }
 
 func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica, error) {
@@ -116,7 +116,7 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 		return nil, err
 	}
 	r.committed.Store(next)
-	if running != nil && len(entries) > 0 && raftEntry.Index > r.published.GetIndex() {
+	if running != nil && len(entries) > 0 && raftEntry.Index > r.published.Load().GetIndex() {
 		running.publisher.Commit(entries, position)
 	}
 	return entries, nil
@@ -125,26 +125,34 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 // Publish implements multiraft.Publisher. The log and the state database remain behind until Apply, as they
 // are on a follower.
 func (r *replica) Publish(raftEntries []multiraft.Entry) error {
-	running, state := r.leader.Load(), r.committed.Load()
-	if r.published.GetIndex() > state.GetIndex() {
-		state = r.published
-	}
+	running, state := r.leader.Load(), r.getNewestState()
 	if running == nil || running.term != raftEntries[0].Term || raftEntries[0].Index != state.GetIndex()+1 {
 		return nil
 	}
 	position := state.GetPosition()
 	for _, raftEntry := range raftEntries {
+		var entries []*logentry.Entry
 		if len(raftEntry.Data) > 0 {
-			entries, next, err := followProposal(position, raftEntry.Term, raftEntry.Data)
-			if err != nil {
+			var err error
+			if entries, position, err = followProposal(position, raftEntry.Term, raftEntry.Data); err != nil {
 				return nil //nolint:nilerr // Apply decides what becomes of this entry.
 			}
-			position = next
+		}
+		r.published.Store(&storepb.AppliedState{Index: raftEntry.Index, Position: position})
+		if len(entries) > 0 {
 			running.publisher.Commit(entries, position)
 		}
-		r.published = &storepb.AppliedState{Index: raftEntry.Index, Position: position}
 	}
 	return nil
+}
+
+// getNewestState returns the later of committed and published. On the leader, it covers every acknowledged write.
+func (r *replica) getNewestState() *storepb.AppliedState {
+	committed, published := r.committed.Load(), r.published.Load()
+	if published.GetIndex() > committed.GetIndex() {
+		return published
+	}
+	return committed
 }
 
 func (r *replica) buildAppliedState(raftState multiraft.AppliedState, position *logentry.Position) (*storepb.AppliedState, error) {

@@ -144,7 +144,7 @@ func (s *Store) waitForCommittedEntries(ctx context.Context, shard uint32) error
 	if err != nil {
 		return err
 	}
-	sequence := found.committed.Load().GetPosition().GetSequence()
+	sequence := found.getNewestState().GetPosition().GetSequence()
 	return convertReadError(found.applier.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetPosition().GetSequence() >= sequence }))
 }
 
