@@ -28,7 +28,8 @@ type Term struct {
 	NewLogReader func(firstSequence uint64) LogReader
 }
 
-// LogReader returns the next consecutive committed entries on each call. It may block on the disk.
+// LogReader returns the next consecutive committed entries on each call, or none if the log lacks them yet. It may
+// block on the disk.
 type LogReader func() ([]*logentry.Entry, error)
 
 // Publisher connects one term's freshness.Leader to the shard's commits, writers and subscribers. It is

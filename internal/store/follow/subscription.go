@@ -8,6 +8,9 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
+// emptyLogReadDelay follows a read of entries that are published, but that the leader's disk has not synced yet.
+const emptyLogReadDelay = 10 * time.Millisecond
+
 // subscription is one stream's position in one term of one shard.
 type subscription struct {
 	publisher *Publisher
@@ -106,6 +109,8 @@ func (s *subscription) loadBacklog(readLog LogReader) {
 	entries, err := readLog()
 	if err != nil {
 		s.publisher.hub.options.Logger.Info("gateway must load a snapshot", "shard", s.publisher.term.Shard, "error", err)
+	} else if len(entries) == 0 {
+		time.Sleep(emptyLogReadDelay)
 	}
 	backlog := new(chunk)
 	for _, entry := range entries {
