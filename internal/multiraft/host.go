@@ -147,6 +147,8 @@ func (h *Host) shutDown() error {
 	h.tasksMutex.Lock()
 	h.cancel(ErrStopped)
 	h.tasksMutex.Unlock()
+	// A removal may hold lifecycleMutex while it waits for apply tasks, for which no tick starts a worker any more.
+	h.applyWorkers.startWork()
 	h.lifecycleMutex.Lock()
 	replicas := h.Replicas()
 	h.lifecycleMutex.Unlock()
@@ -154,7 +156,6 @@ func (h *Host) shutDown() error {
 	for _, r := range replicas {
 		r.stop()
 	}
-	h.applyWorkers.startWork() // The workers skip the tasks of stopped replicas.
 	errs := []error{h.log.Close()}
 	h.tasks.Wait()
 	h.confirmer.expireRounds(true)

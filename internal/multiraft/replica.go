@@ -146,6 +146,7 @@ func (r *Replica) isLeading(term uint64) bool {
 
 // stop ends the replica's part in the group. Its tasks end soon after.
 func (r *Replica) stop() {
+	defer r.host.applyWorkers.startWork() // A worker skips the queued tasks.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.node, r.inquiry = nil, nil
