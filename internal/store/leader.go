@@ -106,7 +106,6 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	// A gateway writes here as soon as it hears of the term.
 	r.leader.Store(l)
-	follow.OwnID = r.store.ID()
 	l.publisher.Announce()
 	defer func() {
 		l.mutex.Lock()

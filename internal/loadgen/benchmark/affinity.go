@@ -1,7 +1,6 @@
 package benchmark
 
 import (
-	"github.com/tessaly/registry/internal/exp"
 	"cmp"
 	"errors"
 	"fmt"
@@ -27,9 +26,9 @@ const (
 // coreAssignment maps generatorName, proxyName and the nodes' names to ascending logical core numbers.
 type coreAssignment map[string][]int
 
-// computeLiveNodeCoreCount divides 60% of coreCount among the gateways and stores.
+// computeLiveNodeCoreCount divides two thirds of coreCount among the gateways and stores.
 func computeLiveNodeCoreCount(coreCount int, cluster devcluster.Options) int {
-	return coreCount * 3 / 5 / (len(devcluster.Zones) * max(cmp.Or(cluster.NodesPerZone, 1)+cluster.GatewaysPerZone, 1))
+	return coreCount * 2 / 3 / (len(devcluster.Zones) * max(cmp.Or(cluster.NodesPerZone, 1)+cluster.GatewaysPerZone, 1))
 }
 
 // usesCoreSets reports whether the benchmark confines its processes on a machine with coreCount cores.
@@ -61,34 +60,10 @@ func assignCores(cores []int, nodes []devcluster.Node, dedicatedNames []string, 
 	for _, node := range nodes {
 		assignment[node.Name] = sharedCores
 	}
-	if v := exp.Int("XV", 0); v > 0 {
-		for _, node := range nodes {
-			if node.HasRole(devcluster.RoleVault) {
-				assignment[node.Name] = sharedCores[:v]
-			}
-		}
-		p := exp.Int("XP", 0)
-		assignment[proxyName], assignment[generatorName] = sharedCores[v:], sharedCores[v+p:]
-		if p > 0 {
-			assignment[proxyName] = sharedCores[v : v+p]
-		}
-	}
 	for index, name := range dedicatedNames {
 		assignment[name] = cores[index*coresPerNode:][:coresPerNode]
 	}
 	return assignment, nil
-}
-
-// separateGenerator divides the generator's core set: it keeps three fifths, and the processes that shared it get the rest.
-func (a coreAssignment) separateGenerator() {
-	shared := a[generatorName]
-	otherCount := (2*len(shared) + 4) / 5
-	for name, cores := range a {
-		if slices.Equal(cores, shared) {
-			a[name] = shared[:otherCount]
-		}
-	}
-	a[generatorName] = shared[otherCount:]
 }
 
 // selectDedicatedNodes returns the nodes that get cores of their own, and how many each gets.
@@ -104,7 +79,7 @@ func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, g
 			names = append(names, node.Name)
 		}
 	}
-	return names, exp.Int("XN", computeLiveNodeCoreCount(coreCount, o.Cluster))
+	return names, computeLiveNodeCoreCount(coreCount, o.Cluster)
 }
 
 // confineProcesses sets t.coreSets as options select, and applies it. restore gives the current process
@@ -118,9 +93,6 @@ func (t *Target) confineProcesses(options *Options, gateways []*tessalyv1.Endpoi
 	dedicatedNames, coresPerNode := options.selectDedicatedNodes(len(cores), nodes, gateways)
 	if t.coreSets, err = assignCores(cores, nodes, dedicatedNames, coresPerNode); err != nil {
 		return nil, err
-	}
-	if options.CoresPerGateway == 0 {
-		t.coreSets.separateGenerator()
 	}
 	restore = func() error { return setOwnAffinity(cores) }
 	err = errors.Join(setOwnAffinity(t.coreSets[generatorName]), setProcessAffinity(t.cluster.Manifest().ProxyPID, t.coreSets[proxyName]))

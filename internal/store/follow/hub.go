@@ -47,7 +47,7 @@ func (h *Hub) NewPublisher(term Term) *Publisher {
 		hub:             h,
 		term:            term,
 		leader:          freshness.NewLeader(h.options.Lease, term.ElectionTime, term.InheritedSequence, term.Roster),
-		committed:       term.InheritedSequence, streamed: term.InheritedSequence,
+		committed:       term.InheritedSequence,
 		subscriptions:   make(map[*subscription]struct{}),
 		releaseDeadline: freshness.Never,
 	}

@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"github.com/tessaly/registry/internal/exp"
 	"bytes"
 	"errors"
 	"sync"
@@ -43,7 +42,6 @@ type Publisher struct {
 	leader        *freshness.Leader
 	isStopped     bool
 	committed     uint64
-	streamed, nearLimit uint64
 	released      uint64
 	tail          tail
 	subscriptions map[*subscription]struct{}
@@ -99,10 +97,7 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 	p.committed = position.GetSequence()
 	p.leader.Commit(now, p.committed)
 	for _, entry := range entries {
-		if entry.GetSequence() > p.streamed {
-			p.tail.append(entry)
-			p.streamed = entry.GetSequence()
-		}
+		p.tail.append(entry)
 		if isRosterEntry(entry) {
 			p.leader.CommitRoster()
 		}
@@ -131,10 +126,6 @@ func (p *Publisher) release(now time.Duration) {
 		// A timer that has become too early is left to fire, which is cheaper than moving it on each call.
 		p.releaseDeadline = deadline
 		p.releaseTimer.Reset(deadline - now)
-	}
-	if limit := p.computeNearLimit(); xnear && limit != p.nearLimit {
-		p.nearLimit = limit
-		p.notifySubscribers()
 	}
 	if released == p.released {
 		return
@@ -233,36 +224,3 @@ func (p *Publisher) Stop() {
 	p.mutex.Unlock()
 	p.hub.removePublisher(p)
 }
-
-var xoverlap, xnear = exp.Int("XO", 0) == 1, exp.Int("XL", 0) == 1
-
-// Propose streams entries before they commit. It cannot retract them, so it is wrong across a change of leader.
-func (p *Publisher) Propose(entries []*logentry.Entry) {
-	if !xoverlap {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isStopped {
-		return
-	}
-	for _, entry := range entries {
-		if entry.GetSequence() > p.streamed {
-			p.tail.append(entry)
-			p.streamed = entry.GetSequence()
-		}
-	}
-	p.notifySubscribers()
-}
-
-// computeNearLimit returns what every lease holder of another zone has acknowledged.
-func (p *Publisher) computeNearLimit() uint64 {
-	limit := p.streamed
-	for s := range p.subscriptions {
-		if acknowledged, hasLease := p.leader.GetLease(p.hub.options.Clock.Monotonic(), s.holder); hasLease && !s.isNear {
-			limit = min(limit, acknowledged)
-		}
-	}
-	return limit
-}
-
