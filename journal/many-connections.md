@@ -1,0 +1,50 @@
+# 10,000 connections with one check per request
+
+## Problem
+
+180,000 checks/s over 10,000 gRPC connections were to have a p99 of 2 ms and cost 25 µs of server CPU each. The benchmark
+answered 44 to 142 checks/s. All figures are from 32-vCPU AMD EPYC virtual machines: one *shared* with builds and tests, where
+only large differences count, and a *quiet* one that ran nothing else but whose host has other tenants.
+
+## Why it collapsed
+
+The first guess was the server. But its profile showed 3.8 of 7 cores in use, and the generator's 9.2 of 11, mostly in grpc-go's
+client. The generator queued checks in arrival order and sent each one that had any time left. Once the offered rate exceeded its
+capacity, every check was sent just before its deadline, cost its full CPU on both sides, and timed out. So the goodput fell to
+nothing instead of to the capacity.
+
+The generator now fails a check that has waited for half its timeout, and has its own HTTP/2 sender. Against the unchanged
+grpc-go server, on the shared machine, that gave 90,000 checks/s at 90 µs each. Then the server was saturated: revocation p99 was
+1 s, and some checks were refused because a gateway could no longer prove its freshness.
+
+With the server below and one core per node, about a fifth of the needed CPU, the cluster answered 39,000 checks/s and refused none for
+lack of freshness; revocation p99 was 1.1 s. A gateway does not shed checks itself, because a refusal costs nearly as much as an answer.
+
+## The server
+
+In grpc-go's profile, system calls were 11% of the node and the check itself 6%. The rest was spread over three goroutines per
+connection with two hand-offs per call, allocation (19%), HPACK, and garbage collection. No option removes those: windows were
+static already, and stream workers were on.
+
+| Option | Verdict |
+|---|---|
+| Tune grpc-go further | Its empty handler alone costs more than the whole check does now (table below). |
+| Serve checks from a frame filter in front of grpc-go | Not built. Both would share one connection's HPACK table, windows and stream IDs. |
+| A second port for checks | Not built. Every client would have to know it. |
+| Replace the public listener's server | Chosen: package `grpcserver`. The generated handlers, `Guard` and the services are unchanged. |
+
+A check runs on the goroutine that read it. The first plan was a second, non-blocking entry point in the gateway, with a fallback to
+the ordinary one. Instead the context's `Done` passes the connection to another goroutine, because a handler calls it exactly when it
+is about to wait. So there is one check path, and Envoy's service gets the same treatment.
+
+Package `http2` parses the frames. The HPACK decoder is new, because clients add every call's `grpc-timeout` to the dynamic
+table, for which package `hpack` updates two maps per connection; it was 5% of the first profile. Fuzz tests compare the two decoders,
+and feed a connection arbitrary frames. The server was also tested with grpc-go, grpcurl and curl (nghttp2) as clients.
+
+Smaller changes, which were not measured one by one:
+
+- `Guard` checked each admin token once to recognize the caller, and the service checked it again. The first was 8% of the profile,
+  and is skipped for a small check that has arrived completely.
+- The caller's token is still checked on every request, but its parsed scopes are cached, and its check uses pooled memory.
+- Sockets use raw system calls, and a call that repeats the previous call's metadata shares its context.
+
