@@ -48,3 +48,42 @@ Smaller changes, which were not measured one by one:
 - The caller's token is still checked on every request, but its parsed scopes are cached, and its check uses pooled memory.
 - Sockets use raw system calls, and a call that repeats the previous call's metadata shares its context.
 
+## Limit and result
+
+The limit for this pattern is one read, one write and TLS. `tools/peers/compare.sh transports` measures it as an echo server, beside both
+gRPC servers with an empty handler, at 180,000 requests/s over 10,000 connections. CPU per request, on the shared machine:
+
+| Run | TLS echo | `grpcserver`, empty | grpc-go, empty |
+|---|---|---|---|
+| 1 s | 30 µs, at 80,000/s | 43 µs | 94 µs, at 103,000/s |
+| 3 s | 48 µs | 52 µs, at 174,000/s | 77 µs, at 156,000/s |
+
+So 25 µs is below what these machines need for an echo in this pattern. Single runs of the whole cluster on the quiet machine, with
+`--no-vault --tokens 300000 --duration 5s` at commit `aee55a8`; *CPU wait* is the time that the vCPUs waited for the host:
+
+| Flags besides `--protocol grpc --connections 10000` | Checks/s | Failed | p50 | p99 | CPU per check | CPU wait |
+|---|---|---|---|---|---|---|
+| None | 179,918 | 85 | 148 ms | 598 ms | 55 µs | 30 s |
+| `--gateway-cores 5`, which leaves the generator 17 cores instead of 11 | 179,887 | 0 | 0.82 ms | 20 ms | 49 µs | 2 s |
+| `--write-rate 0` | 179,940 | 0 | 0.73 ms | 35 ms | 53 µs | 10 s |
+| `--write-rate 0 --connections 1000` | 179,940 | 0 | 0.36 ms | 3.4 ms | 51 µs | 2 s |
+| `--protocol http` | 156,847 | 115,864 | 1,065 ms | Timeout | 85 µs | 23 s |
+
+The generator needs 8 to 11 cores, so its default core set is marginal. Without writes, a node's 50 µs per check were:
+
+| Part | µs |
+|---|---|
+| `write`, which on loopback includes the receiver's TCP processing and wake-up | 14.5 |
+| The scheduler, mostly waking and parking threads | 7.5 |
+| Authentication, the check and its messages | 12.3 |
+| Two `read` calls, of which one finds nothing | 5.1 |
+| Frames and headers | 5.1 |
+| TLS and the rest | 5.5 |
+
+A wrong guess was that the memory of 10,000 connections causes the cost: 1,000 connections cost the same, and only the tail differs.
+What matters is that threads sleep between requests. In a closed loop over 192 connections, where they do not, a check cost 20 µs on the
+shared machine. The cause of the tail at 10,000 connections was not isolated; garbage collections in the nodes and in the generator are
+the first suspect.
+
+Not built: a poller that collects the ready connections every 100 to 200 µs and serves them on one thread. It would approach the closed
+loop's cost, but must take the sockets out of the runtime's poller, and adds its interval to every check.

@@ -62,3 +62,26 @@ token parsing and hashing 15%, verifying the certificate 15%, and the response's
 `/v1/auth` and introspection are at the target, not safely below it, and need a measurement on an idle machine. TokenReview
 (1.42), the generated `/v1/check` (2.10) and Envoy (1.57 times the health check) miss it and were not tuned: kube-apiserver
 caches for 10 s, the JSON API is for scripts, and Envoy's messages have only reflective codecs.
+
+## Removing the remaining reflection
+
+TokenReview and `/v1/check` now use package `jx`. The handler of `/v1/check` takes only the usual form of a request and passes anything
+else to the generated route, so input errors are defined once; a fuzz test requires that both decode the same request. Envoy's request is
+read, and its approval written, in wire format. The caller's parsed scopes are cached again, this time for tokens too.
+
+| Version | Machine | `/v1/auth` | Introspection | TokenReview | `/v1/check` | Envoy |
+|---|---|---|---|---|---|---|
+| `jx.Encoder`, 16 MiB of heap headroom | Quiet | 1.32 | 1.35 | 1.37 | 1.45 | 1.93 |
+| `jx.Writer` with constant syntax, strings that share the body, one allocation per check, the default headroom | Shared | 1.27 | 1.33 | 1.27 | 1.21 | 1.65 |
+| Plus no copy of a form | Shared | 1.30, 1.24, 1.22 | 1.38, 1.30, 1.26 | 1.20, 1.26, 1.31 | 1.29, 1.24, 1.31 | 1.66, 1.89, 1.83 |
+
+The versions did not alternate, so the table shows no single change's gain. Every HTTP check is now at the target, and none is safely below it.
+Of the 10 to 14 µs that one adds, about 4 are the check and its authentication, and 2 to 4 are `net/http` copying, sorting and writing
+the response's headers, which an empty handler does not have. Envoy's ratio rose because the
+[new gRPC server](many-connections.md) cut the empty call from 34 µs to 9 µs; its check fell from 56 µs to 18 µs.
+
+## Large bodies
+
+Each JSON body was bounded, but not their sum. Reserving the declared length in advance would let a few slow uploads take the whole
+budget, and says nothing for a chunked body. So a body reserves memory as it is read, from its 65th KiB on, and is refused as overloaded
+when 512 MiB are in use. The factors of 6 per byte and 128 per comma are estimates, not measurements.
