@@ -20,8 +20,9 @@ const (
 	shardKey freshness.Key = 1
 	// watermarkKey stands for an advance of the watermark by at most watermarkStep seconds. Only the checks of
 	// tokens that expire within that step depend on it. The watermark is far in the past, so they are rare.
-	watermarkKey  freshness.Key = 2
-	watermarkStep               = 600
+	watermarkKey freshness.Key = 2
+	// watermarkStep is in seconds.
+	watermarkStep = 600
 )
 
 // Index is the validity state of one shard. It implements freshness.Table. Lookup and ComputeStatistics
