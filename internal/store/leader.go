@@ -161,14 +161,15 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
 	proposal := &draft{position: l.position}
 	for next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt); next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetBytes-proposal.byteCount) {
 		proposal.takenCount++
-		err := next.submission.ctx.Err()
+		err := next.submission.checkDeadline()
+		if err == nil {
+			next.outcome, err = l.evaluateTask(proposal, &next.Task)
+		}
 		if err != nil {
-			err = status.FromContextError(err).Err()
-		} else if next.outcome, err = l.evaluateTask(proposal, &next.Task); err == nil {
-			proposal.jobs = append(proposal.jobs, next)
+			next.finish(err)
 			continue
 		}
-		next.finish(err)
+		proposal.jobs = append(proposal.jobs, next)
 	}
 	return proposal
 }

@@ -11,6 +11,10 @@ import (
 	"github.com/tessaly/registry/internal/registry"
 )
 
+// maxQueueWait is the age at which a task is dropped, since a call on a write stream has no deadline. A repeated
+// request must be evaluated while the shard remembers its request ID.
+const maxQueueWait = registry.RequestRetention / 10
+
 // Task is one entry for a shard's leader to evaluate and commit.
 type Task struct {
 	Priority Priority
@@ -93,6 +97,17 @@ type submission struct {
 	startTime  time.Duration
 	byteCount  int64
 	isFinished atomic.Bool
+}
+
+// checkDeadline returns an error if the submission's remaining jobs must not be evaluated.
+func (s *submission) checkDeadline() error {
+	if err := s.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	if wait := s.store.options.Clock.Monotonic() - s.startTime; wait > maxQueueWait {
+		return status.Errorf(codes.Unavailable, "task has queue_wait=%s, expected at most %s", wait, maxQueueWait)
+	}
+	return nil
 }
 
 // job is a submitted task. Once it is queued, finish is called exactly once.
