@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"fmt"
+	"github.com/tessaly/registry/internal/exp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -30,12 +31,17 @@ func (s *stopTime) isBefore(offset time.Duration) bool {
 // slow generator cannot omit requests. It takes over the thread of the calling goroutine, which must
 // exit afterwards.
 func runSchedule(origin time.Time, ratePerSecond float64, random *rand.Rand, stop *stopTime, send func(scheduled, now time.Duration)) {
-	dedicateThread()
+	spin := exp.Int("XSPIN", 0) == 1 && ratePerSecond > 20000
+	if !spin {
+		dedicateThread()
+	}
 	meanGap := float64(time.Second) / ratePerSecond
 	for next := random.ExpFloat64() * meanGap; !stop.isBefore(time.Duration(next)); {
 		scheduled, now := time.Duration(next), time.Since(origin)
 		if now < scheduled {
-			sleepPrecisely(min(scheduled-now, maxSleep))
+			if !spin {
+				sleepPrecisely(min(scheduled-now, maxSleep))
+			}
 			continue
 		}
 		send(scheduled, now)

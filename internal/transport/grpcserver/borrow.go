@@ -1,6 +1,9 @@
 package grpcserver
 
-import "time"
+import (
+	"github.com/tessaly/registry/internal/nonblocking"
+	"time"
+)
 
 // recallInterval is the period at which a connection checks that its borrower still reads. A borrower that
 // does not delays the connection's frames by up to two periods.
@@ -27,6 +30,7 @@ func (s *stream) canBorrow() bool {
 // lendReader makes a call that waits in RecvMsg the reader, in place of the caller. It requires the mutex.
 func (c *connection) lendReader(borrower *stream) {
 	c.loan.borrower = borrower
+	c.socket.Conn.(*nonblocking.Connection).Poll = true
 	c.recordBorrowedRead()
 }
 
