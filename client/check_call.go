@@ -125,8 +125,6 @@ func (s *checkStream) takeBatch() bool {
 		if batch == s.openBatch {
 			s.closeOpenBatch()
 		}
-		batch.xsend = s.client.readElapsed()
-		xhold.Add(batch.xsend-batch.createTime, 1)
 		s.request.FirstCheckId, s.request.Tokens = batch.id*maxBatchSize, s.request.Tokens[:0]
 		for index := range batch.checks {
 			// A removed check leaves an empty token, which keeps the IDs consecutive.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"github.com/tessaly/registry/internal/exp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +24,6 @@ const (
 
 // checkBatch holds the checks of one request message until each has been answered or moved.
 type checkBatch struct {
-	xsend          time.Duration
 	id             uint64
 	createTime     time.Duration
 	checks         []pendingCheck
@@ -95,7 +93,7 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	if isFull {
 		s.closeOpenBatch()
 	}
-	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= xspacing {
+	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= batchSpacing {
 		s.markBatchesDue(now)
 	} else if batch.id >= s.dueEndID && !s.isHoldTimerRunning {
 		s.isHoldTimerRunning = true
@@ -169,7 +167,6 @@ func (s *checkStream) takeAnsweredChecks(checkIDs []uint64, now time.Duration, c
 			s.isAwaitingAnswer = s.isAwaitingAnswer && batchID+1 != s.dueEndID
 		}
 		if batch != nil && batchID < s.nextSendID && index < len(batch.checks) && batch.checks[index].handler != nil {
-			xrtt.Add(now-batch.xsend, 1)
 			checks = append(checks, s.removeCheck(batch, index))
 		} else {
 			checks = append(checks, pendingCheck{})
@@ -216,7 +213,3 @@ func (s *checkStream) evictChecks(failure *Error) {
 		}
 	}
 }
-
-var xhold, xrtt = exp.New("hold"), exp.New("rtt")
-
-var xspacing = time.Duration(exp.Int("XB", 150)) * time.Microsecond

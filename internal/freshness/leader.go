@@ -261,11 +261,3 @@ func (l *Leader) HasUnresponsiveHolder(now time.Duration) bool {
 		return holder == nil || holder.acknowledged < max(l.inherited, l.dueSequence) || now > holder.activeUntil-idleTimeout+renewalTimeout
 	})
 }
-
-// GetLease returns what a holder has acknowledged, and whether its lease is running.
-func (l *Leader) GetLease(now time.Duration, id HolderID) (acknowledged uint64, hasLease bool) {
-	if holder := l.holders[id]; holder != nil {
-		return holder.acknowledged, now < holder.leaseEnd
-	}
-	return 0, false
-}

@@ -3,11 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
-	"github.com/tessaly/registry/internal/exp"
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -123,8 +121,6 @@ func (s *checkStream) receiveBatches(ctx context.Context) error {
 // checks. If that must wait for a grant, it continues on another goroutine, so later batches share it.
 func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, buffers *batchBuffers) error {
 	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
-	xin.Add(time.Duration(batch.arrival.Wall-request.GetSendTimeUnixNanos()), len(request.GetTokens()))
-	defer func() { xserve.Add(time.Duration(time.Now().UnixNano()-batch.arrival.Wall), 1) }()
 	if err := s.waitingSlots.Acquire(ctx, batch.slotCount); err != nil {
 		return err
 	}
@@ -159,10 +155,7 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
 		} else if !buffers.check.tryNow(tokenString, response) {
 			slotCount--
-			buffers.check.submit(func(finished *check) {
-				xwait.Add(time.Duration(time.Now().UnixNano()-batch.arrival.Wall), 1)
-				s.addDelayedResult(checkID, finished.response)
-			})
+			buffers.check.submit(func(finished *check) { s.addDelayedResult(checkID, finished.response) })
 			continue
 		}
 		message.CheckIds, message.Results = append(message.CheckIds, checkID), append(message.Results, response)
@@ -230,5 +223,3 @@ func countFittingResults(results []*tessalyv1.CheckResponse) int {
 	}
 	return len(results)
 }
-
-var xin, xwait, xserve = exp.New("in"), exp.New("wait"), exp.New("serve")

@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"fmt"
-	"github.com/tessaly/registry/internal/exp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -31,17 +30,12 @@ func (s *stopTime) isBefore(offset time.Duration) bool {
 // slow generator cannot omit requests. It takes over the thread of the calling goroutine, which must
 // exit afterwards.
 func runSchedule(origin time.Time, ratePerSecond float64, random *rand.Rand, stop *stopTime, send func(scheduled, now time.Duration)) {
-	spin := exp.Int("XSPIN", 0) == 1 && ratePerSecond > 20000
-	if !spin {
-		dedicateThread()
-	}
+	dedicateThread()
 	meanGap := float64(time.Second) / ratePerSecond
 	for next := random.ExpFloat64() * meanGap; !stop.isBefore(time.Duration(next)); {
 		scheduled, now := time.Duration(next), time.Since(origin)
 		if now < scheduled {
-			if !spin {
-				sleepPrecisely(min(scheduled-now, maxSleep))
-			}
+			sleepPrecisely(min(scheduled-now, maxSleep))
 			continue
 		}
 		send(scheduled, now)

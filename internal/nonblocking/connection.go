@@ -2,13 +2,11 @@ package nonblocking
 
 import (
 	"errors"
-	"github.com/tessaly/registry/internal/exp"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
-	"time"
 )
 
 // Connection is a net.Conn that waits in the runtime's poller like package net, but makes its own system calls.
@@ -17,7 +15,6 @@ type Connection struct {
 	// raw is nil for a connection that is not TCP, which is then used as it is.
 	raw            syscall.RawConn
 	reader, writer rawCall
-	Poll           bool
 }
 
 // rawCall holds the arguments and results of one direction's system call, so that none is allocated.
@@ -38,11 +35,6 @@ func NewConnection(connection net.Conn) *Connection {
 	}
 	c.reader.run = func(fileDescriptor uintptr) bool {
 		c.reader.count, c.reader.err = Read(fileDescriptor, c.reader.buffer)
-		if xpoll > 0 && c.Poll && c.reader.err == syscall.EAGAIN {
-			for start := time.Now(); c.reader.err == syscall.EAGAIN && time.Since(start) < xpoll; {
-				c.reader.count, c.reader.err = Read(fileDescriptor, c.reader.buffer)
-			}
-		}
 		return !errors.Is(c.reader.err, syscall.EAGAIN)
 	}
 	c.writer.run = func(fileDescriptor uintptr) bool {
@@ -123,9 +115,3 @@ func (l Listener) Accept() (net.Conn, error) {
 	}
 	return NewConnection(accepted), nil
 }
-
-var xpoll = time.Duration(exp.Int("XPOLL", 0)) * time.Microsecond
-
-func (s *Socket) SetPoll() { s.connection().Poll = exp.Int("XC", 0) == 1 }
-
-func (s *Socket) connection() *Connection { return s.descriptor }

@@ -67,7 +67,6 @@ type leader struct {
 
 // draft is a proposal under construction.
 type draft struct {
-	decoded   []*logentry.Entry
 	position  *logentry.Position
 	entries   [][]byte
 	byteCount int
@@ -107,7 +106,6 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	// A gateway writes here as soon as it hears of the term.
 	r.leader.Store(l)
-	follow.OwnID = r.store.ID()
 	l.publisher.Announce()
 	defer func() {
 		l.mutex.Lock()
@@ -267,7 +265,6 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 		return registry.Outcome{}, err
 	}
 	proposal.position, proposal.entries, proposal.byteCount = position, append(proposal.entries, encoded), proposal.byteCount+len(encoded)
-	proposal.decoded = append(proposal.decoded, entry)
 	l.overlay.Add(entry, storepb.EstimateMemoryBytes(entry))
 	return outcome, nil
 }
@@ -310,7 +307,6 @@ func (l *leader) propose(proposal *draft) bool {
 		return false
 	}
 	l.position = proposal.position
-	l.publisher.Propose(proposal.decoded)
 	return true
 }
 

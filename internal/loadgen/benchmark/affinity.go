@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/exp"
 	"os"
 	"runtime"
 	"slices"
@@ -61,18 +60,6 @@ func assignCores(cores []int, nodes []devcluster.Node, dedicatedNames []string, 
 	for _, node := range nodes {
 		assignment[node.Name] = sharedCores
 	}
-	if v := exp.Int("XV", 0); v > 0 {
-		for _, node := range nodes {
-			if node.HasRole(devcluster.RoleVault) {
-				assignment[node.Name] = sharedCores[:v]
-			}
-		}
-		p := exp.Int("XP", 0)
-		assignment[proxyName], assignment[generatorName] = sharedCores[v:], sharedCores[v+p:]
-		if p > 0 {
-			assignment[proxyName] = sharedCores[v : v+p]
-		}
-	}
 	for index, name := range dedicatedNames {
 		assignment[name] = cores[index*coresPerNode:][:coresPerNode]
 	}
@@ -92,7 +79,7 @@ func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, g
 			names = append(names, node.Name)
 		}
 	}
-	return names, exp.Int("XN", computeLiveNodeCoreCount(coreCount, o.Cluster))
+	return names, computeLiveNodeCoreCount(coreCount, o.Cluster)
 }
 
 // confineProcesses sets t.coreSets as options select, and applies it. restore gives the current process

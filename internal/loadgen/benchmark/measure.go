@@ -71,7 +71,7 @@ func (m *measurement) observePeriods(ctx context.Context) error {
 			return err
 		}
 		m.load.StopWrites()
-		if workload := m.options.Workload; workload.WriteRate >= 0 {
+		if workload := m.options.Workload; workload.WriteRate == 0 || workload.CheckRate == 0 {
 			return nil
 		}
 		m.checkOnly.start = m.measured.end + settleDuration

@@ -44,10 +44,10 @@ func NewHub(options Options) *Hub {
 // NewPublisher starts a term. The shard's previous Publisher must have been stopped.
 func (h *Hub) NewPublisher(term Term) *Publisher {
 	publisher := &Publisher{
-		hub:       h,
-		term:      term,
-		leader:    freshness.NewLeader(h.options.Lease, term.ElectionTime, term.InheritedSequence, term.Roster),
-		committed: term.InheritedSequence, streamed: term.InheritedSequence,
+		hub:             h,
+		term:            term,
+		leader:          freshness.NewLeader(h.options.Lease, term.ElectionTime, term.InheritedSequence, term.Roster),
+		committed:       term.InheritedSequence,
 		subscriptions:   make(map[*subscription]struct{}),
 		releaseDeadline: freshness.Never,
 	}

@@ -3,7 +3,6 @@ package follow
 import (
 	"bytes"
 	"errors"
-	"github.com/tessaly/registry/internal/exp"
 	"sync"
 	"time"
 
@@ -39,14 +38,13 @@ type Publisher struct {
 	hub  *Hub
 	term Term
 
-	mutex               sync.Mutex
-	leader              *freshness.Leader
-	isStopped           bool
-	committed           uint64
-	streamed, nearLimit uint64
-	released            uint64
-	tail                tail
-	subscriptions       map[*subscription]struct{}
+	mutex         sync.Mutex
+	leader        *freshness.Leader
+	isStopped     bool
+	committed     uint64
+	released      uint64
+	tail          tail
+	subscriptions map[*subscription]struct{}
 	// waiters is in sequence order, and its first committedWaiterCount elements have committed.
 	waiters              []waiter
 	committedWaiterCount int
@@ -99,10 +97,7 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 	p.committed = position.GetSequence()
 	p.leader.Commit(now, p.committed)
 	for _, entry := range entries {
-		if entry.GetSequence() > p.streamed {
-			p.tail.append(entry)
-			p.streamed = entry.GetSequence()
-		}
+		p.tail.append(entry)
 		if isRosterEntry(entry) {
 			p.leader.CommitRoster()
 		}
@@ -131,10 +126,6 @@ func (p *Publisher) release(now time.Duration) {
 		// A timer that has become too early is left to fire, which is cheaper than moving it on each call.
 		p.releaseDeadline = deadline
 		p.releaseTimer.Reset(deadline - now)
-	}
-	if limit := p.computeNearLimit(); xnear && limit != p.nearLimit {
-		p.nearLimit = limit
-		p.notifySubscribers()
 	}
 	if released == p.released {
 		return
@@ -232,36 +223,4 @@ func (p *Publisher) Stop() {
 	clear(p.subscriptions)
 	p.mutex.Unlock()
 	p.hub.removePublisher(p)
-}
-
-var xoverlap, xnear = exp.Int("XO", 0) == 1, exp.Int("XL", 0) == 1
-
-// Propose streams entries before they commit. It cannot retract them, so it is wrong across a change of leader.
-func (p *Publisher) Propose(entries []*logentry.Entry) {
-	if !xoverlap {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isStopped {
-		return
-	}
-	for _, entry := range entries {
-		if entry.GetSequence() > p.streamed {
-			p.tail.append(entry)
-			p.streamed = entry.GetSequence()
-		}
-	}
-	p.notifySubscribers()
-}
-
-// computeNearLimit returns what every lease holder of another zone has acknowledged.
-func (p *Publisher) computeNearLimit() uint64 {
-	limit := p.streamed
-	for s := range p.subscriptions {
-		if acknowledged, hasLease := p.leader.GetLease(p.hub.options.Clock.Monotonic(), s.holder); hasLease && !s.isNear {
-			limit = min(limit, acknowledged)
-		}
-	}
-	return limit
 }

@@ -35,7 +35,6 @@ type stream struct {
 	wake chan struct{}
 	// isScheduled is true while the stream is in the dispatcher's queue.
 	isScheduled atomic.Bool
-	isNear      bool
 
 	// sendMutex is held from building a response until it is sent, and guards isSilent and isClosed.
 	sendMutex sync.Mutex
@@ -196,9 +195,6 @@ func (s *stream) receiveRequests() error {
 }
 
 func (s *stream) handleRequest(request *nodepb.FollowRequest) {
-	if request.GetWitnessStoreId() == OwnID {
-		s.isNear = true
-	}
 	for _, item := range request.GetLeaseReturns() {
 		if publisher := s.hub.findPublisher(item.GetShard()); publisher != nil {
 			publisher.returnLease(freshness.HolderID(item.GetHolderId()))
@@ -279,5 +275,3 @@ func (s *stream) requestGrants(requests []*nodepb.GrantRequest, witnessID uint64
 		options.Logger.Debug("grant requests dropped", "request_count", len(claims), "error", err)
 	}
 }
-
-var OwnID uint64

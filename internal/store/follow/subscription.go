@@ -27,12 +27,11 @@ type subscription struct {
 	readLog      LogReader
 	isReadingLog bool
 	isLogMissing bool
-	isNear       bool
 }
 
 // subscribe starts updates after receivedSequence, which it acknowledges.
 func (p *Publisher) subscribe(stream *stream, holder freshness.HolderID, receivedSequence uint64) *subscription {
-	subscriber := &subscription{publisher: p, stream: stream, isNear: stream.isNear, holder: holder, sent: receivedSequence}
+	subscriber := &subscription{publisher: p, stream: stream, holder: holder, sent: receivedSequence}
 	p.updateLeader(func(now time.Duration) {
 		p.subscriptions[subscriber] = struct{}{}
 		p.leader.Acknowledge(now, holder, receivedSequence)
@@ -62,14 +61,8 @@ func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 		return nil
 	}
 	update := &nodepb.ShardUpdate{Shard: publisher.term.Shard, AfterSequence: s.sent, ThroughSequence: s.sent}
-	limit := publisher.streamed
-	if xnear && s.isNear {
-		limit = publisher.nearLimit
-	}
-	if unsent := s.findUnsentChunk(); unsent != nil && s.sent < limit {
-		limited := *unsent
-		limited.records = limited.records[:min(uint64(len(limited.records)), limit+1-limited.firstSequence)]
-		limited.fillUpdate(update, maxBytes)
+	if unsent := s.findUnsentChunk(); unsent != nil {
+		unsent.fillUpdate(update, maxBytes)
 	}
 	s.sent = update.GetThroughSequence()
 	update.ReleasedSequence = min(publisher.released, s.sent)
@@ -79,7 +72,7 @@ func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 		delete(publisher.subscriptions, s)
 	case s.sent == update.GetAfterSequence() && update.GetReleasedSequence() == s.sentReleased:
 		return nil
-	case s.sent < limit:
+	case s.sent < publisher.committed:
 		s.notify()
 	}
 	s.sentReleased = update.GetReleasedSequence()
@@ -96,7 +89,7 @@ func (s *subscription) findUnsentChunk() *chunk {
 		return s.backlog
 	}
 	s.backlog = nil
-	if s.sent >= s.publisher.streamed {
+	if s.sent >= s.publisher.committed {
 		s.readLog = nil
 		return nil
 	}

@@ -1,9 +1,6 @@
 package grpcserver
 
-import (
-	"github.com/tessaly/registry/internal/nonblocking"
-	"time"
-)
+import "time"
 
 // recallInterval is the period at which a connection checks that its borrower still reads. A borrower that
 // does not delays the connection's frames by up to two periods.
@@ -30,7 +27,6 @@ func (s *stream) canBorrow() bool {
 // lendReader makes a call that waits in RecvMsg the reader, in place of the caller. It requires the mutex.
 func (c *connection) lendReader(borrower *stream) {
 	c.loan.borrower = borrower
-	c.socket.Conn.(*nonblocking.Connection).Poll = true
 	c.recordBorrowedRead()
 }
 

@@ -86,7 +86,6 @@ func Open(ctx context.Context, options Options) (*Stream, error) {
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.socket.EnableBacklog()
-	s.socket.SetPoll()
 	s.reader, s.writer = http2.NewFramer(nil, s.secure), http2.NewFramer(&s.output, nil)
 	s.reader.SetMaxReadFrameSize(maxFrameBytes)
 	s.reader.SetReuseFrames()
