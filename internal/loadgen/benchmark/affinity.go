@@ -26,9 +26,9 @@ const (
 // coreAssignment maps generatorName, proxyName and the nodes' names to ascending logical core numbers.
 type coreAssignment map[string][]int
 
-// computeLiveNodeCoreCount divides two thirds of coreCount among the gateways and stores.
+// computeLiveNodeCoreCount divides 60% of coreCount among the gateways and stores.
 func computeLiveNodeCoreCount(coreCount int, cluster devcluster.Options) int {
-	return coreCount * 2 / 3 / (len(devcluster.Zones) * max(cmp.Or(cluster.NodesPerZone, 1)+cluster.GatewaysPerZone, 1))
+	return coreCount * 3 / 5 / (len(devcluster.Zones) * max(cmp.Or(cluster.NodesPerZone, 1)+cluster.GatewaysPerZone, 1))
 }
 
 // usesCoreSets reports whether the benchmark confines its processes on a machine with coreCount cores.
@@ -66,6 +66,18 @@ func assignCores(cores []int, nodes []devcluster.Node, dedicatedNames []string, 
 	return assignment, nil
 }
 
+// separateGenerator divides the generator's core set: it keeps three fifths, and the processes that shared it get the rest.
+func (a coreAssignment) separateGenerator() {
+	shared := a[generatorName]
+	otherCount := (2*len(shared) + 4) / 5
+	for name, cores := range a {
+		if slices.Equal(cores, shared) {
+			a[name] = shared[:otherCount]
+		}
+	}
+	a[generatorName] = shared[otherCount:]
+}
+
 // selectDedicatedNodes returns the nodes that get cores of their own, and how many each gets.
 func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, gateways []*tessalyv1.Endpoint) (names []string, coresPerNode int) {
 	if o.CoresPerGateway > 0 {
@@ -93,6 +105,9 @@ func (t *Target) confineProcesses(options *Options, gateways []*tessalyv1.Endpoi
 	dedicatedNames, coresPerNode := options.selectDedicatedNodes(len(cores), nodes, gateways)
 	if t.coreSets, err = assignCores(cores, nodes, dedicatedNames, coresPerNode); err != nil {
 		return nil, err
+	}
+	if options.CoresPerGateway == 0 {
+		t.coreSets.separateGenerator()
 	}
 	restore = func() error { return setOwnAffinity(cores) }
 	err = errors.Join(setOwnAffinity(t.coreSets[generatorName]), setProcessAffinity(t.cluster.Manifest().ProxyPID, t.coreSets[proxyName]))
