@@ -139,8 +139,19 @@ leader knew to be unreleased and it did not, so checks of those keys waited for 
 **Fix.** The balancer skips a shard while a member of its roster is unresponsive. A failed transfer, which refuses the
 shard's writes for an election timeout, used to be repeated twice a second and now backs off.
 
+`bench check --tokens 150000 --accounts 30000 --warm-up 1s --duration 11s --fault-at 1s`, in three alternating runs on an otherwise idle
+32-core virtual machine. The later commit also has faster check and write paths. No surviving gateway failed a request.
+
+| Fault | Figure | b0b76ff | b0fad14 |
+|---|---|---|---|
+| `isolate-zone` | Check p99.9, ms | 913, 104, 117 | 71, 23, 26 |
+| `isolate-zone` | Longest write, ms | 1,892, 1,294, 1,548 | 1,262, 1,352, 1,352 |
+| `slow-disk` (below) | Revocation p99, ms | 175, 174, 180 | 14.0, 14.1, 14.0 |
+| `slow-disk` | Longest write, ms | 231, 244, 233 | 25, 26, 28 |
+
 **Remaining.** The few entries that were in flight when a zone was lost may or may not have been released, so checks of
-their keys wait for the assumed lease. If one of them is a very popular account, that shows in the p99.9.
+their keys wait for the assumed lease. If one of them is a very popular account, that shows in the p99.9. Four runs
+on the shared machine gave 88, 51, 52 and 338 ms; the cause of the last was not traced.
 
 ## A slow disk delayed writes until the handover
 

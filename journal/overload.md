@@ -106,8 +106,20 @@ halves of step 3 were not measured separately.
 | Write streams | 292,000 | 411,947 | 477 | 64,467 | 2.8 s | 216 of 2,142 |
 | Step 4 | 540,000 | 0 | 5,853 | 241 | 0.23 s | 0 of 13,923 |
 
+Commit b0fad14 on an otherwise idle 32-core virtual machine, with one core per node and 150,000 tokens. Three runs of 4 s each
+gave no wrong answer, no timed-out check and no failed revocation, and a node used at most 590 MB.
+
+| Offered per second | Checks/s | Refused checks | Writes/s | Timed-out writes | Revocation p99, ms |
+|---|---|---|---|---|---|
+| 540,000 checks, 18,000 writes | 540,000, 522,000, 538,000 | 0, 68,910, 5,898 | 3,686, 4,998, 5,448 | 226, 420, 122 | 426, 840, 326 |
+| 18,500 writes, 2,000 checks | all | 0 | 9,706, 14,217, 12,790 | 60, 14, 28 | 242, 252, 196 |
+
+The second row is less than twice that machine's peak. On the shared machine the peak was 6,171, and 18,500 gave 2,104 writes/s
+with a revocation p99 of 0.55 s and no failed revocation (one run each, the second under more outside load). Why the
+throughput fell that far was not established.
+
 A queue age of 250 ms instead of 500 ms at the gateway was tried and dropped: 1,024 closed-loop writers on one core per
-node then failed 18,301 writes in 4 s.
+node then failed 18,301 writes in 4 s. With 500 ms they failed none, but in a faster build on a quieter machine.
 
 Floods of checks at one gateway on one core, beside 300 writes/s, one 5 s run each. No check timed out and no write failed.
 
@@ -123,6 +135,7 @@ What remains:
   are slowed by their connections, and each busy connection lengthens the run queue, as the last row shows.
 - The generator revokes only tokens that it has replaced, so refused issues lower its rate of revocations.
   `TestFloodsFailNoRevocationAndEndByThemselves` therefore has 300 callers that do nothing but revoke.
+- Up to 0.8% of the failed writes take over 2 s to fail, since a refused write may wait for a retry and then in the queue again.
 - Callers that do not use the Go client must back off themselves, or refusals use up the CPU as in step 3.
 
 ## Large batches
