@@ -40,7 +40,7 @@ scan for the 14 undone writes per account. The test's bounds are 1.5 for segment
 
 On two cores the background writer then failed with "already exists". A clock step moves leaders, the write was retried,
 and a simulated day had passed between its attempts, which is beyond the life of a request ID. That was the test's fault, so
-no background write now spans a step.
+a background write that overlaps a step may now end with that one error ([review](review-speed-work.md#changed-tests)).
 
 ## Long outage and memory
 

@@ -31,8 +31,8 @@ type restoreCluster struct {
 	// liveRunner and vaultRunner have one profile each, and runner has both.
 	liveRunner, vaultRunner, runner commandRunner
 
-	// writeMutex is held during each background write.
-	writeMutex sync.Mutex
+	// clockStepCount grows when setLiveClockOffset starts and when it ends, so it is odd during a step.
+	clockStepCount atomic.Int64
 
 	mutex          sync.Mutex
 	revokedSecrets []string
@@ -92,9 +92,7 @@ func (c *restoreCluster) startBackgroundLoad() {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() {
 		for index := 0; ctx.Err() == nil; index++ {
-			c.writeMutex.Lock()
-			_, err := c.operator.Write(ctx, client.CreateAccount{Name: fmt.Sprint("background/", index)})
-			if c.writeMutex.Unlock(); err != nil && ctx.Err() == nil {
+			if err := c.createBackgroundAccount(ctx, fmt.Sprint("background/", index)); err != nil && ctx.Err() == nil {
 				c.t.Errorf("background write: %v", err)
 			}
 			time.Sleep(backgroundWriteInterval)
@@ -111,11 +109,21 @@ func (c *restoreCluster) startBackgroundLoad() {
 	})
 }
 
-// setLiveClockOffset steps every live node's clock forward, and returns when every shard commits at the new time. No
-// background write spans the step, because its request ID would expire between two of its attempts.
+// createBackgroundAccount accepts one failure: a clock step between two attempts expires the request ID, so the second
+// attempt finds the account that the first has created.
+func (c *restoreCluster) createBackgroundAccount(ctx context.Context, name string) error {
+	initialCount := c.clockStepCount.Load()
+	_, err := c.operator.Write(ctx, client.CreateAccount{Name: name})
+	if overlapsStep := initialCount%2 == 1 || c.clockStepCount.Load() != initialCount; overlapsStep && client.ReasonOf(err) == client.ReasonAlreadyExists {
+		return nil
+	}
+	return err
+}
+
+// setLiveClockOffset steps every live node's clock forward, and returns when every shard commits at the new time.
 func (c *restoreCluster) setLiveClockOffset(offset time.Duration) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+	c.clockStepCount.Add(1)
+	defer c.clockStepCount.Add(1)
 	for _, name := range c.listGateways() {
 		require.NoError(c.t, c.SetClockOffset(c.ctx, name, offset))
 	}

@@ -135,7 +135,7 @@ func TestGapBeyondBacklogBudgetIsExactAndPermanent(t *testing.T) {
 	laterFirstStored := c.findFirstStoredSequence()
 	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
 	c.startVaultNodes(c.listVaultNodes()...)
-	var ends []time.Time
+	var boundaries, ends []time.Time
 	for _, status := range waitForPermanentGap() {
 		lost, unbased := status.Gaps[0], status.Gaps[1]
 		require.Equal(t, []string{"entries_missing", "image_missing"}, []string{lost.Reason, unbased.Reason})
@@ -145,11 +145,13 @@ func TestGapBeyondBacklogBudgetIsExactAndPermanent(t *testing.T) {
 		require.GreaterOrEqual(t, lost.LastSequence+1, firstStored)
 		require.LessOrEqual(t, lost.LastSequence+1, laterFirstStored)
 		require.Equal(t, lost.LastSequence+1, unbased.FirstSequence)
-		ends = append(ends, unbased.End)
+		require.LessOrEqual(t, unbased.Start, lost.End, "the gaps must leave no time between them")
+		boundaries, ends = append(boundaries, lost.End), append(ends, unbased.End)
 	}
 	start, end := lastArchived.ArchivedThrough, slices.MinFunc(ends, time.Time.Compare)
+	boundary := slices.MinFunc(boundaries, time.Time.Compare)
 
-	for _, target := range []time.Time{start.Add(time.Nanosecond), missing.CommitTime, end.Add(-time.Nanosecond)} {
+	for _, target := range []time.Time{start.Add(time.Nanosecond), missing.CommitTime, boundary, end.Add(-time.Nanosecond)} {
 		c.requireRefusedTime(formatTime(target))
 	}
 	c.requireRestoredVersion(start, "before")
