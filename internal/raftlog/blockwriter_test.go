@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"bytes"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -87,7 +86,7 @@ func TestConcurrentReadsSeeEveryDirectWrite(t *testing.T) {
 					for !isFinished.Load() {
 						last := g.LastPosition().Index
 						entries, err := g.ReadEntries(last, last+1, 0)
-						if !errors.Is(err, ErrCompacted) && !(assert.NoError(t, err) && assert.True(t, bytes.Equal(newEntry(last, 1, 200).Data, entries[0].Data))) {
+						if !errors.Is(err, ErrCompacted) && (!assert.NoError(t, err) || !assert.Equal(t, newEntry(last, 1, 200).Data, entries[0].Data)) {
 							return
 						}
 					}
