@@ -51,3 +51,13 @@ latency stayed near 30 µs. That is not a lack of CPU. See [restore throughput](
   its own minimum. The size is now rate times commit latency, divided by the shards in flight.
 - The scheduler's baseline includes idle periods, so it is too low for a minute after traffic starts. That errs towards
   the minimum rate, and was left.
+
+## Larger runs
+
+Single runs of `aebb872` on the busy machine, where check p99 was about 5 ms without any background work:
+
+- 300,000 accounts beside 3 million tokens were restored in 4.6 s, the plan's 0.9 s included. Check p99 was 12.6 ms and
+  revocation p99 44 ms.
+- An outage of 40 s was caught up in 7.0 s, as the minimum speed predicts. Check p99 was 7.2 ms against 5.3 during the outage,
+  and revocation p99 30 ms against 22. The second in which the network healed had 21 and 57 ms. Its cause was not found;
+  the bytes that the cut link had withheld arrive then, unpaced.

@@ -54,8 +54,19 @@ A run with an outage of 28 s and a control without one, side by side at 3,000 wr
 write p99 throughout the outage, so the cause was probably the machine's other load. In the first two seconds of the
 catch-up the write p99 was twice the control's.
 
+## Later work
+
+The 43 MB/s of a 2 GB restore was a limit of the test network; see [the cost of ingest](vault-ingest.md). Without it, on an
+idle machine, 1 GB is restored at 94 to 127 MB/s unpaced and 80 to 88 MB/s [paced](background-pacing.md). That is 0.26 to 0.36
+and 0.21 to 0.27 of the disk limit, which measured 2.8 to 4.4 GB/s.
+
+What limits the unpaced restore is not established. The servers used 12 to 16 cores of 32, and writes queued for tens of
+milliseconds. The disk is the likely cause: the nine copies leave out the live load and compactions, and in one run the device
+took 1.2 GB/s while 74 MB/s was restored. The limit is also measured with only 1 GiB. On the busy machine that trial gave
+2.4 GB/s twice, the same with 8 GiB gave 1.5 and 2.2 GB/s, and 10 GiB of direct writes from four writers 0.8 to 0.95 GB/s.
+
 ## Not tried
 
-- Pacing the feed during a catch-up. Stores send as fast as the vault reads.
-- `O_DIRECT` for segments, whose blocks are already aligned. It would avoid the page cache cost.
-- More than one batch in flight per shard, and reusing the plan's scan for the transfer.
+- Reusing the plan's scan for the transfer.
+- Archiving a restored document as a reference to its earlier version, which would save a third of the writes. The entry's
+  hash covers the bytes, and the earlier version expires first.

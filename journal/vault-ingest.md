@@ -36,3 +36,10 @@ With that fixed, lag p99 during a restore fell from between 4.4 and 6.8 s to 0.9
 The index of tokens without documents is still larger than their objects. Each record has 36 bytes of sequence, location and
 authentication tag, and an issuance has two. Authenticating blocks instead of records would remove most of that, but Pebble
 has no hook for it.
+
+## Result
+
+The vault's CPU per write over all three copies, in alternating runs of `tessaly bench write --tokens 50000 --accounts 10000
+--warm-up 1s --duration 6s`: 207, 206, 206 µs at `b0b76ff`, and 123, 120 µs at `aebb872`. The limit above is 30 µs. The
+runs are too short to include a compaction of the index, and the gain includes that of the link proxy. Lag p99 rose from 0.58
+to 0.64 s.
