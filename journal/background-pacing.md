@@ -61,3 +61,9 @@ Single runs of `aebb872` on the busy machine, where check p99 was about 5 ms wit
 - An outage of 40 s was caught up in 7.0 s, as the minimum speed predicts. Check p99 was 7.2 ms against 5.3 during the outage,
   and revocation p99 30 ms against 22. The second in which the network healed had 21 and 57 ms. Its cause was not found;
   the bytes that the cut link had withheld arrive then, unpaced.
+
+## Open problem
+
+The minimum rate is absolute. On stores of two cores, 32 MiB/s is about all that they can apply, so pacing cannot back off
+there: their apply queues filled, and they handed over leaders ([separate machines](separate-machines.md)). The minimum
+should yield to a filling apply queue. Until then such stores need `vault.minimum_restore_rate = "16MiB"`, which was not tested.

@@ -42,4 +42,4 @@ has no hook for it.
 The vault's CPU per write over all three copies, in alternating runs of `tessaly bench write --tokens 50000 --accounts 10000
 --warm-up 1s --duration 6s`: 207, 206, 206 µs at `b0b76ff`, and 123, 120 µs at `aebb872`. The limit above is 30 µs. The
 runs are too short to include a compaction of the index, and the gain includes that of the link proxy. Lag p99 rose from 0.58
-to 0.64 s.
+to 0.64 s. The third run of `aebb872` gave no result within the time limit of the series.
