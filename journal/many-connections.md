@@ -69,6 +69,14 @@ So 25 µs is below what these machines need for an echo in this pattern. Single 
 | `--write-rate 0 --connections 1000` | 179,940 | 0 | 0.36 ms | 3.4 ms | 51 µs | 2 s |
 | `--protocol http` | 156,847 | 115,864 | 1,065 ms | Timeout | 85 µs | 23 s |
 
+Three later runs with `--gateway-cores 5 --duration 4s`, at commit `1cb60b7`, met a busy host and did not repeat that result:
+
+| Checks/s | Failed | p50 | p99 | Revocation p99 | CPU per check | CPU wait |
+|---|---|---|---|---|---|---|
+| 178,559 | 4,667 | 97 ms | 1,171 ms | 565 ms | 54 µs | 98 s |
+| 179,934 | 0 | 99 ms | 831 ms | 434 ms | 50 µs | 87 s |
+| 161,526 | 73,173 | 930 ms | Timeout | 461 ms | 60 µs | 57 s |
+
 The generator needs 8 to 11 cores, so its default core set is marginal. Without writes, a node's 50 µs per check were:
 
 | Part | µs |

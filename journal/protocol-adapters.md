@@ -74,9 +74,10 @@ read, and its approval written, in wire format. The caller's parsed scopes are c
 | `jx.Encoder`, 16 MiB of heap headroom | Quiet | 1.32 | 1.35 | 1.37 | 1.45 | 1.93 |
 | `jx.Writer` with constant syntax, strings that share the body, one allocation per check, the default headroom | Shared | 1.27 | 1.33 | 1.27 | 1.21 | 1.65 |
 | Plus no copy of a form | Shared | 1.30, 1.24, 1.22 | 1.38, 1.30, 1.26 | 1.20, 1.26, 1.31 | 1.29, 1.24, 1.31 | 1.66, 1.89, 1.83 |
+| The same | Quiet | 1.33, 1.30, 1.30 | 1.37, 1.33, 1.29 | 1.41, 1.39, 1.37 | 1.34, 1.37, 1.41 | 1.81, 1.78, 1.83 |
 
-The versions did not alternate, so the table shows no single change's gain. Every HTTP check is now at the target, and none is safely below it.
-Of the 10 to 14 µs that one adds, about 4 are the check and its authentication, and 2 to 4 are `net/http` copying, sorting and writing
+The versions did not alternate, so the table shows no single change's gain. The shared machine suggested that the target was met; the quiet one
+shows that it is not. Of the 13 to 18 µs that one adds, about 4 are the check and its authentication, and 2 to 4 are `net/http` copying, sorting and writing
 the response's headers, which an empty handler does not have. Envoy's ratio rose because the
 [new gRPC server](many-connections.md) cut the empty call from 34 µs to 9 µs; its check fell from 56 µs to 18 µs.
 
