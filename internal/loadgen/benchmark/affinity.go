@@ -66,16 +66,21 @@ func assignCores(cores []int, nodes []devcluster.Node, dedicatedNames []string, 
 	return assignment, nil
 }
 
-// separateGenerator divides the generator's core set: it keeps three fifths, and the processes that shared it get the rest.
-func (a coreAssignment) separateGenerator() {
+// separateGenerator divides the generator's core set: it keeps three fifths. The proxy and the vault nodes get
+// half of the rest each. A busy vault may also use the proxy's half.
+func (a coreAssignment) separateGenerator(isVaultBusy bool) {
 	shared := a[generatorName]
 	otherCount := (2*len(shared) + 4) / 5
+	proxyCount := otherCount / 2
+	if isVaultBusy {
+		proxyCount = 0
+	}
 	for name, cores := range a {
 		if slices.Equal(cores, shared) {
-			a[name] = shared[:otherCount]
+			a[name] = shared[proxyCount:otherCount]
 		}
 	}
-	a[generatorName] = shared[otherCount:]
+	a[proxyName], a[generatorName] = shared[:otherCount/2], shared[otherCount:]
 }
 
 // selectDedicatedNodes returns the nodes that get cores of their own, and how many each gets.
@@ -107,7 +112,7 @@ func (t *Target) confineProcesses(options *Options, gateways []*tessalyv1.Endpoi
 		return nil, err
 	}
 	if options.CoresPerGateway == 0 {
-		t.coreSets.separateGenerator()
+		t.coreSets.separateGenerator(options.Restore != nil || options.Fault == FaultIsolateVault)
 	}
 	restore = func() error { return setOwnAffinity(cores) }
 	err = errors.Join(setOwnAffinity(t.coreSets[generatorName]), setProcessAffinity(t.cluster.Manifest().ProxyPID, t.coreSets[proxyName]))

@@ -28,8 +28,8 @@ func TestDefaultCoreSetsAreDisjoint(t *testing.T) {
 	assignment, err := assignCores(cores, nodes, names, coresPerNode)
 	require.NoError(t, err)
 	require.Equal(t, []string{"a1", "b1", "c1"}, names)
-	assignment.separateGenerator()
-	require.Subset(t, assignment.formatCoreSets(), map[string]string{"b1": "6-11", "proxy": "18-23", "vault-a": "18-23", "generator": "24-31"})
+	assignment.separateGenerator(false)
+	require.Subset(t, assignment.formatCoreSets(), map[string]string{"b1": "6-11", "proxy": "18-20", "vault-a": "21-23", "generator": "24-31"})
 }
 
 func TestCoreSetsNeedEnoughCoresAndAnOwnCluster(t *testing.T) {

@@ -44,7 +44,7 @@ func (d *dispatcher) dispatchAfter(work func()) {
 }
 
 func (d *dispatcher) dispatchAll() {
-	for d.dispatchBatch() { //nolint:revive // The condition does the work.
+	for d.dispatchBatch() {
 	}
 }
 
