@@ -52,7 +52,8 @@ and so does a replica that stops.
 | `propose` races with `runLeader` | The read now precedes the leader's publication. | The store's tests pass with `-race` |
 
 A race-detector build also passed one minute of `tessaly verify --faults slow-disk,kill,reboot,older-disk,pause,partition,one-way`
-(seed 104488484, 43,761 operations). Its two slow-disk episodes delayed the applier, not the fsync.
+(seed 104488484, 43,761 operations). Its two slow-disk episodes delayed only the applier, so a second minute ran with
+`--faults slow-disk,kill` (seed 248375498, 104,994 operations). It delayed fsyncs five times, by up to 5 s, and passed too.
 
 Not tested: a real full disk under direct I/O, and file systems other than those named. Not fixed, and older than this work: a
 gateway whose whole machine is frozen for over 10 minutes in the middle of a write may repeat it after its request ID has expired.
