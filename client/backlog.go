@@ -17,6 +17,9 @@ const (
 	// A standing queue is limited to what is answered in CheckTimeout/backlogDivisor, or to minBacklogLimit.
 	backlogDivisor  = 4
 	minBacklogLimit = 2048
+	// Fewer unanswered checks than minLongBacklog start no limit and end one: their answers are slow for
+	// another reason, such as distance, and their rate says nothing about the gateways' capacity.
+	minLongBacklog = minBacklogLimit / 2
 )
 
 var errBacklogFull = newError(ReasonOverloaded, "the gateways answer more slowly than checks arrive")
@@ -24,7 +27,8 @@ var errBacklogFull = newError(ReasonOverloaded, "the gateways answer more slowly
 // backlogLimiter bounds the unanswered checks while they form a standing queue.
 type backlogLimiter struct {
 	checkTimeout time.Duration
-	// limit is zero while there is no standing queue.
+	isStanding   atomic.Bool
+	// limit is zero unless the standing queue is long.
 	limit atomic.Int64
 
 	// These describe the current interval.
@@ -34,6 +38,8 @@ type backlogLimiter struct {
 	// Only update uses the remaining fields.
 	intervalStart     time.Duration
 	slowIntervalCount int
+	// longIntervalCount counts the slow intervals since the backlog was last short.
+	longIntervalCount int
 	answersPerSecond  float64
 }
 
@@ -46,28 +52,34 @@ func (l *backlogLimiter) observeAnswers(count int64, latency time.Duration) {
 }
 
 // update ends the current interval if it is over. An interval without answers shows a failure rather than
-// a queue, and changes nothing.
-func (l *backlogLimiter) update(now time.Duration) {
+// a queue, and does not count.
+func (l *backlogLimiter) update(now time.Duration, outstandingCount int64) {
 	duration := now - l.intervalStart
 	if duration < backlogInterval {
 		return
 	}
 	answerCount := l.answerCount.Load()
 	if l.hasPromptAnswer.Swap(false) {
-		l.slowIntervalCount = 0
-		l.limit.Store(0)
+		l.slowIntervalCount, l.longIntervalCount = 0, 0
 	} else if answerCount > 0 {
 		l.slowIntervalCount = min(l.slowIntervalCount+1, standingIntervalCount)
-		l.answersPerSecond += (float64(answerCount)/duration.Seconds() - l.answersPerSecond) / float64(l.slowIntervalCount)
-		if l.slowIntervalCount == standingIntervalCount {
-			l.limit.Store(max(int64(l.answersPerSecond*l.checkTimeout.Seconds()/backlogDivisor), minBacklogLimit))
-		}
+		l.longIntervalCount = min(l.longIntervalCount+1, standingIntervalCount)
+		l.answersPerSecond += (float64(answerCount)/duration.Seconds() - l.answersPerSecond) / float64(l.longIntervalCount)
 	}
+	if outstandingCount < minLongBacklog {
+		l.longIntervalCount = 0
+	}
+	var limit int64
+	if l.longIntervalCount == standingIntervalCount {
+		limit = max(int64(l.answersPerSecond*l.checkTimeout.Seconds()/backlogDivisor), minBacklogLimit)
+	}
+	l.limit.Store(limit)
+	l.isStanding.Store(l.slowIntervalCount == standingIntervalCount)
 	l.answerCount.Add(-answerCount)
 	l.intervalStart = now
 }
 
-func (l *backlogLimiter) hasStandingQueue() bool { return l.limit.Load() != 0 }
+func (l *backlogLimiter) hasStandingQueue() bool { return l.isStanding.Load() }
 
 // admitCheck counts a new check as outstanding, or returns the error that refuses it.
 func (c *Client) admitCheck() error {

@@ -14,6 +14,7 @@ import (
 
 // run makes CheckStream calls, one after another, until the gateway's lifetime ends. Each starts when there is a
 // check to send. After a call without any answer, checks fail at once with its error for a growing delay.
+// A rejection is never repeated in that way, because the credential may have become valid.
 func (s *checkStream) run() {
 	lifetime := s.gateway.lifetime
 	var failure *Error
@@ -38,6 +39,9 @@ func (s *checkStream) run() {
 			s.gateway.markUnhealthy(disconnected)
 		}
 		s.evictChecks(failure)
+		if !failure.isRetryable() {
+			sleep(lifetime, rejectionDelay)
+		}
 	}
 	s.mutex.Lock()
 	s.isClosed = true

@@ -115,7 +115,7 @@ func (c *Client) runScanner() {
 		if wasPostponed = !wasPostponed && now-previousTime > 2*scanInterval; wasPostponed {
 			continue
 		}
-		c.backlog.update(now)
+		c.backlog.update(now, c.outstandingCheckCount.Load())
 		for _, g := range c.routing.Load().gateways {
 			for _, stream := range g.streams {
 				c.scanStream(stream, now)

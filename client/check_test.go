@@ -279,3 +279,22 @@ func BenchmarkCheck(b *testing.B) {
 	require.Equal(b, []error{nil}, slices.Compact(errs))
 	b.ReportMetric(float64(b.N)/float64(cluster.gateways[0].batchCount.Load()), "checks/batch")
 }
+
+// Each stream costs a TLS handshake, which a caller with a revoked credential must not repeat without a delay.
+func TestRejectedCallerReconnectsAtABoundedRate(t *testing.T) {
+	const rejectionDelay = 20 * time.Millisecond
+	cluster := startMockCluster(t, "a")
+	gateway, registry := cluster.gateways[0], cluster.openClient(t)
+	gateway.setMode(modeUnauthenticated)
+	startTime := time.Now()
+	for range 20 {
+		_, err := registry.Check(t.Context(), "valid")
+		require.Equal(t, client.ReasonUnauthenticated, client.ReasonOf(err))
+	}
+	require.LessOrEqual(t, gateway.streamCount.Load(), int64(time.Since(startTime)/rejectionDelay)+1)
+
+	gateway.setMode(modeAnswer)
+	result, err := registry.Check(t.Context(), "valid")
+	require.NoError(t, err, "an earlier rejection is not repeated")
+	require.True(t, result.Valid)
+}

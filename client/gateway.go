@@ -27,6 +27,9 @@ const (
 	connectTimeout    = 5 * time.Second
 	minReconnectDelay = 50 * time.Millisecond
 	maxReconnectDelay = time.Second
+	// rejectionDelay bounds the TLS handshakes of a caller whose credential is refused. It is below
+	// DefaultHedgeDelay, so the checks that wait for it move to no other gateway.
+	rejectionDelay    = 20 * time.Millisecond
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
 
@@ -73,7 +76,7 @@ type gateway struct {
 	probeSignal chan struct{}
 	// avoidRequestsUntil is the elapsed time until which writes and reads prefer other gateways.
 	avoidRequestsUntil atomic.Int64
-	// lastReplyTime is the elapsed time at which an attempt last ended before its timeout.
+	// lastReplyTime is the elapsed time at which an attempt that was sent last ended before its timeout.
 	lastReplyTime  atomic.Int64
 	livenessProbes singleflight.Group
 }

@@ -47,6 +47,7 @@ type mockGateway struct {
 	mode         atomic.Int32
 	checkCount   atomic.Int64
 	batchCount   atomic.Int64
+	streamCount  atomic.Int64
 	lastSendTime atomic.Int64
 }
 
@@ -142,6 +143,7 @@ func (g *mockGateway) Check(context.Context, *tessalyv1.CheckRequest) (*tessalyv
 
 // CheckStream answers each batch in reverse order.
 func (g *mockGateway) CheckStream(stream tessalyv1.CheckService_CheckStreamServer) error {
+	g.streamCount.Add(1)
 	scopes, audiences := []string{"read", "write"}, []string{g.endpoint.Zone}
 	var results []tessalyv1.CheckResponse
 	var response tessalyv1.CheckStreamResponse

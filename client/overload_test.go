@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ func TestBacklogIsLimitedOnlyWhileItIsAStandingQueue(t *testing.T) {
 		for range intervalCount {
 			limiter.observeAnswers(answerCount, latency)
 			now += backlogInterval
-			limiter.update(now)
+			limiter.update(now, minBacklogLimit)
 		}
 		return limiter.limit.Load()
 	}
@@ -44,4 +45,30 @@ func TestThrottleSendsOnlyWhatTheClusterAccepts(t *testing.T) {
 	require.True(t, throttle.startAttempt(0, false), "a successful retry adds a slot")
 	require.False(t, throttle.startAttempt(0, false))
 	require.True(t, throttle.startAttempt(throttleDuration, false))
+}
+
+func TestSlowAnswersWithoutABacklogRefuseNoBurst(t *testing.T) {
+	const slow = DefaultCheckTimeout / 10
+	limiter := backlogLimiter{checkTimeout: DefaultCheckTimeout}
+	var now time.Duration
+	runIntervals := func(intervalCount int, answerCount, outstandingCount int64) int64 {
+		for range intervalCount {
+			limiter.observeAnswers(answerCount, slow)
+			now += backlogInterval
+			limiter.update(now, outstandingCount)
+		}
+		return limiter.limit.Load()
+	}
+	require.Zero(t, runIntervals(20, 10, 20), "a distant gateway")
+	require.True(t, limiter.hasStandingQueue())
+	require.Zero(t, runIntervals(standingIntervalCount-1, 10, 100_000), "a burst")
+	require.Positive(t, runIntervals(1, 10, 100_000))
+	require.Zero(t, runIntervals(1, 0, 0), "the callers have stopped")
+}
+
+func TestThrottledAttemptIsNoReplyOfTheGateway(t *testing.T) {
+	g := &gateway{client: &Client{}}
+	_, err := g.runAttempt(t.Context(), time.Hour, false, func(context.Context, *attempt) error { return errThrottled })
+	require.ErrorIs(t, err, errThrottled)
+	require.Zero(t, g.lastReplyTime.Load())
 }

@@ -118,7 +118,7 @@ func (g *gateway) runAttempt(
 	}
 	call := &attempt{ClientConn: g.requestConnection, gateway: g}
 	err = send(ctx, call)
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && call.mayHaveArrived() {
 		g.lastReplyTime.Store(int64(g.client.readElapsed()))
 	}
 	return call.mayHaveArrived(), err

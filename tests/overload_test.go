@@ -67,7 +67,7 @@ func TestOverloadRefusesWritesButNoRevocation(t *testing.T) {
 	}
 	require.Positive(t, c.readMetric("a1", "tessaly_gateway_refused_requests_total"))
 	_, metrics := c.getHTTP("a1", "/metrics")
-	require.NotRegexp(t, `tessaly_gateway_refused_requests_total\{class="revocations"\} [^0]`, metrics)
+	require.Contains(t, metrics, `tessaly_gateway_refused_requests_total{class="revocations"} 0`+"\n")
 	status, err := callUntilAnswered(c, func() (*tessalyv1.NodeStatus, error) { return c.GetNodeStatus(c.ctx, "a1") })
 	require.NoError(t, err)
 	require.Less(t, status.GetProcess().GetResidentBytes(), uint64(maxResidentBytes))

@@ -21,6 +21,9 @@ const (
 	publicServicePrefix = "tessaly.v1."
 	// anonymousReceiveTimeout bounds how long an unrecognized caller can keep a partial message in memory.
 	anonymousReceiveTimeout = 2 * time.Second
+	// maxAnonymousUnreadBytes bounds the input that a stream of an unrecognized caller holds. A health watch
+	// reads only its first request, and reflection reads none while its responses are unread.
+	maxAnonymousUnreadBytes = 16 << 10
 	// maxUnguardedRequestBytes is the largest check that is decoded for any caller if all of it has arrived.
 	// That costs about as much as recognizing the caller.
 	maxUnguardedRequestBytes = 4 << 10
@@ -77,6 +80,9 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize))
 			if err != nil {
 				return err
+			}
+			if !strings.HasPrefix(guarded.ServiceName, publicServicePrefix) && !g.RecognizeCaller(stream.Context()) {
+				grpcserver.LimitUnreadBytes(stream.Context(), maxAnonymousUnreadBytes)
 			}
 			return method.Handler(service, guardedStream{stream, receive})
 		}

@@ -15,7 +15,8 @@ var (
 )
 
 // handleFrame returns the call whose request the frame completes, if its handler has not started, or the
-// call that has just borrowed the reader's role. The framer has validated the frame's size, padding and stream ID, and the order of CONTINUATION frames.
+// call that has just borrowed the reader's role. The framer has validated the frame's size, padding and
+// stream ID, and the order of CONTINUATION frames.
 func (c *connection) handleFrame(frame http2.Frame) (complete *stream, err error) {
 	switch frame := frame.(type) {
 	case *http2.HeadersFrame:
@@ -94,7 +95,8 @@ func (c *connection) handleHeaders(frame *http2.HeadersFrame) error {
 		isRequestEnded: isEnded, receiveWindow: c.server.options.StreamWindow, sendWindow: c.streamSendWindow,
 	}
 	if request.refusal != nil {
-		call.sendStatus(request.httpStatus, encodeStatus(request.refusal))
+		// gRPC requires this field if the refusal is for the request's compression.
+		call.sendStatus(request.httpStatus, appendField(encodeStatus(request.refusal), "grpc-accept-encoding", "identity"))
 		return nil
 	}
 	c.streams[id], c.unstarted = call, append(c.unstarted, call)
@@ -147,6 +149,7 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 	}
 	call.receiveWindow -= int(frame.Length)
 	call.received.add(frame.Data())
+	call.enforceUnreadLimit()
 	call.isRequestEnded = frame.StreamEnded()
 	call.receiveSignal.notify()
 	if call.isAwaitingData && call.canBorrow() {

@@ -246,3 +246,9 @@ func TestDrainServesCallsInTransit(t *testing.T) {
 	require.Equal(t, "0", client.readStatus(t))
 	client.requireClosed(t)
 }
+
+func TestRefusedCompressionNamesTheAcceptedEncoding(t *testing.T) {
+	client := startServer(t, nil).dialFrames(t)
+	client.sendCall(1, emptyMessage, "grpc-encoding", "gzip")
+	require.Contains(t, readFrame[*http2.MetaHeadersFrame](t, client).Fields, hpack.HeaderField{Name: "grpc-accept-encoding", Value: "identity"})
+}

@@ -35,11 +35,13 @@ type stream struct {
 	// The connection's mutex guards the remaining fields.
 	received      receiveBuffer
 	receiveWindow int
-	sendWindow    int64
-	receiveSignal signal
-	sendSignal    signal
-	header        metadata.MD
-	trailer       metadata.MD
+	// maxUnreadBytes is zero unless LimitUnreadBytes has set it.
+	maxUnreadBytes int
+	sendWindow     int64
+	receiveSignal  signal
+	sendSignal     signal
+	header         metadata.MD
+	trailer        metadata.MD
 	// isRequestEnded is true once the client has closed its side, and isClosed once no frame may be sent.
 	isRequestEnded, isClosed bool
 	hasSentHeader            bool
@@ -67,6 +69,24 @@ func GetCompleteRequestSize(ctx context.Context) (byteCount int, isComplete bool
 		return 0, false
 	}
 	return call.completeRequestBytes, call.completeRequestBytes > 0
+}
+
+// LimitUnreadBytes makes the call fail with RESOURCE_EXHAUSTED once it holds more than maxBytes that its handler
+// has not received. A window cannot do that, because it never shrinks. ctx is a handler's context.
+func LimitUnreadBytes(ctx context.Context, maxBytes int) {
+	if call, found := ctx.Value(streamKey{}).(*stream); found {
+		call.connection.mutex.Lock()
+		defer call.connection.flushAndUnlock()
+		call.maxUnreadBytes = maxBytes
+		call.enforceUnreadLimit()
+	}
+}
+
+// enforceUnreadLimit requires the mutex.
+func (s *stream) enforceUnreadLimit() {
+	if s.maxUnreadBytes > 0 && len(s.received.unread) > s.maxUnreadBytes {
+		s.reset(http2.ErrCodeEnhanceYourCalm)
+	}
 }
 
 func (c *callContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
@@ -113,8 +133,8 @@ func (c *callContext) getCancelable() *cancelableContext {
 // Context implements grpc.ServerStream.
 func (s *stream) Context() context.Context { return (*callContext)(s) }
 
-// dispatch runs or starts the handler of a complete request, unless it is a borrower. It returns false if the calling goroutine is no
-// longer the connection's reader.
+// dispatch runs or starts the handler of a complete request, unless it is a borrower. It returns false if the
+// calling goroutine is no longer the connection's reader.
 func (s *stream) dispatch() (isStillReader bool) {
 	if s.isStarted {
 		return false

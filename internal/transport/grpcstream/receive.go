@@ -131,10 +131,13 @@ func (s *Stream) handleHeaders(frame *http2.MetaHeadersFrame) error {
 
 func decodeStatus(trailers map[string]string) (*status.Status, error) {
 	code, codeErr := strconv.ParseInt(trailers["grpc-status"], 10, 32)
-	message, messageErr := url.PathUnescape(trailers["grpc-message"])
+	message, err := url.PathUnescape(trailers["grpc-message"])
+	if err != nil {
+		message = trailers["grpc-message"] // gRPC forbids failing for an invalid percent-encoding.
+	}
 	details, detailsErr := base64.RawStdEncoding.DecodeString(strings.TrimRight(trailers["grpc-status-details-bin"], "="))
 	var result statuspb.Status
-	err := errors.Join(codeErr, messageErr, detailsErr, proto.Unmarshal(details, &result))
+	err = errors.Join(codeErr, detailsErr, proto.Unmarshal(details, &result))
 	result.Code, result.Message = int32(code), message
 	return status.FromProto(&result), err
 }

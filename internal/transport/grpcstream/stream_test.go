@@ -203,3 +203,11 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+// gRPC forbids discarding a status for an invalid percent-encoding, which a proxy's own message may have.
+func TestStatusSurvivesAnUnencodedMessage(t *testing.T) {
+	result, err := decodeStatus(map[string]string{"grpc-status": "7", "grpc-message": "100% denied"})
+	require.NoError(t, err)
+	require.Equal(t, codes.PermissionDenied, result.Code())
+	require.Equal(t, "100% denied", result.Message())
+}
