@@ -15,7 +15,7 @@ read. Check p99 was 29 to 76 ms during a restore and 33 ms during a catch-up. Bo
 
 Every 100 ms a store takes the mean latency of its small writes, and that of the Go scheduler. Each is divided by the lower
 quartile of its samples from before the work. The rate falls by 30% if either ratio is above the tolerance, and rises by 10%
-if it was the limit. A restore tolerates 1.5 and never goes below `vault.minimum_restore_rate`. A catch-up tolerates 1.1,
+if it was the limit. A restore tolerates 1.5, and latency never takes it below `vault.minimum_restore_rate`. A catch-up tolerates 1.1,
 and its minimum is relative: seven seconds of history per second, so ten minutes of backlog take at most 100 s at any write
 rate that the machines can archive that fast.
 
@@ -62,8 +62,22 @@ Single runs of `aebb872` on the busy machine, where check p99 was about 5 ms wit
   and revocation p99 30 ms against 22. The second in which the network healed had 21 and 57 ms. Its cause was not found;
   the bytes that the cut link had withheld arrive then, unpaced.
 
-## Open problem
+## Overload
 
-The minimum rate is absolute. On stores of two cores, 32 MiB/s is about all that they can apply, so pacing cannot back off
-there: their apply queues filled, and they handed over leaders ([separate machines](separate-machines.md)). The minimum
-should yield to a filling apply queue. Until then such stores need `vault.minimum_restore_rate = "16MiB"`, which was not tested.
+At first the minimum rate was absolute. On stores of two cores, 32 MiB/s is about all that they can apply. In a restore of
+40 GB their apply queues filled, they handed over leaders, and 201 writes took over 2 s
+([separate machines](separate-machines.md)).
+
+| Option | Outcome |
+|---|---|
+| A lower default | Not built. Some store is slower still, and fast ones would restore more slowly. |
+| Refuse batches while the leader's own queue is long | Not built. Two thirds of what a store applies come from other leaders, and a lasting backlog would stop the restore. |
+| Each store reports overload to its fellow voters, and their pacers go below the minimum | Chosen. |
+
+A store is overloaded while its apply queue holds 64 of its 256 MiB, or its log's disk has stalled. It says so in the health
+report that it already sends. The rate then falls by 30% per sample, to an eighth of the minimum, so a restore always ends.
+Afterwards it rises by 10% per sample. A store that leads nothing does not report overload. A failed disk makes its store give
+up its leaders, and so cannot slow a restore for long.
+
+In a simulated store that applies half the minimum rate, the queue stays below twice the threshold, and the restore gets the
+store's capacity within 15%. The run on two-core machines was not repeated with this change.

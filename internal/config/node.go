@@ -105,7 +105,7 @@ type Vault struct {
 	Expected bool `toml:"expected"`
 	// BacklogBudget bounds the log that is kept for that reason.
 	BacklogBudget ByteSize `toml:"backlog_budget"`
-	// MinimumRestoreRate is what a store applies of a restore in a second even while live traffic suffers.
+	// MinimumRestoreRate is what a store applies of a restore in a second, unless it is overloaded.
 	MinimumRestoreRate ByteSize `toml:"minimum_restore_rate"`
 }
 

@@ -58,10 +58,11 @@ type testStore struct {
 	runtimeDirectory *vfs.MemFS
 	bootCount        int
 
-	listener   atomic.Pointer[bufconn.Listener]
-	isIsolated atomic.Bool
-	cannotLead atomic.Bool
-	isLagging  atomic.Bool
+	listener        atomic.Pointer[bufconn.Listener]
+	isIsolated      atomic.Bool
+	cannotLead      atomic.Bool
+	isLagging       atomic.Bool
+	hasApplyBacklog atomic.Bool
 	// isStarved stops the store's election timeouts. tickCount counts all ticks.
 	isStarved atomic.Bool
 	tickCount atomic.Int64
@@ -134,6 +135,7 @@ func (s *testStore) buildOptions() Options {
 		FS: mountedFS{FS: s.disk, runtime: s.runtimeDirectory}, SegmentSize: 64 << 10,
 		Dialer: s, ElectionTimeout: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 		CanLead: func() bool { return !s.cannotLead.Load() }, IsLagging: s.isLagging.Load,
+		HasApplyBacklog: s.hasApplyBacklog.Load,
 		IsStarved: func() bool {
 			s.tickCount.Add(1)
 			return s.isStarved.Load() || probe.isStarved()

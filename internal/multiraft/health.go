@@ -29,6 +29,8 @@ type storeHealth struct {
 	syncLatency time.Duration
 	canLead     bool
 	isLagging   bool
+	// isOverloaded is set only while the store leads a group.
+	isOverloaded bool
 	// roundTrip is the round trip from the store to its nearest peer, or zero.
 	roundTrip time.Duration
 
@@ -45,6 +47,7 @@ func decodeHealth(report *nodepb.StoreHealth) *storeHealth {
 	health := &storeHealth{
 		syncLatency: time.Duration(max(report.SyncLatency, 0)), canLead: report.CanLead, isLagging: report.Lagging,
 		roundTrip: time.Duration(max(report.RoundTrip, 0)), receiveTime: time.Now(), sendTime: time.Duration(report.SendTime),
+		isOverloaded: report.Overloaded,
 	}
 	if report.EchoTime != 0 {
 		health.linkRoundTrip = max(time.Since(clockOrigin)-time.Duration(report.EchoTime), 0)
@@ -78,6 +81,7 @@ func (h *Host) measureHealth() {
 	if !h.isStalled(health) {
 		health.syncLatency = latency.Median
 	}
+	health.isOverloaded = (h.isStalled(health) || h.options.HasApplyBacklog()) && h.leadsAnyGroup()
 	for _, storeID := range h.listFellowVoters() {
 		if report := h.getHealth(storeID); report != nil && report.linkRoundTrip > 0 {
 			health.roundTrip = min(cmp.Or(health.roundTrip, report.linkRoundTrip), report.linkRoundTrip)
@@ -86,6 +90,25 @@ func (h *Host) measureHealth() {
 	if previous := h.health.Swap(health); h.isStalled(previous) != h.isStalled(health) {
 		h.logger.Warn("raft log disk state changed", "stalled", h.isStalled(health), "sync_latency", health.syncLatency)
 	}
+}
+
+// IsOverloaded reports whether this store, or another voter of its groups, has an apply backlog or a stalled disk.
+// Bulk proposals should then slow down, because every voter has to store them. A store that leads no group does not
+// count: it delays no write, and a failed disk would otherwise slow bulk work until its replacement.
+func (h *Host) IsOverloaded() bool {
+	return slices.ContainsFunc(append(h.listFellowVoters(), h.options.StoreID), func(storeID uint64) bool {
+		health := h.getHealth(storeID)
+		return health != nil && health.isOverloaded
+	})
+}
+
+func (h *Host) leadsAnyGroup() bool {
+	for _, r := range h.getReplicaMap() {
+		if view := r.view.Load(); view != nil && view.IsLeader {
+			return true
+		}
+	}
+	return false
 }
 
 // listFellowVoters returns the other stores that vote in one of this store's groups.
@@ -105,7 +128,7 @@ func (h *Host) broadcastHealth() {
 	for _, storeID := range h.listFellowVoters() {
 		report := &nodepb.StoreHealth{
 			SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging,
-			RoundTrip: int64(health.roundTrip), SendTime: int64(time.Since(clockOrigin)),
+			RoundTrip: int64(health.roundTrip), SendTime: int64(time.Since(clockOrigin)), Overloaded: health.isOverloaded,
 		}
 		if received := h.getHealth(storeID); received != nil {
 			report.EchoTime = int64(received.sendTime + time.Since(received.receiveTime))

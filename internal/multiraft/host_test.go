@@ -349,6 +349,33 @@ func TestHandoverAvoidsALaggingSuccessorIfItCan(t *testing.T) {
 	}
 }
 
+func TestOverloadOfAVoterCountsOnlyWhileItLeads(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	waitForOverload := func(leaderID uint64, expected bool) {
+		waitUntil(t, fmt.Sprintf("leader_id=%d gives is_overloaded=%t on every store", leaderID, expected), func() bool {
+			c.moveLeader(testGroup, leaderID)
+			return !slices.ContainsFunc([]uint64{1, 2, 3}, func(storeID uint64) bool { return c.stores[storeID].host.IsOverloaded() != expected })
+		})
+	}
+	waitForOverload(1, false)
+	c.stores[1].hasApplyBacklog.Store(true)
+	waitForOverload(1, true)
+	waitForOverload(2, false)
+
+	// With every disk stalled, no store is a better leader.
+	c.stores[1].hasApplyBacklog.Store(false)
+	for _, store := range c.stores {
+		store.host.SetSyncDelay(2 * stallTicks * store.host.tickInterval)
+	}
+	waitUntil(t, "a stalled disk is an overload", func() bool {
+		if leader, term := c.findLeader(testGroup); leader != nil {
+			leader.tryCommit(testGroup, term, "value")
+		}
+		return c.stores[3].host.IsOverloaded()
+	})
+}
+
 func selectDelay(isActive bool, delay time.Duration) time.Duration {
 	if isActive {
 		return delay

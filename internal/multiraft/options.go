@@ -67,6 +67,9 @@ type Options struct {
 	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
 	// leader that hands over chooses such a store only if it has no other successor.
 	IsLagging func() bool
+	// HasApplyBacklog is polled like CanLead, and reports that committed entries arrive faster than the state
+	// machines store them. See Host.IsOverloaded.
+	HasApplyBacklog func() bool
 	// IsStarved is called once per tick, and reports that the process cannot keep up with its peers' messages.
 	// Election timeouts then stand still, and leaders go on sending heartbeats. The default probes the run queue.
 	IsStarved func() bool
@@ -97,6 +100,9 @@ func (o *Options) normalize() error {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.HasApplyBacklog == nil {
+		o.HasApplyBacklog = func() bool { return false }
 	}
 	if o.IsLagging == nil {
 		o.IsLagging = func() bool { return false }

@@ -553,7 +553,9 @@ type StoreHealth struct {
 	// The sender's monotonic clock, in nanoseconds.
 	SendTime int64 `protobuf:"varint,5,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// The receiver's last send_time plus the time that the sender has held it, or zero.
-	EchoTime      int64 `protobuf:"varint,6,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
+	EchoTime int64 `protobuf:"varint,6,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
+	// The sender leads a group, and its apply queue is filling or its log's disk has stalled.
+	Overloaded    bool `protobuf:"varint,7,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +630,13 @@ func (x *StoreHealth) GetEchoTime() int64 {
 		return x.EchoTime
 	}
 	return 0
+}
+
+func (x *StoreHealth) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 type RaftSnapshotChunk struct {
@@ -1194,7 +1203,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\x04R\x05terms\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xbe\x01\n" +
+	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xde\x01\n" +
 	"\vStoreHealth\x12!\n" +
 	"\fsync_latency\x18\x01 \x01(\x03R\vsyncLatency\x12\x19\n" +
 	"\bcan_lead\x18\x02 \x01(\bR\acanLead\x12\x18\n" +
@@ -1202,7 +1211,10 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\n" +
 	"round_trip\x18\x04 \x01(\x03R\troundTrip\x12\x1b\n" +
 	"\tsend_time\x18\x05 \x01(\x03R\bsendTime\x12\x1b\n" +
-	"\techo_time\x18\x06 \x01(\x03R\bechoTime\"\xc3\x01\n" +
+	"\techo_time\x18\x06 \x01(\x03R\bechoTime\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\a \x01(\bR\n" +
+	"overloaded\"\xc3\x01\n" +
 	"\x11RaftSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

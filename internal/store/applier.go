@@ -16,6 +16,9 @@ const (
 	// maxApplyQueueBytes bounds the memory of the committed entries that wait for the state database, over
 	// all shards of a store.
 	maxApplyQueueBytes = 256 << 20
+	// applyBacklogBytes is the queue size from which background work yields. The rest of the queue absorbs what
+	// the leaders send until they have slowed down.
+	applyBacklogBytes = maxApplyQueueBytes / 4
 	// applyTaskOverheadBytes is the approximate memory of a task apart from its entries.
 	applyTaskOverheadBytes = 512
 	// The applier writes a shard once per applyInterval, unless a reader waits or targetApplyBytes are
@@ -116,6 +119,7 @@ func (a *applier) runTasks(tasks []applyTask) {
 			}
 		}
 		clear(tasks[:count])
+		a.store.unappliedBytes.Add(-byteCount)
 		a.store.applyQueueBytes.Release(byteCount)
 		tasks = tasks[count:]
 	}
@@ -175,6 +179,7 @@ func (a *applier) enqueueTask(task applyTask) error {
 	if a.store.applyQueueBytes.Acquire(a.running, task.byteCount) != nil {
 		return a.buildStoppedError()
 	}
+	a.store.unappliedBytes.Add(task.byteCount)
 	a.mutex.Lock()
 	a.tasks, a.queuedBytes = append(a.tasks, task), a.queuedBytes+task.byteCount
 	isFull := a.queuedBytes >= targetApplyBytes

@@ -54,7 +54,8 @@ type Options struct {
 	ArchiveCopyCount int
 	// BacklogBudgetBytes bounds the log that is kept for the vault. Low free disk space lowers it.
 	BacklogBudgetBytes int64
-	// MinRestoreRate is the bytes per second at which the store applies a restore even while live traffic suffers.
+	// MinRestoreRate is the bytes per second at which the store applies a restore even while live traffic is slow.
+	// It yields to an overloaded store; see multiraft.Host.IsOverloaded.
 	MinRestoreRate int64
 	// IsShortOfSpace, if set, reports whether a group's shard must refuse everything but revocations. It
 	// must not block.

@@ -65,9 +65,11 @@ type Store struct {
 	admittedBytes atomic.Int64
 	// applyQueueBytes bounds the committed entries that wait for the state database, over all shards.
 	applyQueueBytes *semaphore.Weighted
-	openViews       *semaphore.Weighted
-	applyDelay      observable[time.Duration]
-	pacing          backgroundPacing
+	// unappliedBytes is the acquired part of applyQueueBytes.
+	unappliedBytes atomic.Int64
+	openViews      *semaphore.Weighted
+	applyDelay     observable[time.Duration]
+	pacing         backgroundPacing
 
 	// running ends when the store shuts down or fails. stop gives the cause.
 	running context.Context
@@ -143,6 +145,7 @@ func (s *Store) openHost() (err error) {
 	options.StoreID, options.OpenStateMachine = s.id, s.openStateMachine
 	options.FS, options.Directory = s.options.FS, s.options.FS.PathJoin(s.options.DataDirectory, raftDirectoryName)
 	options.Logger, options.Metrics = s.options.Logger, s.options.Metrics
+	options.HasApplyBacklog = func() bool { return s.unappliedBytes.Load() >= applyBacklogBytes }
 	s.host, err = multiraft.Open(options)
 	return err
 }
@@ -191,7 +194,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
 	group.Go(func() { s.rounds.run(s.running, s.host) })
-	group.Go(func() { s.pacing.controller.Run(s.running) })
+	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded) })
 	s.stop(s.runMaintenance())
 	group.Wait()
 	if cause := context.Cause(s.running); !errors.Is(cause, errStopped) {

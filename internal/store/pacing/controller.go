@@ -57,8 +57,9 @@ func (c *Controller) RecordWrite(latency time.Duration) {
 	c.writeCount.Add(1)
 }
 
-// Run samples the latencies until ctx ends.
-func (c *Controller) Run(ctx context.Context) {
+// Run samples the latencies until ctx ends. While isOverloaded returns true, every rate falls, down to a fixed share
+// of its minimum.
+func (c *Controller) Run(ctx context.Context, isOverloaded func() bool) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	histogram := []metrics.Sample{{Name: schedulerMetric}}
@@ -68,17 +69,17 @@ func (c *Controller) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			metrics.Read(histogram)
-			c.adjustRates(sumLatencies(histogram[0].Value.Float64Histogram()))
+			c.adjustRates(sumLatencies(histogram[0].Value.Float64Histogram()), isOverloaded())
 		}
 	}
 }
 
-func (c *Controller) adjustRates(scheduler totals) {
+func (c *Controller) adjustRates(scheduler totals, isOverloaded bool) {
 	isIdle := !slices.ContainsFunc(c.pacers, func(pacer *Pacer) bool { return !pacer.isIdle() })
 	writes := totals{count: c.writeCount.Load(), sum: time.Duration(c.writeNanoseconds.Load())}
 	slowdown := max(c.writes.addSample(writes, isIdle), c.scheduler.addSample(scheduler, isIdle))
 	for _, pacer := range c.pacers {
-		pacer.adjustRate(slowdown)
+		pacer.adjustRate(slowdown, isOverloaded)
 	}
 }
 

@@ -10,6 +10,9 @@ const (
 	// The rate is multiplied by one of these once per sample. It settles where a fifth of the samples are too slow.
 	rateIncrease = 1.1
 	rateDecrease = 0.7
+	// overloadRateShare is the share of the minimum rate that remains during an overload, so that the work ends
+	// even if the overload does not.
+	overloadRateShare = 1.0 / 8
 	// maxBytesPerSecond keeps the rate finite. No store reaches it.
 	maxBytesPerSecond = 16 << 30
 	// maxBurst is the unused time that a caller may make up for, as after a late timer.
@@ -75,12 +78,17 @@ func (p *Pacer) isIdle() bool {
 
 // adjustRate raises the rate only while it is the limit, so that it stays near the actual throughput and a
 // decrease takes effect at once.
-func (p *Pacer) adjustRate(slowdown float64) {
+func (p *Pacer) adjustRate(slowdown float64, isOverloaded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
 	case p.readClock() >= p.idleTime:
 		p.rate = p.minRate
+	case isOverloaded:
+		p.rate = max(p.rate*rateDecrease, p.minRate*overloadRateShare)
+	case p.rate < p.minRate:
+		// A jump to the minimum would repeat the overload.
+		p.rate = min(p.rate*rateIncrease, p.minRate)
 	case slowdown > p.toleratedSlowdown:
 		p.rate = max(p.rate*rateDecrease, p.minRate)
 	case p.hasDelayed:

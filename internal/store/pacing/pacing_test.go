@@ -18,10 +18,11 @@ const (
 
 // simulation is a controller with one pacer on a virtual clock.
 type simulation struct {
-	now        time.Duration
-	controller *Controller
-	pacer      *Pacer
-	scheduler  totals
+	now          time.Duration
+	controller   *Controller
+	pacer        *Pacer
+	scheduler    totals
+	isOverloaded bool
 }
 
 func newSimulation() *simulation {
@@ -43,7 +44,7 @@ func (s *simulation) run(duration time.Duration, offeredRate float64, observe fu
 		}
 		s.now, total = max(s.now, end), total+rate*sampleInterval.Seconds()
 		observe(rate)
-		s.controller.adjustRates(s.scheduler)
+		s.controller.adjustRates(s.scheduler, s.isOverloaded)
 	}
 	return total / duration.Seconds()
 }
@@ -74,6 +75,30 @@ func TestWorkKeepsItsMinimumRateWhateverTheLatency(t *testing.T) {
 	s := newSimulation()
 	s.run(10*time.Second, 0, s.observeWrites(1))
 	require.InEpsilon(t, testMinRate, s.run(2*time.Minute, math.Inf(1), s.observeWrites(1)), 0.05)
+}
+
+func TestMinimumRateYieldsToAnOverloadAndReturns(t *testing.T) {
+	s := newSimulation()
+	s.run(10*time.Second, 0, s.observeWrites(1))
+	s.isOverloaded = true
+	s.run(time.Second, math.Inf(1), s.observeWrites(1))
+	require.InEpsilon(t, testMinRate*overloadRateShare, s.run(time.Minute, math.Inf(1), s.observeWrites(1)), 0.3)
+	require.EqualValues(t, testMinRate*overloadRateShare, s.pacer.GetRate())
+
+	s.isOverloaded = false
+	s.run(5*time.Second, math.Inf(1), s.observeWrites(1))
+	require.EqualValues(t, testMinRate, s.pacer.GetRate())
+}
+
+func TestQueueStaysBoundedOnAStoreSlowerThanTheMinimumRate(t *testing.T) {
+	const capacity, backlogBytes = testMinRate / 2, testMinRate / 2
+	s, queuedBytes := newSimulation(), 0.0
+	rate := s.run(2*time.Minute, math.Inf(1), func(rate float64) {
+		queuedBytes = max(queuedBytes+(rate-capacity)*sampleInterval.Seconds(), 0)
+		s.isOverloaded = queuedBytes >= backlogBytes
+		require.Less(t, queuedBytes, 2.0*backlogBytes)
+	})
+	require.InEpsilon(t, capacity, rate, 0.15)
 }
 
 func TestSchedulerLatencySlowsWorkWithoutWrites(t *testing.T) {
