@@ -45,13 +45,7 @@ func TestVerifierDetectsPlantedFaults(t *testing.T) {
 		expectedViolation string
 	}{
 		{"revocation applied 50 ms after its acknowledgement", func(mock *mockRegistry) {
-			mock.filterWrite = func(operation client.Operation) (bool, error) {
-				_, isRevocation := operation.(client.RevokeToken)
-				if isRevocation {
-					time.AfterFunc(50*time.Millisecond, func() { mock.applyWrite(operation) })
-				}
-				return !isRevocation, nil
-			}
+			mock.revocationDelay = 50 * time.Millisecond
 		}, "false valid"},
 		{"lost issue", dropWrites(func(operation client.Operation) bool {
 			_, isIssue := operation.(client.IssueToken)

@@ -41,11 +41,13 @@ type mockRegistry struct {
 	filterWrite func(operation client.Operation) (isApplied bool, err error)
 	// corruptAnswer changes an answer before its delivery.
 	corruptAnswer func(answer *Answer)
+	// revocationDelay keeps a revoked token of an enabled account valid for that long.
+	revocationDelay time.Duration
 
 	mutex       sync.Mutex
 	accounts    map[string]mockAccount
 	tokens      map[string]mockToken
-	revocations map[string]bool
+	revocations map[string]time.Time
 	writeCounts map[string]int
 }
 
@@ -54,7 +56,7 @@ func preloadMock(t *testing.T, accountCount, tokenCount int) (*mockRegistry, *Mo
 	mock := &mockRegistry{
 		accounts:    map[string]mockAccount{},
 		tokens:      map[string]mockToken{},
-		revocations: map[string]bool{},
+		revocations: map[string]time.Time{},
 		writeCounts: map[string]int{},
 	}
 	dataset := Dataset{
@@ -99,7 +101,7 @@ func (m *mockRegistry) applyWrite(operation client.Operation) {
 		}
 		m.tokens[operation.TokenID] = mockToken{account: operation.Account, scopes: operation.Scopes}
 	case client.RevokeToken:
-		m.revocations[operation.TokenID] = true
+		m.revocations[operation.TokenID] = time.Now()
 	}
 	m.writeCounts[kind]++
 }
@@ -127,8 +129,10 @@ func (m *mockRegistry) computeAnswer(secret string) Answer {
 	defer m.mutex.Unlock()
 	record, exists := m.tokens[id.String()]
 	account, accountExists := m.accounts[record.account]
+	revokedAt, isRevoked := m.revocations[id.String()]
+	isRevoked = isRevoked && (account.disabled || time.Since(revokedAt) >= m.revocationDelay)
 	result, reason := registry.Decide(&registry.TokenFacts{
-		Expiry: id.Expiry(), Exists: exists, Revoked: m.revocations[id.String()], CreatedSequence: 2,
+		Expiry: id.Expiry(), Exists: exists, Revoked: isRevoked, CreatedSequence: 2,
 		Account: registry.AccountFacts{Exists: accountExists, Disabled: account.disabled, CreatedSequence: 1},
 	}, time.Now().UnixNano())
 	answer := Answer{Result: result, Reason: reason}
