@@ -1,0 +1,61 @@
+# Review of the network path
+
+A language model that wrote none of it read the code that replaced libraries after commit b0b76ff: the public gRPC server, the
+client's check stream, backlog limit and write throttle, direct streams, call streams, the HTTP adapters, heap tuning and the
+client's credential reload. It found no wrong answer, deadlock or data race. Each defect below has a test that failed before its fix.
+
+## Defects
+
+**A caller without a credential could hold 4 GiB per connection.** A health watch reads one request and then never returns, and
+the server buffers a window of 1 MiB for each of 4,096 streams. The 2 s timeout covers only a wait in `RecvMsg`. A reflection
+stream whose responses are unread has the same effect. With grpcio, 1,000 watches that each sent a further 900 kB raised a
+node's resident memory by 760 MB, and stayed open. Such a stream is now reset at 16 KiB of unread input, and the same run adds
+15 MB. A limit per connection was rejected, because it would also have to admit many concurrent batches of 8 MiB.
+
+**Slow answers without a backlog made the client refuse a burst.** Three intervals with only slow answers started the limit,
+even with one check in each, and the limit came from that low rate: 2,048. It lasted until a prompt answer, so it survived any
+idle time, and it was permanent where the round trip exceeds 1/20 of `CheckTimeout`. The limit now also needs 1,024 unanswered
+checks in each of the three intervals, and ends below that. The rule for hedging is unchanged. The overload benchmark was not
+repeated; its backlog is far above this threshold.
+
+**A rejected client repeated TLS handshakes without a delay.** Each check stream now has its own connection, so with a revoked
+admin token every check cost a handshake. Failing checks with the last error for a while, as after a lost connection, would
+reject a token that has just been enabled. The stream waits 20 ms instead.
+
+**A throttled write counted as a reply of its gateway.** It was never sent, but refreshed the time that detects a paused gateway,
+so during an overload writes waited for the 2 s attempt timeout instead of 0.4 s.
+
+**Two departures from the gRPC protocol.** The client discarded a status whose message had an invalid percent-encoding, and the
+server's refusal of compression lacked `grpc-accept-encoding`.
+
+## Real software
+
+All ran on loopback against a local cluster, before the fixes.
+
+| Software | Result |
+|---|---|
+| grpcurl 1.9.4, curl | Reflection, unary and streaming checks and health work. A plain GET gets 415. |
+| Python grpcio | 3,000 unary checks from 32 threads agree, and a stream of 100 batches completes. Gzip, a missing credential and 10 MiB get their documented codes. |
+| The Go client through nginx 1.31 `grpc_pass`, for 4 s | 79,380 checks, and 200 writes and reads of up to 900 kB: all correct. With the default `client_max_body_size`, nginx ended six streams at 1 MiB, and the client's retries hid that. |
+| h2spec 2.2.1 | 115 of 145 pass, 4 are skipped and 26 fail. |
+
+h2spec sends no gRPC, so in 23 of its failures the server's immediate refusal arrives where it expects data or a reset. Those
+cases say little about the server. One is the reset that follows that refusal. In the other two the server ignores DATA on a closed
+stream and a PRIORITY frame that depends on itself. By reading: the server does not check the order or repetition of
+pseudo-headers, connection-specific headers or `content-length`, as RFC 9113 section 8 requires. It forwards no request, so this was left.
+
+## Left as it is
+
+- An anonymous unary call of health or Envoy's service may buffer up to 9 MiB for 2 s, so only bandwidth bounds their total.
+  Nothing limits the number of connections.
+- One refused write limits a client's writes to all gateways for a second, to the number then in flight plus 200 retries per
+  second. A load that rises in that second can be refused although the cluster could serve it. This was not measured.
+- A busy client whose usual latency exceeds 1/20 of `CheckTimeout` still gets a backlog limit, of 1/4 of the timeout at its rate.
+- The check stream reports a proxy's HTTP 401 or 403 as unavailable, where gRPC maps it to a rejection.
+
+## The changed assertion of the overload test
+
+`TestOverloadRefusesWritesButNoRevocation` required that the series for refused revocations is absent, which became false once
+the gateway exported it from the start. Its replacement forbade a value that starts with another character than 0. That is as
+strict, since a counter is a whole number. Both would also pass after a rename of the label, so the test now requires the line
+with the value 0.
