@@ -45,6 +45,9 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	preloadDuration := time.Since(startTime)
+	if err := target.waitForCompactions(ctx, preloadDuration); err != nil {
+		return nil, err
+	}
 	if report, err = measureModel(ctx, &options, target, model); report != nil {
 		report.PreloadSeconds = divide(float64(preloadDuration), float64(time.Second))
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loadgen"
 )
 
 // generatorHeadroomBytes makes the generator's garbage collections rare, because each adds to the measured latencies.
@@ -65,6 +66,28 @@ func (r cpuReading) subtract(earlier cpuReading) CPUTime {
 		Vault:           sumIncreases(earlier.vaults, r.vaults),
 		Generator:       r.generator - earlier.generator,
 	}
+}
+
+// waitForCompactions returns once the own cluster's servers are nearly idle, or after timeout. A preload writes
+// much faster than the load that is measured, and leaves compactions behind.
+func (t *Target) waitForCompactions(ctx context.Context, timeout time.Duration) error {
+	const samplePeriod, idleCoresPerNode = time.Second, 0.15
+	if t.cluster == nil {
+		return nil
+	}
+	previous, err := t.readCPU(ctx)
+	for remaining := timeout; err == nil && remaining >= samplePeriod; remaining -= samplePeriod {
+		if err = loadgen.SleepUntil(ctx, time.Now().Add(samplePeriod)); err != nil {
+			break
+		}
+		var current cpuReading
+		current, err = t.readCPU(ctx)
+		used, nodeCount := current.subtract(previous), len(current.gatewaysAndStores)+len(current.vaults)
+		if previous = current; used.GatewayAndStore+used.Vault < idleCoresPerNode*float64(nodeCount)*samplePeriod.Seconds() {
+			break
+		}
+	}
+	return err
 }
 
 // readMemory describes the gateways that received traffic.
