@@ -58,8 +58,80 @@ The commit "Try pacing Raft appends, validity updates and fsyncs" has the code o
 The guess was that the number of messages drives the CPU time. Pacing them saved none. A larger heap is worse until its pages have been touched once; after a 10 s warm-up it was
 better in both of two runs (4.8 against 7.4 ms, 2.3 against 3.0 ms, the second pair with unequal host noise), which is too little evidence to spend memory on.
 
+## Second round: hand-offs, the heap and the write path
+
+Check p99 was still 8.8 ms with the vault. Histograms were added at four points: the time a batch is held in the client, from its send to its arrival at the gateway, its
+service, and the wait for a pending change. The figures below are from quiet 32-vCPU machines at the standard rates, with 0.6 to 1 million tokens and runs of 7 or 8 s. They are single
+runs unless a count is given. *Wait* is the time for which the virtual CPUs waited for the host. It matters as much as most changes: one binary gave a p99 of 2.2 ms at a wait of 20 s and
+4.1 ms at 67 s.
+
+| Step | Check p50 | p99 | Revocation p99 | Servers' cores | Wait |
+|---|---|---|---|---|---|
+| Start, with the encoded validity tail | 1.22 | 13.6 | 33.8 | 14.2 | 89 s |
+| [Heap headroom and huge pages](garbage-collection.md) | 0.70 | 12.0 | 31.5 | 14.8 | 13 s |
+| Harness: the vault, the proxy and the generator on separate cores | 0.82 | 4.6 | 22.5 | 13.0 | 3 s |
+| Validity stream and client without hand-offs; first [write-path](write-path-cost.md) and [replication](replication-cost.md) changes; the watermark's own key | 0.49 | 1.74 | 12.2 | 11.4 | 5 s |
+| [Own gRPC server](many-connections.md), whose check stream reads its connection; the remaining write-path changes (two runs) | 0.35, 0.37 | 1.16, 1.26 | 11.2, 11.6 | 7.9, 8.4 | 0.3 s, 9 s |
+
+The third row is the largest single step, and it is not the product's: the vault's bursts delayed the generator's pacing threads (lag p99 4.3 ms against 0.6 ms), which counted as check latency.
+
+What single changes gained, where that was isolated:
+
+| Change | Gain |
+|---|---|
+| The client makes its call on [its own HTTP/2 connection](../internal/transport/grpcstream/stream.go), and writes from the goroutine that makes a batch due | Without writes: hold p99 370 to 220 µs, p50 0.43 to 0.40 ms, generator 3.6 to 3.2 cores, check p99 unchanged. Far less than the expected 0.15 ms: a goroutine hand-off on one processor is cheap, and the thread wake-up behind the socket remains. |
+| A watermark blocks only the checks of tokens that it can expire | Without writes, 36 waiting checks per second and gateway to none. |
+| Acknowledgements and releases leave from the goroutine that received their cause | Not isolated. With the direct stream, a waiting check's median fell from 1.4–1.6 ms to 1.3 ms. |
+| The check stream reads its own connection, and answers batches that arrived together in one write | Not isolated from the new server. Send to arrival fell from 110 to 80–90 µs. |
+
+## Streaming during the Raft round, and other options that lost
+
+The commit "Try streaming before the commit, polling, and the leader's zone last" has the code, switched by the environment variables in the table. All runs were on one machine within four minutes, with the vault.
+All but the first had the spinning generator, so the second row is their reference.
+
+| Option | Check p50 | p99 | Waiting checks per second and gateway | Their median wait | Revocation p50 | p99 | Servers' cores |
+|---|---|---|---|---|---|---|---|
+| As shipped (two runs) | 0.35, 0.37 | 1.16, 1.26 | 291, 282 | 1.3 | 8.5, 8.6 | 11.2, 11.6 | 7.9, 8.4 |
+| The generator spins instead of sleeping (`XSPIN`, two runs) | 0.30, 0.32 | 2.02, 2.14 | 279, 266 | 1.3 | 8.5, 8.6 | 12.5, 14.0 | 7.8, 8.1 |
+| Changes streamed when proposed (`XO`) | 0.31 | 2.43 | 332 | 1.6 | **6.1** | 11.2 | 8.0 |
+| The leader's zone receives changes last (`XL`) | 0.31 | 2.19 | 229 | 1.3 | 8.7 | 13.6 | 8.1 |
+| The gateway polls a check connection for 400 µs (`XPOLL`) | 0.23 | 1.57 | 310 | 1.4 | 8.8 | 16.0 | 9.3 |
+| The client polls too (`XC`) | **0.12** | 2.00 | 277 | 1.3 | 8.6 | 14.5 | 9.6 |
+| Batches 50 µs apart instead of 150 (`XB`) | 0.26 | 2.37 | 315 | 1.3 | 8.6 | 12.4 | 8.9 |
+
+**Streaming overlapped with the Raft round** saves a revocation 2.4 ms, but a key is pending for the log write as well, so about a fifth more checks wait, and each a fifth longer. The prototype cannot retract
+an entry that a new leader discards; a complete version would add that to the part of the protocol that is hardest to get right. Revocations meet their target without it and checks miss theirs, so changes
+are streamed after the commit.
+
+**Sending to the leader's zone last** removes a sixth of the waits. The effect on p99 was below the noise, and a dead gateway in another zone would then need a timer to keep the near one from being suspended.
+
+**Polling** halves the median and damages the tail. The likely cause is that a goroutine that never blocks keeps its processor's queue, and sometimes the runtime's network poller, waiting until the 10 ms preemption: the p99 of
+waiting checks rose from 3 ms to 6–10 ms.
+
+Also without effect: a kernel time slice of 100 µs (p99 1.24 and 1.35 ms against 1.31 and 1.38), a timer slack of 1 µs (1.79 ms, with more CPU), and 12 processors on 7 cores.
+
+## Roofline, and what remains
+
+| Part of a check under a lease | Limit on these machines | Measured median |
+|---|---|---|
+| Generator's lag and waiting for a batch | 0 with one message per check | About 100 µs |
+| Client to gateway: a write and a thread wake-up | About 70 µs (18 and 50) | 80–90 µs |
+| Service of a batch of ten | About 12 µs (1.2 µs for each hash and two cache misses) | 30 µs |
+| Gateway to client | About 70 µs | About 120 µs |
+| Total | About 0.15 ms | 0.37 ms |
+
+The 99th percentile has two parts. 0.47% of checks meet a pending change, because the most popular accounts are also the most often written, and wait for up to a zone round trip. Three quarters of those end
+above 1 ms, and no faster code changes that. So at most 0.65% of the others may exceed 1 ms. About 1% of batches take more than 0.6 ms to reach the gateway's goroutine. In an execution trace, 14% of those overlapped
+a garbage collection. In 55%, the goroutine had not been woken although most processors were idle, and in 27% it counted as running. Both suggest that the kernel had queued the thread behind another one,
+which was not confirmed with a kernel trace.
+
+## At the full size
+
+With 30 million tokens, a run that started right after the preload had a check p99 of 2.9 ms and a revocation p99 of 185 ms. Compactions took 38% of a node's CPU, and three stores and three vault copies
+shared one disk. After 23 s the check p99 of each second fell to 1.0–2.4 ms. The benchmark now waits for those compactions, since a preload writes at 20 times the standard rate. A real bulk import would have the same
+effect on revocations. Limiting the compactions' write rate was not tried.
+
 ## Not tried
 
-- Streaming changes during the Raft round instead of after it. That saves a write one round trip, but lengthens the time that a key is pending by the fsync, and gateways would have to retract entries.
-- Sending to the leader's own zone last, which shortens the pending time at one gateway in three.
-- Calling the store of the same process directly instead of through gRPC, and one stream for all forwarded writes.
+- Acknowledgements between gateways, which would halve the time that a key is pending.
+- Prefetching a batch's index entries. Cache misses are about a third of a check's CPU at the peak rate.

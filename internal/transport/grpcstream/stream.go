@@ -1,6 +1,6 @@
 // Package grpcstream makes one bidirectional gRPC call on an HTTP/2 connection of its own. Sending writes to
 // the socket in the calling goroutine and never blocks, and receiving reads from it in the calling goroutine.
-// grpc-go's client passes each message through two further goroutines, which was half of a check's latency
+// grpc-go's client passes each message through two further goroutines
 // (journal/check-latency.md).
 package grpcstream
 
