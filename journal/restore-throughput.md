@@ -60,10 +60,47 @@ The 43 MB/s of a 2 GB restore was a limit of the test network; see [the cost of 
 idle machine, 1 GB is restored at 94 to 127 MB/s unpaced and 80 to 88 MB/s [paced](background-pacing.md). That is 0.26 to 0.36
 and 0.21 to 0.27 of the disk limit, which measured 2.8 to 4.4 GB/s.
 
-What limits the unpaced restore is not established. The servers used 12 to 16 cores of 32, and writes queued for tens of
+In the unpaced restore the servers used 12 to 16 cores of 32, and writes queued for tens of
 milliseconds. The disk is the likely cause: the nine copies leave out the live load and compactions, and in one run the device
 took 1.2 GB/s while 74 MB/s was restored. The limit is also measured with only 1 GiB. On the busy machine that trial gave
 2.4 GB/s twice, the same with 8 GiB gave 1.5 and 2.2 GB/s, and 10 GiB of direct writes from four writers 0.8 to 0.95 GB/s.
+
+## What limits a restore on one machine
+
+Single runs of `bench restore --tokens 100000 --accounts 10000 --warm-up 3s --overwrite-document-bytes 100`, with counters from
+`/proc/PID/io`, `/proc/diskstats` and the Raft log's metrics. The load average was 130 to 175 from other processes, so the byte
+counts are reliable, and the rates and latencies only compare roughly. The disk limit measured 1.4 to 1.6 GB/s. Unpaced means a
+minimum rate of 16 GiB/s. The run without load had 1,000 checks/s and 100 writes/s on 20,000 tokens.
+
+| Run | Restored | MB/s | Ratio | Device MB/s, busy share | Mean log fsync | Revocation p50 / p99 |
+|---|---|---|---|---|---|---|
+| Paced, disk, `2441cb9` | 0.7 GB | 72 | 0.47 | | | 32 / 83 ms |
+| Paced, tmpfs, `2441cb9` | 0.7 GB | 75 | | | | 19 / 60 ms |
+| Paced, disk, `eafb7b1` | 0.5 GB | 70 | 0.40 | 857, 96% | 7.3 ms | 38 / 114 ms |
+| Unpaced, disk, `eafb7b1` | 1 GB | 70 | 0.40 | 990, 99% | 15.9 ms | 51 / 240 ms |
+| The same without load | 1 GB | 89 | 0.49 | 877, 100% | 20.7 ms | 37 / 129 ms |
+| Unpaced, tmpfs, `eafb7b1` | 1 GB | 106 | | | 1.2 ms | 52 / 155 ms |
+
+The device and fsync columns cover 3 to 4 s early in the restore, and the device's counters include other processes.
+
+**Nothing is written twice.** For 709 MB restored, each store wrote 1,814 MB, and its files grew by 909 MB of log, 863 MB of
+blobs and 56 MB of tables. That leaves no room for zero-filled segments or rewritten blobs. Each vault node wrote about 946 MB. The
+total is 9.1 bytes per logged byte, and 11.7 per restored byte, because the log also holds the live writes. The ratio counts 9.
+Blob rewrites start after five minutes, so a longer restore may differ.
+
+**A paced restore is limited by its minimum rate.** It is no faster on tmpfs, and the sampled rate was exactly 32 MiB/s. Three
+stores at that rate restore 86 MB/s of 12 KiB documents, which matches the idle machine's 80 to 88. The pacer stays there because
+writes are more than 1.5 times slower than before. A ratio of 0.5 on that machine needs 155 to 245 MB/s.
+
+**An unpaced restore is limited by the disk first.** The device is always busy at 0.54 to 0.62 of the measured limit. That limit
+is a burst with an fsync per 32 MiB, whereas the restore causes 340 to 480 flushes per second. On tmpfs the rate is half as high
+again, and threads then wait for cores longer than they run. The profile has no single cost to remove: SHA-256 13%, AES-GCM 9%,
+context switches 9%, copying 8%.
+
+**Revocations wait for the shared disk and for cores.** With nine writers on one device, a log fsync takes 7 ms on average during
+a paced restore, and up to 32 ms at p99. Moving to tmpfs took 13 ms off the median and 23 ms off the p99. The rest was not separated
+into CPU queues and waiting behind a restore's entry. Neither has a small fix: all groups share one fsync by design, and an entry
+is already only as large as the rate requires. No change was made.
 
 ## Not tried
 
