@@ -44,6 +44,12 @@ cases say little about the server. One is the reset that follows that refusal. I
 stream and a PRIORITY frame that depends on itself. By reading: the server does not check the order or repetition of
 pseudo-headers, connection-specific headers or `content-length`, as RFC 9113 section 8 requires. It forwards no request, so this was left.
 
+## The borrowed reader
+
+`TestReaderRolePassesAmongConcurrentCalls` mixes streams, unary calls, exhausted windows and cancellations on each connection. It
+found nothing in 16 runs with the race detector. It also passed 20 runs with `recallInterval` raised to an hour, so none of its
+hand-offs depends on that timer. A first attempt with the race detector exceeded 100 s on a machine with a load average of 137.
+
 ## Left as it is
 
 - An anonymous unary call of health or Envoy's service may buffer up to 9 MiB for 2 s, so only bandwidth bounds their total.
