@@ -3,7 +3,8 @@
 ## Problem
 
 Every other measurement ran all nodes on one machine, where a killed process loses no unsynced write, a link costs
-nothing, and `tessaly dev` does the set-up. These runs follow the documents on separate machines instead.
+nothing, and `tessaly dev` does the set-up. These runs follow the documents on separate machines instead. The second series comes first; the
+[first series](#the-first-series) preceded the work on speed.
 
 ## Hardware
 
@@ -18,13 +19,151 @@ machines, and steal time reached 10%. No delay was added between zones. **The la
 | One TCP stream | 207 to 232 MB/s inside a zone; 37 to 71 MB/s between zones, while the sender also received a stream |
 | Disk | 194 to 238 MB/s; 0.3 to 0.5 ms per synced 4 KiB write |
 
+## The full data set
+
+Commit 10ff216, 84 shards, default configuration. The number of machines follows from their 24 GiB disks, not from the load.
+
+| Machines | vCPU each | Process cores at the standard load | Resident memory | Disk after the load |
+|---|---|---|---|---|
+| 42 stores | 2 | 0.32 to 0.70, median 0.54 | 0.7 to 0.9 GiB; 2.6 GiB in a restore | 11.1 GiB, of which 0.8 log |
+| 6 gateways | 8 | 1.2 to 1.5 | 2.3 to 2.7 GiB, 80 B per token | none |
+| 42 vault nodes | 2 | 0.07 to 0.23 | 0.3 GiB; 0.6 GiB in a restore | 12.3 GiB |
+
+The disks also hold the 42 GB of the two incidents below, which were written during the load. Six generators of 4 vCPU used one gateway
+each. The TCP round trip from generator to gateway had a p50 of 2.3 to 3.4 ms and a p99 of 5.2 to 8.6 ms when idle, and 1.7 to 3.9 ms and
+5.4 to 12.8 ms at the standard load.
+
+```sh
+tessaly bench load  --config client.toml --state-file dataset.json --worker-index $I --worker-count 6 --endpoint $GATEWAY --preload-document-bytes 12500
+tessaly bench check --config client.toml --state-file dataset.json --worker-index $I --worker-count 6 --endpoint $GATEWAY --start-at $T --json
+# On a seventh machine, while the six run bench check:
+tessaly bench restore --config client.toml --vault-config vault-client.toml --tokens 15000 --rate 1000 --write-rate 0 --preload-document-bytes 3072
+tessaly bench restore --config client.toml --vault-config vault-client.toml --tokens 15000 --rate 1000 --write-rate 0 \
+    --bytes 40000000000B --overwrite-document-bytes 100
+```
+
+Loading 2 million accounts, 30 million tokens and 400 GB of documents took 449 s, with the loaders on the gateways' machines. To save
+machine time, `bench restore` was built with three changes that are not committed: it waits for a file between writing its records and
+starting its load, has 36 batches in flight instead of 12, and compares 1,536 accounts at once instead of 256.
+
+No answer was wrong, and no check failed. Latencies are in milliseconds, over the whole run.
+
+| Run | Seconds | Check p50 / p99 / p99.9 / maximum | Revoke p50 / p99 | Failed writes | Vault lag p99 |
+|---|---|---|---|---|---|
+| Standard load | 60 | 2.8 / 14.5 / 27 / 143 | 17 / 49 | 0 | 0.67 s |
+| The same | 60 | 2.8 / 15.0 / 24 / 66 | 18 / 54 | 0 | 0.67 s |
+| The same | 60 | 2.5 / 13.4 / 26 / 99 | 16 / 44 | 0 | 0.66 s |
+| With 300,000 accounts deleted, restored and read back | 40 | 3.2 / 23.7 / 39 / 148 | 32 / 159 | 0 | 0.77 s |
+| With 40.6 GB restored | 130 | 1.9 / 10.6 / 35 / 705 | 51 / 379 | **201 of 782,210** | 4.1 s |
+| A zone is lost, and the other two take the whole load | 25 | 2.3 / 13.3 / 25 / 1,376 | 14 / 864 | 0 | 0.77 s, two copies |
+| The zone returns, at three quarters of the load | 50 | 2.1 / 10.7 / 18 / 201 | 14 / 78 | 0 | |
+
+- **Standard load.** Each generator's check p99 (8 to 21 ms) was 1.1 to 2.1 times the p99 of a bare round trip on its link.
+- **Accounts.** They were deleted at 49,581/s and restored in 2.0 s, of which the plan took 0.7 s. The job wrote 38 MB, so it did not
+  rewrite the documents. Revocation p99 was at most 112 ms in any second until then; the rest of the tail came from reading the accounts back.
+- **Documents.** 112.3 s, or 361 MB/s, with a plan of 2.5 s and no mismatch in 3.26 million documents. The stores were saturated, with 26% of
+  a profile in compaction. The failed writes took 2 to 3.6 s. In that period stores handed over 32 leaders because their apply queues were
+  full: the minimum restore rate, 32 MiB/s, is about all that two vCPUs apply. The gateway stall of the first series did not recur, and stays
+  unexplained.
+- **Zone.** Its 30 machines were cut off and then lost power. The longest write took 1.52 s. Check p99.9 over the run's 25 s is within the goal
+  of 100 ms, but was 1.2 s in the worst second. The zone's gateways were ready, and the cluster healthy, 17 s after their start; the vault had no gap.
+  One of the four generators missed the start of the last run.
+
+## Ten times the traffic
+
+Commit 353594d, machines of 8 vCPU, 30 million tokens without documents, and three vault nodes. Each run lasts 60 s. The TCP round trip
+had a p99 of 3 to 5 ms when idle, and of 7 to 20 ms under this load.
+
+```sh
+tessaly bench check --config client.toml --state-file dataset.json --worker-index $I --worker-count $WORKERS --endpoint $GATEWAY \
+    --start-at $T --rate 1800000 --write-rate 60000 --document-bytes 0 --connections $STREAMS
+```
+
+| Machines, without the vault's three | Shards | Streams per gateway | Check p50 / p99 / p99.9 | Revoke p50 / p99 | Failed checks | Gateway and store cores |
+|---|---|---|---|---|---|---|
+| 6 gateways, 6 stores | 24 | 4 | 6.4 / 31 / 64 | 26 / 53 | 0 | 34 |
+| The same | 24 | 4 | 7.1 / 31 / 83 | 27 / 53 | 0 | 35 |
+| The same | 24 | 4 | 6.1 / 36 / 77 | 28 / 60 | 0 | 35 |
+| 9 gateways, 6 stores | 24 | 4 | 4.9 / 26 / 80 | 27 / 56 | 0 | 39 |
+| 9 gateways, 6 stores | 24 | 1 | 11 / timeout | 26 / 52 | 2.6% | 36 |
+| 15 of both roles | 30 | 1 | 8.1 / 383 / timeout | 41 / 172 | 0.2% | 46 |
+
+The goal is met with 15 machines including the vault's. No write failed and no answer was wrong. A gateway used 2.6 to 3.5 cores and
+2.2 GiB, a store 2.6 to 3.3 cores and 1.7 GiB, and a vault node 1.8 to 3.5 cores; vault lag p99 was 0.65 s.
+
+The runs with one stream failed on machines that were 40 to 67% busy. One goroutine serves a check stream, and in a profile at 200,000 checks/s
+it ran for 7.9 of 8 s. So on these machines a caller needs a stream for about every 100,000 checks/s. The first series blamed the machines' total
+CPU; its run with more streams was worse, so that was probably true at its 71 cores. Separate roles cost less than combined ones, because every
+write goes to 6 lease holders instead of 15. In the combined run the vault had not yet caught up with the preload, and lagged by up to 49 s.
+
+## 102 stores
+
+The goal is a write rate of at least 70% of linear from 12 stores. A rehearsal with 105 processes and 408 shards on one machine
+formed in 1.7 s, and showed that an idle store used 0.2 cores, largely for probes. The separate machines had one vCPU per store,
+so that the stores and nothing else set the rate. Such a machine is 73% busy and 23% stolen at saturation, and the process gets
+0.33 cores; the tunnel and the virtual machine take the rest.
+
+### Every flush caused elections
+
+Twelve saturated stores refused 1 to 11% of the checks, and elected about 270 leaders in 90 s. The elections came on all stores
+in the same seconds, 30 s apart, which is the flush interval. The machines did not stall: a sleeping process woke at most 24 ms late.
+
+| Tried | Result |
+|---|---|
+| `GOMAXPROCS=4` on the one core | Worse: 253 handovers in 35 s, because the measured fsync latency then includes the wait for the core |
+| `election_timeout = "1s"` | No elections, but 3% of the checks still failed |
+| An execution trace | Network readers were runnable for 200 to 490 ms each, while no goroutine ran longer than 30 ms |
+
+Pebble builds a table on one goroutine and writes it on another, and the two wake each other for each block: 2,718 times in 650 ms.
+A woken goroutine inherits the time slice and stays in the local run queue. The scheduler looks at the global queue, where network
+readers wait while no processor is idle, once per 61 time slices. Package `yieldfs` makes the writer yield once per millisecond,
+which puts it behind them. Three stores then refused 0 of 12,635 checks instead of 454 of 12,694, at 5,424 writes/s instead of
+5,118 (one run each). The effect on machines with more cores was not measured.
+
+### Probes
+
+- Before the bootstrap a node probed each peer every 50 ms, which is 2,000 calls per second with 100 peers.
+- All probes of one node left in one burst. The first pause is now random.
+- A report counted for 3 s, whatever the probe interval, so above about 200 stores reports would have expired between probes.
+- With an interval above 0.5 s, the transport also sent a health check on each silent connection, so a store made and served about 420
+  calls per second. Now it probes the stores that share a group with it every 200 ms and the others 33 times per second in total, and
+  a connection without calls gets no health check. The interval depends only on the topology, because a recovery waits for it.
+
+### Rates
+
+Two shards and 50,000 tokens per store, no vault. Both sizes had nine gateways of 8 vCPU, at most 57% busy, and nine generators.
+
+```sh
+tessaly bench write --config client.toml --state-file dataset.json --worker-index $I --worker-count 9 --endpoint $GATEWAY \
+    --rate 0 --duration 12s --concurrency $((256 * STORES)) --document-bytes 0    # with documents: 128 per store
+```
+
+The three small clusters ran at the same time, on 36 of the same machines, after the large one. So the runs did not alternate.
+
+| Commit | Writes | 12 stores, per second | 102 stores, per second | Median share of linear |
+|---|---|---|---|---|
+| affade0 | Small | 14,639; 17,049; 19,796 | 109,966; 106,251; 104,708 | 73% |
+| affade0 | 12 KB | 10,271; 9,854; 11,152 | 54,757; 57,990; 57,069 | 65% |
+| 43f1023 with the last probe change | Small | 20,835; 18,893; 20,673 | 155,960; 144,630; 142,536 | 82% |
+| The same | 12 KB | 12,974; 11,545; 9,571 | 65,654; 66,733; 60,803 | 67% |
+
+Other changes to the write path lie between the two commits, so the probes' own share of the gain is not known. A write counts if it
+was answered within 2 s. In the later large runs up to 770 writes took longer and up to 55 of 24,000 checks were refused; in the small
+ones none. The bootstrap of 111 nodes took 3.5 and 6.5 s, and `cluster status` 0.1 s.
+
+Small writes meet the goal, and writes with documents miss it. The likely reason, not isolated, is that every shard gets the same
+load, so the slowest of 34 groups of machines sets the rate of a closed loop: the least busy store was 41 to 56% busy, against 65 to
+69% with 12 stores. Placement balances counts, not load.
+
+## The first series
+
 | Cluster | Gateway and store | Vault | Generators | Shards |
 |---|---|---|---|---|
 | Small | 3 × 8 vCPU | 3 × 4 vCPU | 3 × 8 vCPU | 12 |
 | Large | 15 × 8 vCPU | 18 × 4 vCPU | 9 × 8 vCPU | 60 |
 | Faults | 3 × 2 vCPU | 3 × 1 vCPU | 1 × 4 vCPU | 12 |
 
-## Following the documents
+### Following the documents
 
 The commands of `deployment.md` and `vault.md` formed all three clusters at the first attempt. Four obstacles were in the
 text, and are fixed: nothing said where `$CLUSTER_ID` comes from, that the vault must be initialized before the cluster,
@@ -34,7 +173,7 @@ From the runbook, these worked as written: bad automation, revoking a stolen adm
 is lost (`trust-disk`), a lost disk, and an empty vault node. After the last three together, the cluster was healthy 4 s
 after `trust-disk`. A lost cluster, a full disk and the systemd units were not tried.
 
-## Faults
+### Faults
 
 `tessaly verify --config client.toml --vault-config vault-client.toml --seed SEED --duration D`, with faults from outside.
 A power loss kills the processes, drops unsynced writes and clears the runtime directory. Runs with partitions and clock
@@ -54,7 +193,7 @@ No other checker failed. `availability` and `node_health` are not exercised with
 stores and vault nodes, less than a second apart. The restart script could skip a restart that followed its power loss within a
 second, which left that node down until its next one.
 
-## The standard load
+### The standard load
 
 Small cluster, one worker per zone, combined with `tessaly bench merge`. Loading 32 million records took 244 and 252 s, and
 64 and 66 s on the large cluster.
@@ -81,7 +220,7 @@ The load holds, but the latency misses its goals (check p99 1 ms, revocation p99
 the floor explains: the check p99 is roughly ten times that of a bare round trip under the same load. A check costs 19 to 31 µs
 of server CPU here, 44 µs on the barrier path, and a write 1.3 to 1.7 ms. The index takes 55 bytes per token.
 
-### A spoiled series
+#### A spoiled series
 
 To gain disk space, half of each vault copy's shard directories were moved behind symbolic links to another file system. The
 object store publishes by hard link, so those shards failed to ingest and kept retrying. `vault status` said so; it was read
@@ -95,7 +234,7 @@ object store publishes by hard link, so those shards failed to ingest and kept r
 | `GOGC=400` on the servers | 60 | 10 / 383 / 455 | 41 / 168 |
 | `--path barrier` | 60 | 42 / 412 / 502 | 49 / 239 |
 
-### Where the time goes
+#### Where the time goes
 
 One server at ecf9b1d, 4.5 cores. Shares are cumulative, and system calls and allocation overlap the others.
 
@@ -115,7 +254,7 @@ ran 32 to 60% of the time, and had little idle time left during marking. Neither
 - `GOGC=400` gave p99 28 ms on the node whose heap had stopped growing, and 125 and 432 ms on the two whose heaps still grew.
   First-touch page faults in a virtual machine would explain that; they were not measured.
 
-### Cold start
+#### Cold start
 
 Seconds from the start of a gateway-and-store process with 30 million tokens until it is ready:
 
@@ -129,7 +268,7 @@ Seconds from the start of a gateway-and-store process with 30 million tokens unt
 The slow nodes read every snapshot from one remote store. Since dee585e a gateway prefers its own zone, as the last run did.
 Simultaneous restarts were not repeated.
 
-## Faults at the standard load
+### Faults at the standard load
 
 Small cluster; the fault begins 10 s into the measured period. The surviving zones failed no check and no write.
 
@@ -147,7 +286,7 @@ With one store's disk limited to 30 IOPS (ecf9b1d), the store handed over its le
 failed. Over the 40 s, check p99 was 108 ms and revocation p99 200 ms. In the spoiled series, with `GOGC=400`, 43 writes timed out
 about 29 s after the same fault; the cause was not found.
 
-## Restores
+### Restores
 
 `tessaly bench restore --config client.toml --vault-config vault-client.toml` on one worker, while the others run `bench check`. For
 documents it has `--bytes 40000000000B --overwrite-document-bytes 100`; overwrites of full size would not fit the vault's disks.
@@ -169,7 +308,7 @@ The goals are 15 s for the accounts, and 120 s with a check p99 of 2 ms for the 
 
 The vault's index of the preload was larger than its objects: 8.6 GB against 6.1 GB, at about 90% of the records.
 
-## Ten times the traffic
+### Ten times the traffic
 
 Large cluster, `tessaly bench check --rate 1800000 --write-rate 60000 --document-bytes 0` on nine workers. The vault's 18 machines
 come on top of the 15.
