@@ -180,7 +180,7 @@ func TestRefusedProposalIsRolledBack(t *testing.T) {
 }
 
 func TestFullQueueRefusesWritesButAdmitsRevocations(t *testing.T) {
-	t.Parallel()
+	// Not parallel: under the race detector, allocations of many MiB stall every cluster in the process.
 	leader := startCluster(t, nil).waitForLeader(0)
 	leader.write(buildCreateAccount("payments", nil))
 	issued := leader.write(buildIssueToken("payments"))
@@ -216,7 +216,7 @@ func TestRevocationPriorityRequiresThePermission(t *testing.T) {
 
 // A rotation copies a stored document, so an entry can be much larger than its request.
 func TestBatchWithAnOversizedEntryRejectsItsLaterOperations(t *testing.T) {
-	t.Parallel()
+	// Not parallel: under the race detector, allocations of many MiB stall every cluster in the process.
 	leader := startCluster(t, nil).waitForLeader(0)
 	leader.write(buildCreateAccount("payments", nil))
 	document := buildDocument(registry.MaxDocumentSize - 1024)
