@@ -69,7 +69,7 @@ func TestProposeRefusesAnotherTermAFollowerAndAnOversizedEntry(t *testing.T) {
 }
 
 func TestLargestProposalIsReplicated(t *testing.T) {
-	t.Parallel()
+	// Not parallel: under the race detector, allocations of many MiB stall every cluster in the process.
 	c := startGroup(t, 3, nil)
 	leader, term := c.pinLeader()
 	value := strings.Repeat("x", MaxProposalSize)
@@ -99,7 +99,7 @@ func TestStarvedStoresKeepTheirLeaderUntilTheyRecover(t *testing.T) {
 }
 
 func TestLeaderRefusesProposalsBeyondItsUnappliedLimit(t *testing.T) {
-	t.Parallel()
+	// Not parallel: under the race detector, allocations of many MiB stall every cluster in the process.
 	c := newTestCluster(t, 1, nil)
 	c.bootstrap(testGroup, 1)
 	leader, term := c.waitForLeader(testGroup)
