@@ -23,6 +23,7 @@ const (
 	// SecretSize is the number of random bytes in a token.
 	SecretSize = 24
 
+	alphabet       = "abcdefghijklmnopqrstuvwxyz234567"
 	formatVersion  = 1
 	secretOffset   = 1 + digestOffset
 	checksumOffset = secretOffset + SecretSize
@@ -33,8 +34,15 @@ const (
 var ErrMalformed = errors.New("malformed token")
 
 var (
-	encoding      = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+	encoding      = base32.NewEncoding(alphabet).WithPadding(base32.NoPadding)
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	// digitValues maps a character to its index in alphabet, and any other byte to 255.
+	digitValues = func() (values [256]byte) {
+		for character := range values {
+			values[character] = byte(strings.IndexByte(alphabet, byte(character)))
+		}
+		return values
+	}()
 )
 
 // Generate returns a new token string with a random secret, and its ID.
@@ -51,7 +59,7 @@ func Build(slot Slot, expiry Expiry, secret [SecretSize]byte) (string, ID) {
 	binary.BigEndian.PutUint32(payload[1:], uint32(expiry))
 	binary.BigEndian.PutUint16(payload[1+slotOffset:], uint16(slot))
 	copy(payload[secretOffset:], secret[:])
-	binary.BigEndian.PutUint32(payload[checksumOffset:], crc32.Checksum(payload[:checksumOffset], checksumTable))
+	binary.BigEndian.PutUint32(payload[checksumOffset:], computeChecksum(&payload))
 
 	var text [Length]byte
 	copy(text[:], Prefix)
@@ -70,16 +78,41 @@ func Parse(tokenString string) (ID, error) {
 	var text [Length]byte
 	var payload [payloadSize]byte
 	copy(text[:], tokenString)
-	if size, err := encoding.Decode(payload[:], text[len(Prefix):]); err != nil || size != payloadSize {
+	if !decodePayload(&payload, &text) {
 		return ID{}, fmt.Errorf("%w: a character is outside a-z and 2-7", ErrMalformed)
 	}
-	if binary.BigEndian.Uint32(payload[checksumOffset:]) != crc32.Checksum(payload[:checksumOffset], checksumTable) {
+	if binary.BigEndian.Uint32(payload[checksumOffset:]) != computeChecksum(&payload) {
 		return ID{}, fmt.Errorf("%w: checksum mismatch", ErrMalformed)
 	}
 	if payload[0] != formatVersion {
 		return ID{}, fmt.Errorf("%w: version=%d, expected %d", ErrMalformed, payload[0], formatVersion)
 	}
 	return computeID(&payload, &text), nil
+}
+
+// decodePayload reports whether every character after Prefix is in alphabet. Unlike encoding.Decode, it needs
+// no copy of the text and no handling of newlines, padding or a partial group.
+func decodePayload(payload *[payloadSize]byte, text *[Length]byte) bool {
+	var union byte
+	for group := range payloadSize / 5 {
+		var bits uint64
+		for _, character := range (*[8]byte)(text[len(Prefix)+group*8:]) {
+			union |= digitValues[character]
+			bits = bits<<5 | uint64(digitValues[character])
+		}
+		payload[group*5] = byte(bits >> 32)
+		binary.BigEndian.PutUint32(payload[group*5+1:], uint32(bits))
+	}
+	return int(union) < len(alphabet)
+}
+
+// computeChecksum equals crc32.Checksum, whose indirect call would move every payload to the heap.
+func computeChecksum(payload *[payloadSize]byte) uint32 {
+	checksum := ^uint32(0)
+	for _, value := range payload[:checksumOffset] {
+		checksum = checksumTable[byte(checksum)^value] ^ checksum>>8
+	}
+	return ^checksum
 }
 
 func computeID(payload *[payloadSize]byte, text *[Length]byte) ID {

@@ -108,6 +108,16 @@ func TestExpiryAtRoundsUpWithinItsRange(t *testing.T) {
 	require.Equal(t, token.Expiry(math.MaxUint32), token.ExpiryAt(time.Unix(1<<40, 0)))
 }
 
+func TestParseDoesNotAllocate(t *testing.T) {
+	require.Zero(t, testing.AllocsPerRun(100, func() { _, _ = token.Parse(vectorToken) }))
+}
+
+func BenchmarkParse(b *testing.B) {
+	for b.Loop() {
+		_, _ = token.Parse(vectorToken)
+	}
+}
+
 func FuzzBuildAndParse(f *testing.F) {
 	f.Add(uint16(1), uint32(2), []byte("secret"))
 	f.Fuzz(func(t *testing.T, slot uint16, expiry uint32, random []byte) {
