@@ -29,11 +29,19 @@ type Services struct {
 	Restore  tessalyv1.RestoreServiceServer
 	// Authenticate returns the caller's principal.
 	Authenticate func(context.Context) (*nodepb.Principal, error)
+	// NewConnectionChecker is called once per HTTP connection, with a context that has its peer.
+	NewConnectionChecker func(context.Context) ConnectionChecker
+}
+
+// ConnectionChecker is the Check method for the caller on one connection. It must be safe for concurrent use.
+type ConnectionChecker interface {
+	// Check retains no argument, and may return storage. authorization holds the caller's own Authorization values.
+	Check(ctx context.Context, authorization []string, tokenString string, sendTime int64, storage *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error)
 }
 
 // RegisterHTTP makes server, which must use TLS, serve mux with the HTTP protocols added under /v1/ and /oauth2/.
 func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
-	server.ConnContext, server.Handler = attachPeer, mux
+	server.ConnContext, server.Handler = s.attachPeer, mux
 	jsonAPI, err := s.newJSONHandler()
 	if err != nil {
 		return err
@@ -45,15 +53,15 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	if s.Check == nil {
 		return nil
 	}
-	mux.Handle("POST /v1/check", crossOrigin.Handler(s.newCheckHandler(jsonAPI)))
-	mux.HandleFunc(subrequestPath, s.handleSubrequest)
-	mux.HandleFunc("POST /v1/tokenreview", s.handleTokenReview)
-	mux.HandleFunc("POST /oauth2/introspect", s.handleIntrospection)
+	mux.Handle("POST /v1/check", crossOrigin.Handler(newCheckHandler(jsonAPI)))
+	mux.HandleFunc(subrequestPath, handleSubrequest)
+	mux.HandleFunc("POST /v1/tokenreview", handleTokenReview)
+	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
 	mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
 	server.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..".
 		if strings.HasPrefix(request.URL.Path, subrequestPath+"/") {
-			s.handleSubrequest(response, request)
+			handleSubrequest(response, request)
 		} else {
 			mux.ServeHTTP(response, request)
 		}
@@ -68,15 +76,11 @@ func (s *Services) RegisterGRPC(server grpc.ServiceRegistrar) {
 	}
 }
 
-func (s *Services) checkToken(ctx context.Context, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
-	return s.Check.Check(ctx, &tessalyv1.CheckRequest{Token: tokenString, SendTimeUnixNanos: sendTime})
-}
-
 func isValid(checked *tessalyv1.CheckResponse) bool {
 	return checked.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_VALID
 }
 
-// formatUID returns 16 hexadecimal digits, as the command line does.
-func formatUID(uid uint64) string {
-	return string(hex.AppendEncode(make([]byte, 0, 16), binary.BigEndian.AppendUint64(make([]byte, 0, 8), uid)))
+// appendUID adds 16 hexadecimal digits, the form that the command line prints.
+func appendUID(text []byte, uid uint64) []byte {
+	return hex.AppendEncode(text, binary.BigEndian.AppendUint64(make([]byte, 0, 8), uid))
 }

@@ -57,6 +57,14 @@ func (m *mockGateway) Check(ctx context.Context, request *tessalyv1.CheckRequest
 	return &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a/b", AccountUid: 255, Audiences: m.audiences}, m.err
 }
 
+// mockChecker passes the checks of one connection to its gateway.
+type mockChecker struct{ gateway *mockGateway }
+
+func (m mockChecker) Check(ctx context.Context, authorization []string, tokenString string, sendTime int64, _ *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error) {
+	ctx = metadata.NewIncomingContext(ctx, metadata.MD{"authorization": authorization})
+	return m.gateway.Check(ctx, &tessalyv1.CheckRequest{Token: strings.Clone(tokenString), SendTimeUnixNanos: sendTime})
+}
+
 func (m *mockGateway) RevokeToken(context.Context, *tessalyv1.RevokeTokenRequest) (*tessalyv1.WriteResult, error) {
 	return &tessalyv1.WriteResult{}, m.err
 }
@@ -64,7 +72,8 @@ func (m *mockGateway) RevokeToken(context.Context, *tessalyv1.RevokeTokenRequest
 func (m *mockGateway) buildServices() *Services {
 	return &Services{
 		Cluster: tessalyv1.UnimplementedClusterServiceServer{}, Restore: tessalyv1.UnimplementedRestoreServiceServer{}, Check: m, Registry: m,
-		Recovery: tessalyv1.UnimplementedRecoveryServiceServer{},
+		Recovery:             tessalyv1.UnimplementedRecoveryServiceServer{},
+		NewConnectionChecker: func(context.Context) ConnectionChecker { return mockChecker{gateway: m} },
 		Authenticate: func(context.Context) (*nodepb.Principal, error) {
 			return &nodepb.Principal{Scopes: m.callerScopes}, m.err
 		},
@@ -223,6 +232,24 @@ func TestEveryFormOfACheckReachesTheService(t *testing.T) {
 		require.Equal(t, "no-store", response.Header().Get("Cache-Control"))
 		require.True(t, proto.Equal(&tessalyv1.CheckRequest{Token: "secret", SendTimeUnixNanos: 1700}, gateway.lastCheck), body)
 		require.Equal(t, []string{"Bearer admin"}, metadata.ValueFromIncomingContext(gateway.lastContext, "authorization"))
+	}
+}
+
+func TestScopesAreEscapedInEveryDocument(t *testing.T) {
+	checked := &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a", Scopes: []string{`"b"`, `c\`}}
+	document := new(jx.Writer)
+	encodeIntrospection(document, checked)
+	require.Contains(t, document.String(), `"scope":"\"b\" c\\"}`)
+	document.Reset()
+	new(tokenReview).encodeResponse(document, checked)
+	require.Contains(t, document.String(), `"groups":["tessaly:\"b\"","tessaly:c\\"]`)
+}
+
+func TestBodyOfEverySizeIsReadCompletely(t *testing.T) {
+	for _, size := range []int{pooledBodyBytes + 1, pooledBodyBytes, len("token=a"), maxSmallBodyBytes} {
+		gateway, expected := &mockGateway{}, strings.Repeat("a", size-len("token="))
+		require.Equal(t, http.StatusOK, gateway.serve(t, http.MethodPost, "/oauth2/introspect", strings.NewReader("token="+expected)).Code)
+		require.Equal(t, expected, gateway.lastCheck.GetToken())
 	}
 }
 

@@ -15,13 +15,15 @@ import (
 // newCheckHandler serves POST /v1/check without the reflection of the generated route, which costs as much as
 // the rest of the request. It passes every request but the usual form to generated, which alone reports errors
 // in the input.
-func (s *Services) newCheckHandler(generated http.Handler) http.Handler {
+func newCheckHandler(generated http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.RawQuery != "" || request.ContentLength < 0 || request.ContentLength > maxSmallBodyBytes {
 			generated.ServeHTTP(response, request)
 			return
 		}
-		body, err := readSmallBody(response, request)
+		buffers := acquireBuffers()
+		defer buffers.release()
+		body, err := buffers.readSmallBody(response, request)
 		if err != nil {
 			writeStatus(response, err)
 			return
@@ -32,29 +34,34 @@ func (s *Services) newCheckHandler(generated http.Handler) http.Handler {
 			generated.ServeHTTP(response, request)
 			return
 		}
-		checked, err := s.Check.Check(buildCallerContext(request, request.Header["Authorization"]), parsed)
+		checked, err := buffers.checkToken(request, request.Header["Authorization"], parsed.token, parsed.sendTime)
 		if err != nil {
 			writeStatus(response, err)
 			return
 		}
-		writeDocument(response, func(document *jx.Writer) { encodeCheckResponse(document, checked) })
+		buffers.writeDocument(response, func(document *jx.Writer) { encodeCheckResponse(document, checked) })
 	})
 }
 
+// usualCheck has the fields of a CheckRequest.
+type usualCheck struct {
+	token    string
+	sendTime int64
+}
+
 // parseUsualCheck accepts an object without escapes that has each field at most once, and no null.
-func parseUsualCheck(body []byte) (parsed *tessalyv1.CheckRequest, isUsual bool) {
+func parseUsualCheck(body []byte) (parsed usualCheck, isUsual bool) {
 	if bytes.IndexByte(body, '\\') >= 0 || !utf8.Valid(body) {
-		return nil, false
+		return parsed, false
 	}
-	parsed = new(tessalyv1.CheckRequest)
 	var hasToken, hasSendTime bool
 	err := decodeObject(body, func(input *jx.Decoder, key []byte) (err error) {
 		switch {
 		case string(key) == "token" && !hasToken:
-			parsed.Token, err = decodeString(input)
+			parsed.token, err = decodeString(input)
 			hasToken = true
 		case (string(key) == "send_time_unix_nanos" || string(key) == "sendTimeUnixNanos") && !hasSendTime:
-			parsed.SendTimeUnixNanos, err = decodePositiveInteger(input)
+			parsed.sendTime, err = decodePositiveInteger(input)
 			hasSendTime = true
 		default:
 			err = strconv.ErrSyntax
@@ -71,13 +78,17 @@ func decodePositiveInteger(input *jx.Decoder) (int64, error) {
 	if err != nil || len(digits) == 0 || digits[0] < '1' {
 		return 0, strconv.ErrSyntax
 	}
-	return strconv.ParseInt(string(digits), 10, 64)
+	return strconv.ParseInt(shareAsString(digits), 10, 64)
 }
 
 // encodeCheckResponse gives the same document as jsonMarshaler.
 func encodeCheckResponse(document *jx.Writer, checked *tessalyv1.CheckResponse) {
-	addString(document, `{"result":`, tessalyv1.CheckResult_name[int32(checked.GetResult())])
-	addString(document, `,"invalid_reason":`, tessalyv1.InvalidReason_name[int32(checked.GetInvalidReason())])
+	if isValid(checked) {
+		document.RawStr(`{"result":"CHECK_RESULT_VALID","invalid_reason":"INVALID_REASON_UNSPECIFIED"`)
+	} else {
+		addString(document, `{"result":`, tessalyv1.CheckResult_name[int32(checked.GetResult())])
+		addString(document, `,"invalid_reason":`, tessalyv1.InvalidReason_name[int32(checked.GetInvalidReason())])
+	}
 	addString(document, `,"account":`, checked.GetAccount())
 	document.RawStr(`,"account_uid":"`)
 	document.UInt64(checked.GetAccountUid())

@@ -3,7 +3,6 @@ package adapter
 import (
 	"errors"
 	"io"
-	"net/http"
 
 	"github.com/go-faster/jx"
 )
@@ -32,18 +31,31 @@ func decodeString(input *jx.Decoder) (string, error) {
 	return shareAsString(text), err
 }
 
-// writeDocument sends what encode produces, with status 200.
-func writeDocument(response http.ResponseWriter, encode func(*jx.Writer)) {
-	document := jx.GetWriter()
-	defer jx.PutWriter(document)
-	encode(document)
-	writeEncodedJSON(response, http.StatusOK, document.Buf)
-}
-
 // addString adds syntax as it is, and then value as a JSON string.
 func addString(document *jx.Writer, syntax, value string) {
 	document.RawStr(syntax)
 	document.Str(value)
+}
+
+// addPrefixedString adds the JSON string of prefix, which must need no escape, followed by value.
+func addPrefixedString(document *jx.Writer, prefix, value string) {
+	document.RawStr(`"`)
+	document.RawStr(prefix)
+	addEscapedText(document, value)
+	document.RawStr(`"`)
+}
+
+// addEscapedText adds value as part of a JSON string, without quotation marks.
+func addEscapedText(document *jx.Writer, value string) {
+	start := len(document.Buf)
+	document.Str(value)
+	document.Buf = append(document.Buf[:start], document.Buf[start+1:len(document.Buf)-1]...)
+}
+
+// addUID adds syntax as it is, and then uid as a JSON string.
+func addUID(document *jx.Writer, syntax string, uid uint64) {
+	document.RawStr(syntax)
+	document.Buf = append(appendUID(append(document.Buf, '"'), uid), '"')
 }
 
 // addStrings adds syntax as it is, and then an array that has prefix before each of the values.
@@ -54,7 +66,7 @@ func addStrings(document *jx.Writer, syntax, prefix string, values []string) {
 		if index > 0 {
 			document.Comma()
 		}
-		document.Str(prefix + value)
+		addPrefixedString(document, prefix, value)
 	}
 	document.ArrEnd()
 }

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 // registerEnvoyService registers envoy.service.auth.v3.Authorization with a handler that works in wire format.
@@ -29,7 +31,7 @@ func (s *Services) handleEnvoyCheck(_ any, ctx context.Context, receive func(any
 	authorization, sendTime := parseEnvoyRequest(wireMessage(message.ProtoReflect().GetUnknown()))
 	tokenString := parseBearerToken(authorization)
 	// No result fails the call, because Envoy with failure_mode_allow admits a request after a failed call.
-	checked, err := s.checkToken(ctx, tokenString, sendTime)
+	checked, err := s.Check.Check(ctx, &tessalyv1.CheckRequest{Token: tokenString, SendTimeUnixNanos: sendTime})
 	switch {
 	case err != nil && classifyProxyError(err) == http.StatusForbidden:
 		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, err.Error()), nil

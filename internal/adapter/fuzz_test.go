@@ -38,10 +38,10 @@ func FuzzParseRequestBody(f *testing.F) {
 			request.Header = http.Header{"Content-Type": {formContentType}, "Authorization": {authorization}}
 			return request
 		}
-		if _, tokenString, err := parseOAuthRequest(httptest.NewRecorder(), buildRequest()); err == nil {
+		if _, tokenString, err := parseOAuthRequest(new(requestBuffers), httptest.NewRecorder(), buildRequest()); err == nil {
 			require.NotEmpty(t, tokenString)
 		}
-		if review, err := parseTokenReview(httptest.NewRecorder(), buildRequest()); err == nil {
+		if review, err := parseTokenReview(new(requestBuffers), httptest.NewRecorder(), buildRequest()); err == nil {
 			require.Equal(t, tokenReviewKind, review.kind)
 			require.True(t, json.Valid([]byte(body)))
 		}
@@ -57,8 +57,8 @@ func FuzzParseUsualCheck(f *testing.F) {
 		if parsed, isUsual := parseUsualCheck(body); isUsual {
 			expected := new(tessalyv1.CheckRequest)
 			require.NoError(t, jsonMarshaler.Unmarshal(body, expected))
-			require.Equal(t, expected.GetToken(), parsed.GetToken())
-			require.Equal(t, expected.GetSendTimeUnixNanos(), parsed.GetSendTimeUnixNanos())
+			require.Equal(t, expected.GetToken(), parsed.token)
+			require.Equal(t, expected.GetSendTimeUnixNanos(), parsed.sendTime)
 		}
 	})
 }

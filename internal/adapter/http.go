@@ -3,7 +3,6 @@ package adapter
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -41,26 +40,38 @@ var (
 )
 
 // connectionPeer presents the caller on one HTTP connection as a gRPC peer. It holds the certificates, not
-// the result of their verification, which the services repeat for every request.
+// the result of their verification, which is up to the services.
 type connectionPeer struct {
-	peer.Peer
-	// completion adds the TLS state, which is unknown when the connection is accepted.
+	// completion adds the TLS state, which is unknown when the connection is accepted, and the checker.
 	completion sync.Once
+	checker    ConnectionChecker
+	services   *Services
+	peer.Peer
 }
 
 type connectionPeerKey struct{}
 
-func attachPeer(ctx context.Context, connection net.Conn) context.Context {
-	remote := &connectionPeer{Peer: peer.Peer{Addr: connection.RemoteAddr()}}
+func (s *Services) attachPeer(ctx context.Context, connection net.Conn) context.Context {
+	remote := &connectionPeer{services: s, Peer: peer.Peer{Addr: connection.RemoteAddr()}}
 	return context.WithValue(peer.NewContext(ctx, &remote.Peer), connectionPeerKey{}, remote)
+}
+
+func completePeer(request *http.Request) *connectionPeer {
+	remote := request.Context().Value(connectionPeerKey{}).(*connectionPeer)
+	remote.completion.Do(func() {
+		remote.AuthInfo = credentials.TLSInfo{State: *request.TLS}
+		if remote.services.Check != nil {
+			remote.checker = remote.services.NewConnectionChecker(request.Context())
+		}
+	})
+	return remote
 }
 
 // buildCallerContext returns the context for calling a service. authorization holds the caller's own
 // Authorization values, never the token under test.
 func buildCallerContext(request *http.Request, authorization []string) context.Context {
 	ctx := request.Context()
-	remote := ctx.Value(connectionPeerKey{}).(*connectionPeer)
-	remote.completion.Do(func() { remote.AuthInfo = credentials.TLSInfo{State: *request.TLS} })
+	completePeer(request)
 	if len(authorization) == 0 {
 		return ctx
 	}
@@ -103,21 +114,7 @@ func parseBearerToken(authorization string) string {
 	return strings.TrimSpace(credential)
 }
 
-// readSmallBody returns memory that is never modified or reused.
-func readSmallBody(response http.ResponseWriter, request *http.Request) (body []byte, err error) {
-	if size := request.ContentLength; size >= 0 && size <= maxSmallBodyBytes {
-		body = make([]byte, size)
-		_, err = io.ReadFull(request.Body, body)
-	} else {
-		body, err = io.ReadAll(http.MaxBytesReader(response, request.Body, maxSmallBodyBytes))
-	}
-	if err != nil {
-		return nil, newArgumentError("read the request body of at most %d bytes: %v", maxSmallBodyBytes, err)
-	}
-	return body, nil
-}
-
-// shareAsString does not copy text, which must never change.
+// shareAsString does not copy text, which must not change while the result is in use.
 func shareAsString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
 func newArgumentError(format string, args ...any) error {

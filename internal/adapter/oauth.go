@@ -21,18 +21,20 @@ const formContentType = "application/x-www-form-urlencoded"
 var inactiveIntrospection = []byte(`{"active":false}`)
 
 // handleIntrospection serves RFC 7662.
-func (s *Services) handleIntrospection(response http.ResponseWriter, request *http.Request) {
-	authorization, tokenString, err := parseOAuthRequest(response, request)
+func handleIntrospection(response http.ResponseWriter, request *http.Request) {
+	buffers := acquireBuffers()
+	defer buffers.release()
+	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
 	var checked *tessalyv1.CheckResponse
 	if err == nil {
-		checked, err = s.checkToken(buildCallerContext(request, authorization), tokenString, readSendTime(request))
+		checked, err = buffers.checkToken(request, authorization, tokenString, readSendTime(request))
 	}
 	switch {
 	case err != nil:
 		// Section 2.3 has 401 also for a caller that lacks the privilege.
 		writeOAuthError(response, request, err, http.StatusUnauthorized)
 	case isValid(checked):
-		writeDocument(response, func(document *jx.Writer) { encodeIntrospection(document, checked) })
+		buffers.writeDocument(response, func(document *jx.Writer) { encodeIntrospection(document, checked) })
 	default:
 		writeEncodedJSON(response, http.StatusOK, inactiveIntrospection)
 	}
@@ -41,11 +43,17 @@ func (s *Services) handleIntrospection(response http.ResponseWriter, request *ht
 func encodeIntrospection(document *jx.Writer, checked *tessalyv1.CheckResponse) {
 	addString(document, `{"active":true,"token_type":"Bearer","sub":`, checked.GetAccount())
 	addString(document, `,"client_id":`, checked.GetAccount())
-	addString(document, `,"account_uid":`, formatUID(checked.GetAccountUid()))
+	addUID(document, `,"account_uid":`, checked.GetAccountUid())
 	document.RawStr(`,"exp":`)
 	document.Int64(checked.GetExpireTimeUnixSeconds())
 	if scopes := checked.GetScopes(); len(scopes) > 0 {
-		addString(document, `,"scope":`, strings.Join(scopes, " "))
+		separator := `,"scope":"`
+		for _, scope := range scopes {
+			document.RawStr(separator)
+			addEscapedText(document, scope)
+			separator = " "
+		}
+		document.RawStr(`"`)
 	}
 	if audiences := checked.GetAudiences(); len(audiences) > 0 {
 		addStrings(document, `,"aud":`, "", audiences)
@@ -55,7 +63,9 @@ func encodeIntrospection(document *jx.Writer, checked *tessalyv1.CheckResponse) 
 
 // handleRevocation serves RFC 7009.
 func (s *Services) handleRevocation(response http.ResponseWriter, request *http.Request) {
-	authorization, tokenString, err := parseOAuthRequest(response, request)
+	buffers := acquireBuffers()
+	defer buffers.release()
+	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
 	if err == nil {
 		err = s.revokeToken(buildCallerContext(request, authorization), tokenString)
 	}
@@ -84,11 +94,11 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 // parseOAuthRequest returns the caller's credentials and the token parameter. It ignores the query, which
 // access logs record, and token_type_hint, because there is one type of token. It builds no url.Values,
 // to save that map's allocations on every check.
-func parseOAuthRequest(response http.ResponseWriter, request *http.Request) (authorization []string, tokenString string, err error) {
+func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, request *http.Request) (authorization []string, tokenString string, err error) {
 	if !hasFormContentType(request) {
 		return nil, "", newArgumentError("Content-Type must be %s", formContentType)
 	}
-	body, err := readSmallBody(response, request)
+	body, err := buffers.readSmallBody(response, request)
 	if err != nil {
 		return nil, "", err
 	}

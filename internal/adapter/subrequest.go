@@ -19,7 +19,7 @@ var identityHeaders = [...]string{"Tessaly-Account", "Tessaly-Account-Uid", "Tes
 // listIdentityValues returns the value of each of identityHeaders.
 func listIdentityValues(checked *tessalyv1.CheckResponse) [len(identityHeaders)]string {
 	return [...]string{
-		checked.GetAccount(), formatUID(checked.GetAccountUid()),
+		checked.GetAccount(), string(appendUID(make([]byte, 0, 16), checked.GetAccountUid())),
 		strings.Join(checked.GetScopes(), " "), strings.Join(checked.GetAudiences(), " "),
 	}
 }
@@ -27,7 +27,7 @@ func listIdentityValues(checked *tessalyv1.CheckResponse) [len(identityHeaders)]
 // handleSubrequest serves nginx auth_request, Traefik ForwardAuth and Envoy's HTTP mode, which keeps the end
 // user's method and appends the end user's path and query. Authorization holds the token under test, so
 // the proxy authenticates with a certificate.
-func (s *Services) handleSubrequest(response http.ResponseWriter, request *http.Request) {
+func handleSubrequest(response http.ResponseWriter, request *http.Request) {
 	var tokenString string
 	if values := request.Header["Authorization"]; len(values) == 1 {
 		tokenString = parseBearerToken(values[0])
@@ -36,7 +36,9 @@ func (s *Services) handleSubrequest(response http.ResponseWriter, request *http.
 	if request.URL.Path == subrequestPath {
 		sendTime = readSendTime(request)
 	}
-	checked, err := s.checkToken(buildCallerContext(request, nil), tokenString, sendTime)
+	buffers := acquireBuffers()
+	defer buffers.release()
+	checked, err := buffers.checkToken(request, nil, tokenString, sendTime)
 	switch header := response.Header(); {
 	case err != nil:
 		writeJSON(response, classifyProxyError(err), map[string]string{"message": err.Error()})

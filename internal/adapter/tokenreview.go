@@ -26,24 +26,27 @@ type tokenReview struct {
 
 // handleTokenReview serves kube-apiserver's token authentication webhook. A refusal is an HTTP error,
 // because kube-apiserver caches "authenticated": false.
-func (s *Services) handleTokenReview(response http.ResponseWriter, request *http.Request) {
-	review, err := parseTokenReview(response, request)
+func handleTokenReview(response http.ResponseWriter, request *http.Request) {
+	buffers := acquireBuffers()
+	defer buffers.release()
+	review, err := parseTokenReview(buffers, response, request)
 	var checked *tessalyv1.CheckResponse
 	if err == nil {
-		checked, err = s.checkToken(buildCallerContext(request, request.Header["Authorization"]), review.token, readSendTime(request))
+		checked, err = buffers.checkToken(request, request.Header["Authorization"], review.token, readSendTime(request))
 	}
 	if err != nil {
 		writeStatus(response, err)
 		return
 	}
-	writeDocument(response, func(document *jx.Writer) { review.encodeResponse(document, checked) })
+	buffers.writeDocument(response, func(document *jx.Writer) { review.encodeResponse(document, checked) })
 }
 
-func parseTokenReview(response http.ResponseWriter, request *http.Request) (review tokenReview, err error) {
-	body, err := readSmallBody(response, request)
+func parseTokenReview(buffers *requestBuffers, response http.ResponseWriter, request *http.Request) (review tokenReview, err error) {
+	body, err := buffers.readSmallBody(response, request)
 	if err != nil {
 		return review, err
 	}
+	review.audiences = buffers.audiences[:0]
 	// The decoder's error is omitted, because it may quote the token.
 	if decodeObject(body, review.decodeField) != nil {
 		return review, newArgumentError("the body is not a TokenReview in JSON")
@@ -98,8 +101,9 @@ func (r *tokenReview) encodeResponse(document *jx.Writer, checked *tessalyv1.Che
 		document.RawStr(`,"status":{"authenticated":false}}`)
 		return
 	}
-	addString(document, `,"status":{"authenticated":true,"user":{"username":`, kubernetesNamePrefix+checked.GetAccount())
-	addString(document, `,"uid":`, formatUID(checked.GetAccountUid()))
+	document.RawStr(`,"status":{"authenticated":true,"user":{"username":`)
+	addPrefixedString(document, kubernetesNamePrefix, checked.GetAccount())
+	addUID(document, `,"uid":`, checked.GetAccountUid())
 	if scopes := checked.GetScopes(); len(scopes) > 0 {
 		addStrings(document, `,"groups":`, kubernetesNamePrefix, scopes)
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -22,7 +24,7 @@ import (
 	"github.com/tessaly/registry/internal/registry"
 )
 
-// caller is the credential that a request or stream presented. It is verified again on every use, so a
+// caller is the credential that a request or stream presented. Its validity is decided on every use, so a
 // revoked token or denied certificate loses access on open streams too.
 type caller struct {
 	gateway *Gateway
@@ -30,6 +32,8 @@ type caller struct {
 	adminToken   string
 	certificates []*x509.Certificate
 	isSameHost   bool
+	// lastAuthorization is shared by the requests of one connection, or nil.
+	lastAuthorization *atomic.Pointer[certificateAuthorization]
 }
 
 func newUnauthenticatedError(format string, args ...any) error {
@@ -43,6 +47,11 @@ func (g *Gateway) identifyGRPCCaller(ctx context.Context) (*caller, error) {
 }
 
 func (c *caller) readContext(ctx context.Context) error {
+	c.readPeer(ctx)
+	return c.readAuthorization(metadata.ValueFromIncomingContext(ctx, "authorization"))
+}
+
+func (c *caller) readPeer(ctx context.Context) {
 	c.isSameHost = true
 	if remote, ok := peer.FromContext(ctx); ok {
 		if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
@@ -50,7 +59,10 @@ func (c *caller) readContext(ctx context.Context) error {
 		}
 		c.isSameHost = c.gateway.ownAddresses.contains(remote.Addr)
 	}
-	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
+}
+
+func (c *caller) readAuthorization(values []string) error {
+	if len(values) > 0 {
 		var ok bool
 		if c.adminToken, ok = parseBearerToken(values[0]); !ok || len(values) > 1 {
 			return newUnauthenticatedError(`authorization must be one value of the form "Bearer TOKEN"`)
@@ -133,7 +145,7 @@ func (c *caller) filterSendTime(sendTime int64) int64 {
 
 func (c *caller) authenticate(ctx context.Context, sendTime int64) (*nodepb.Principal, error) {
 	if c.adminToken == "" {
-		identity, err := c.verifyCertificate()
+		identity, _, err := c.verifyCertificate()
 		if err != nil {
 			return nil, err
 		}
@@ -149,18 +161,18 @@ func (c *caller) authenticate(ctx context.Context, sendTime int64) (*nodepb.Prin
 	return buildTokenPrincipal(finished), nil
 }
 
-func (c *caller) verifyCertificate() (pki.Identity, error) {
-	identity, err := c.gateway.options.Credentials.Identify(c.certificates)
+func (c *caller) verifyCertificate() (pki.Identity, pki.Validity, error) {
+	identity, validity, err := c.gateway.options.Credentials.IdentifyWithValidity(c.certificates)
 	switch {
 	case errors.Is(err, pki.ErrNoCertificate):
-		return identity, newUnauthenticatedError("the request has neither a client certificate nor an admin token")
+		return identity, validity, newUnauthenticatedError("the request has neither a client certificate nor an admin token")
 	case err != nil:
-		return identity, newUnauthenticatedError("client certificate: %v", err)
+		return identity, validity, newUnauthenticatedError("client certificate: %v", err)
 	case identity.Role != pki.RoleOperator && identity.Role != pki.RoleClient:
-		return identity, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+		return identity, validity, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
 			"certificate has role=%s, expected %s or %s", identity.Role, pki.RoleOperator, pki.RoleClient)
 	}
-	return identity, nil
+	return identity, validity, nil
 }
 
 func buildCertificatePrincipal(identity pki.Identity) *nodepb.Principal {
@@ -195,7 +207,7 @@ func buildTokenPrincipal(finished *check) *nodepb.Principal {
 // authorizeChecks returns the caller's access, if it includes checks.
 func (c *caller) authorizeChecks(ctx context.Context, sendTime int64) (*registry.Access, error) {
 	if c.adminToken == "" {
-		return c.authorizeCertificate()
+		return c.authorizeCertificate(time.Now())
 	}
 	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, c.gateway.readClocks(), sendTime)
 	if err != nil {
@@ -207,7 +219,7 @@ func (c *caller) authorizeChecks(ctx context.Context, sendTime int64) (*registry
 // tryAuthorizeChecks is authorizeChecks without waiting. isDecided is false if it would have to wait.
 func (c *caller) tryAuthorizeChecks(arrival freshness.Instant, sendTime int64) (access *registry.Access, isDecided bool, err error) {
 	if c.adminToken == "" {
-		access, err = c.authorizeCertificate()
+		access, err = c.authorizeCertificate(time.Unix(0, arrival.Wall))
 		return access, true, err
 	}
 	attempt := tokenAttemptPool.Get().(*tokenAttempt)
@@ -219,14 +231,29 @@ func (c *caller) tryAuthorizeChecks(arrival freshness.Instant, sendTime int64) (
 	return access, true, err
 }
 
-func (c *caller) authorizeCertificate() (*registry.Access, error) {
-	identity, err := c.verifyCertificate()
+// certificateAuthorization is a result of authorizeCertificate that allowed checks.
+type certificateAuthorization struct {
+	access   *registry.Access
+	validity pki.Validity
+}
+
+func (c *caller) authorizeCertificate(now time.Time) (*registry.Access, error) {
+	if c.lastAuthorization != nil {
+		if last := c.lastAuthorization.Load(); last != nil && c.gateway.options.Credentials.IsCurrent(last.validity, now) {
+			return last.access, nil
+		}
+	}
+	identity, validity, err := c.verifyCertificate()
 	if err != nil {
 		return nil, err
 	}
 	access := c.gateway.accessCache.getAccess(principalKey{role: identity.Role, name: identity.Name}, identity.Scopes,
 		func() *nodepb.Principal { return buildCertificatePrincipal(identity) })
-	return access, access.RequireAny(registry.PermissionCheck)
+	err = access.RequireAny(registry.PermissionCheck)
+	if err == nil && c.lastAuthorization != nil {
+		c.lastAuthorization.Store(&certificateAuthorization{access: access, validity: validity})
+	}
+	return access, err
 }
 
 func (c *caller) authorizeToken(finished *check) (*registry.Access, error) {

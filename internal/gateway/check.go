@@ -103,20 +103,30 @@ func (c *check) setResult(result tessalyv1.CheckResult, reason tessalyv1.Invalid
 	*c.response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
 }
 
-// runCheck checks one token and waits for the result. It fails if the result is unavailable.
-func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, arrival freshness.Instant, sendTime int64) (*check, error) {
-	// One allocation holds the check, its response and a typical account name.
+// allocateCheck makes one allocation for a check, its response and a typical account name.
+func allocateCheck() *check {
 	storage := new(struct {
 		check    check
 		response tessalyv1.CheckResponse
 		name     [48]byte
 	})
-	finished := &storage.check
-	finished.names = storage.name[:]
-	finished.begin(g, access, arrival, sendTime)
-	if !finished.tryNow(tokenString, &storage.response) {
+	storage.check.response, storage.check.names = &storage.response, storage.name[:]
+	return &storage.check
+}
+
+// runCheck checks one token and waits for the result. It fails if the result is unavailable.
+func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, arrival freshness.Instant, sendTime int64) (*check, error) {
+	attempt := allocateCheck()
+	attempt.begin(g, access, arrival, sendTime)
+	return attempt.run(ctx, tokenString)
+}
+
+// run is runCheck for a check that has begun and has a response. If it must wait, the result is a copy.
+func (c *check) run(ctx context.Context, tokenString string) (*check, error) {
+	finished := c
+	if !c.tryNow(tokenString, c.response) {
 		results := make(chan *check, 1)
-		finished.submit(func(result *check) { results <- result })
+		c.submit(func(result *check) { results <- result })
 		select {
 		case finished = <-results:
 		case <-ctx.Done():
@@ -142,7 +152,8 @@ func (g *Gateway) prefetchGrants(arrival freshness.Instant, sendTime int64, toke
 }
 
 // checkToken serves a protocol that has one check per request. The response is valid or invalid.
-func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
+// attempt supplies the memory, including a response.
+func (g *Gateway) checkToken(ctx context.Context, attempt *check, caller *caller, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
 	sendTime = caller.filterSendTime(sendTime)
 	arrival := g.readClocks()
 	access, isDecided, err := caller.tryAuthorizeChecks(arrival, sendTime)
@@ -152,7 +163,8 @@ func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString st
 	}
 	var finished *check
 	if err == nil {
-		finished, err = g.runCheck(ctx, access, tokenString, arrival, sendTime)
+		attempt.begin(g, access, arrival, sendTime)
+		finished, err = attempt.run(ctx, tokenString)
 	}
 	if errors.Is(err, errNotFresh) {
 		g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Inc()

@@ -36,7 +36,7 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 	if err != nil {
 		return nil, err
 	}
-	return s.gateway.checkToken(ctx, caller, request.GetToken(), request.GetSendTimeUnixNanos())
+	return s.gateway.checkToken(ctx, allocateCheck(), caller, request.GetToken(), request.GetSendTimeUnixNanos())
 }
 
 func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServer) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -27,6 +28,7 @@ func (n *node) newAdapterServices() *adapter.Services {
 	services := &adapter.Services{Cluster: &clusterService{node: n}, Recovery: n.recovery.GetOperatorService()}
 	if n.gateway != nil {
 		services.Check, services.Registry, services.Restore = n.gateway.GetServices()
+		services.NewConnectionChecker = func(ctx context.Context) adapter.ConnectionChecker { return n.gateway.NewConnectionChecker(ctx) }
 		services.Authenticate = n.gateway.Authenticate
 	}
 	return services

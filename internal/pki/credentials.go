@@ -140,6 +140,24 @@ func (c *Credentials) Identify(chain []*x509.Certificate) (Identity, error) {
 	return c.current.Load().identify(chain, time.Now())
 }
 
+// Validity is the condition under which Identify repeats a successful result.
+type Validity struct {
+	trust  *trust
+	expiry time.Time
+}
+
+// IdentifyWithValidity is Identify for a caller that retains the result for as long as IsCurrent allows.
+func (c *Credentials) IdentifyWithValidity(chain []*x509.Certificate) (Identity, Validity, error) {
+	current := c.current.Load()
+	result, err := current.getVerification(chain, time.Now())
+	return result.identity, Validity{trust: current, expiry: result.expiry}, err
+}
+
+// IsCurrent reports whether the chain is unexpired at now, and the CAs and the deny list have not been reloaded.
+func (c *Credentials) IsCurrent(validity Validity, now time.Time) bool {
+	return validity.trust == c.current.Load() && !now.After(validity.expiry)
+}
+
 // IdentifyCaller is Identify for the caller of a gRPC method.
 func (c *Credentials) IdentifyCaller(ctx context.Context) (Identity, error) {
 	caller, found := peer.FromContext(ctx)

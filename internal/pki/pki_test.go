@@ -275,6 +275,27 @@ func TestDenyList(t *testing.T) {
 	}
 }
 
+func TestValidityEndsAtExpiryAndReload(t *testing.T) {
+	cluster := pkitest.NewCluster(t)
+	files := cluster.IssueFiles(t, nodeIdentity)
+	files.DenyListFile = filepath.Join(t.TempDir(), "deny-list.txt")
+	require.NoError(t, os.WriteFile(files.DenyListFile, nil, 0o600))
+	verifier := loadCredentials(t, files)
+	chain := issueChain(t, cluster.Live, pki.Request{Identity: pki.Identity{Role: pki.RoleOperator, Name: "x"}})
+	_, validity, err := verifier.IdentifyWithValidity(chain)
+	require.NoError(t, err)
+	require.True(t, verifier.IsCurrent(validity, time.Now()))
+	require.False(t, verifier.IsCurrent(validity, chain[0].NotAfter.Add(time.Nanosecond)))
+
+	require.NoError(t, os.WriteFile(files.DenyListFile, []byte(pki.FormatSerial(chain[0])), 0o600))
+	_, err = verifier.Reload()
+	require.NoError(t, err)
+	require.False(t, verifier.IsCurrent(validity, time.Now()))
+	_, validity, err = verifier.IdentifyWithValidity(chain)
+	require.ErrorContains(t, err, "deny list")
+	require.False(t, verifier.IsCurrent(validity, time.Now()))
+}
+
 func TestFiles(t *testing.T) {
 	cluster := pkitest.NewCluster(t)
 	certificateFile, keyFile := filepath.Join(t.TempDir(), "ca.crt"), filepath.Join(t.TempDir(), "ca.key")

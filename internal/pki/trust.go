@@ -120,20 +120,25 @@ func parseAuthorities(path, content string) ([]*x509.Certificate, error) {
 
 // identify verifies a peer's chain, leaf first. It allocates nothing for a leaf that it has accepted.
 func (t *trust) identify(chain []*x509.Certificate, now time.Time) (Identity, error) {
+	result, err := t.getVerification(chain, now)
+	return result.identity, err
+}
+
+func (t *trust) getVerification(chain []*x509.Certificate, now time.Time) (verification, error) {
 	if len(chain) == 0 {
-		return Identity{}, ErrNoCertificate
+		return verification{}, ErrNoCertificate
 	}
 	leaf := chain[0]
 	t.verifiedMutex.RLock()
 	result, found := t.verified[string(leaf.Raw)]
 	t.verifiedMutex.RUnlock()
 	if found && !now.After(result.expiry) {
-		return result.identity, nil
+		return result, nil
 	}
 
 	result, err := t.verify(chain, now)
 	if err != nil {
-		return Identity{}, fmt.Errorf("reject certificate %q (%s): %w", leaf.Subject.CommonName, FormatSerial(leaf), err)
+		return verification{}, fmt.Errorf("reject certificate %q (%s): %w", leaf.Subject.CommonName, FormatSerial(leaf), err)
 	}
 	t.verifiedMutex.Lock()
 	defer t.verifiedMutex.Unlock()
@@ -141,7 +146,7 @@ func (t *trust) identify(chain []*x509.Certificate, now time.Time) (Identity, er
 		clear(t.verified)
 	}
 	t.verified[string(leaf.Raw)] = result
-	return result.identity, nil
+	return result, nil
 }
 
 func (t *trust) verify(chain []*x509.Certificate, now time.Time) (verification, error) {

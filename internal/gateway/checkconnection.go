@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// checkPool holds zero values.
+var checkPool = sync.Pool{New: func() any { return new(check) }}
+
+// ConnectionChecker serves the checks of one connection. It reads the peer once, and verifies its certificate
+// again only after an expiry or a reload of the CAs or the deny list. It is safe for concurrent use.
+type ConnectionChecker struct {
+	peer              caller
+	lastAuthorization atomic.Pointer[certificateAuthorization]
+}
+
+// NewConnectionChecker returns the checker for the gRPC peer in ctx.
+func (g *Gateway) NewConnectionChecker(ctx context.Context) *ConnectionChecker {
+	checker := new(ConnectionChecker)
+	checker.peer = caller{gateway: g, lastAuthorization: &checker.lastAuthorization}
+	checker.peer.readPeer(ctx)
+	return checker
+}
+
+// Check is CheckService.Check with the caller's authorization values as a parameter. The result is storage
+// unless the check had to wait. No argument is retained.
+func (c *ConnectionChecker) Check(ctx context.Context, authorization []string, tokenString string, sendTime int64,
+	storage *tessalyv1.CheckResponse,
+) (*tessalyv1.CheckResponse, error) {
+	identified := c.peer
+	if err := identified.readAuthorization(authorization); err != nil {
+		return nil, err
+	}
+	attempt := checkPool.Get().(*check)
+	attempt.response = storage
+	response, err := identified.gateway.checkToken(ctx, attempt, &identified, tokenString, sendTime)
+	// The response's account name shares attempt.names, which the next check must not overwrite.
+	*attempt = check{}
+	checkPool.Put(attempt)
+	return response, err
+}
