@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,6 +67,31 @@ func TestEveryProtocolGivesTheSameVerdicts(t *testing.T) {
 		})
 		result := c.openProtocolCaller("a1", c.getOperatorFiles()).send(http.MethodPost, "/oauth2/revoke", encodeTokenForm(unknown), "Content-Type", formContentType)
 		require.Equal(t, verdictUnavailable, certificateCaller.classifyRefusal(result))
+	})
+}
+
+// Requests reuse buffers, and with HTTP/2 they use one connection's caller concurrently.
+func TestConcurrentChecksKeepTheirOwnResults(t *testing.T) {
+	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
+		caller := c.openProtocolCaller("a1", c.issueClientCertificate("proxy", "tessaly:check"))
+		caller.httpClient.Transport.(*http.Transport).ForceAttemptHTTP2 = true
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		secrets := make(map[string]string)
+		for index := range 4 {
+			name := fmt.Sprintf("payments/%d", index)
+			secrets[name] = c.createAccountWithToken(name, name).Token
+		}
+		for name, secret := range secrets {
+			workers.Go(func() {
+				for range 10 {
+					for _, protocol := range checkProtocols {
+						caller.requireVerdict(protocol, secret, newValidVerdict(name, name), "valid")
+						caller.requireVerdict(protocol, secret[1:], verdictInvalid, "malformed")
+					}
+				}
+			})
+		}
 	})
 }
 
