@@ -180,3 +180,17 @@ each after `stepped down to follower since quorum is not active`: the pin kept o
 from stepping down. In `TestLargestProposalIsReplicated` the write itself counted as a stalled disk, the leader handed over,
 and each retry added another such write. Both are correct behavior. These tests now stop the election timeouts while a leader
 is pinned, through the hook that [overload](overload.md) uses, and pass on one core. Other tests of the Raft host keep running timeouts.
+
+## A starved follower never repeated a lost acknowledgement
+
+**Symptom.** `TestStarvedStoresKeepTheirLeaderUntilTheyRecover` hung in 2 of 3 processes that repeated it. No answer was wrong.
+
+**Cause.** The first guess was an election that had begun before the test stopped the timeouts. A dump of the Raft states showed
+one term, and a leader that probed a follower forever. A follower repeats an acknowledgement once per tick, and a starved process
+counts no ticks. If the first acknowledgement was lost, that follower stayed out of the quorum for as long as it was starved.
+
+**Fix.** The heartbeat that replaces a tick also permits one repetition. `TestStarvedFollowerRepeatsALostAcknowledgement` hangs without it.
+
+The same dumps explained a hang of `TestIsolatedLeaderLosesItsUncommittedEntries`, which was the test's fault. The third voter had taken
+the first leader's unreplicated entry as its vote floor, and the test then isolated that leader. The harness now waits until every voter
+has reached its floor.

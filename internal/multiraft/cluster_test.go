@@ -101,9 +101,15 @@ func (c *testCluster) bootstrap(group uint32, voters ...uint64) {
 	for _, id := range voters {
 		require.NoError(c.t, c.stores[id].host.Bootstrap(group, voters))
 	}
-	// Two voters can elect a leader while the third still needs replies from both, so a fault must wait for it.
+	// Two voters can elect a leader while the third still needs replies from both. That leader's first entry then
+	// becomes its vote floor. Until it has the entry, it counts as the one failure that the group tolerates.
 	for _, id := range voters {
-		waitUntil(c.t, "the voter is verified", c.stores[id].host.Replica(group).IsVerified)
+		replica := c.stores[id].host.Replica(group)
+		waitUntil(c.t, "the voter is verified and has reached its vote floor", func() bool {
+			replica.mutex.Lock()
+			defer replica.mutex.Unlock()
+			return replica.IsVerified() && !replica.log.LastPosition().IsOlderThan(replica.getVoteFloor())
+		})
 	}
 }
 
@@ -321,7 +327,17 @@ func (c *testCluster) pinLeader() (leader *testStore, term uint64) {
 		c.setStarved(false)
 		leader, term = c.waitForLeader(testGroup)
 		c.setStarved(true)
-		return leader.tryCommit(testGroup, term, "pinned")
+		value := fmt.Sprint("pinned-", time.Now().UnixNano())
+		if !leader.tryCommit(testGroup, term, value) {
+			return false
+		}
+		// A store that was already a candidate would still end the term.
+		for _, s := range c.stores {
+			waitUntil(c.t, "the store follows or the term ends", func() bool {
+				return s.getMachine(testGroup).hasValue(value) || !leader.getReplica().isLeading(term)
+			})
+		}
+		return leader.getReplica().isLeading(term)
 	})
 	return leader, term
 }

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessaly/registry/internal/raftlog"
 )
 
 // A process whose CPUs are saturated reads its peers' messages late, but its ticker still fires on time. It would
@@ -29,10 +31,11 @@ func (p *runQueueProbe) isStarved() bool {
 }
 
 // sendHeartbeats replaces a tick that does not count. The followers may not be starved, and must go on hearing
-// from their leader.
+// from their leader. A follower may again repeat its last acknowledgement, in case that was lost.
 func (r *Replica) sendHeartbeats() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.lastAcknowledged = raftlog.Position{}
 	if r.flush(); r.node != nil && r.leadership.IsLeader {
 		// Raft accepts a local message only from one of its local threads.
 		r.stepMessage(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})

@@ -340,7 +340,10 @@ func TestUnrepairableDamageIsAnExactGap(t *testing.T) {
 	h.countDamage("a1")
 	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
 		assert.Equal(t, []gap{{0, entriesMissing, 11, 20, true}, {0, imageMissing, 21, 30, true}}, listGaps(status))
-		assert.Len(t, status.GetShards()[0].GetRestorableIntervals(), 2)
+		// A restarted node reports no shard before its first poll of the stores.
+		if assert.NotEmpty(t, status.GetShards()) {
+			assert.Len(t, status.GetShards()[0].GetRestorableIntervals(), 2)
+		}
 	})
 }
 
