@@ -211,13 +211,19 @@ func (c *testCluster) issueTokens(prefix string) map[string]int {
 	return expected
 }
 
+// requireChecks compares the first answer for each token. A gateway that is loading or starved may refuse before that.
 func (c *testCluster) requireChecks(gateway string, expected map[string]int) {
 	c.t.Helper()
-	// A gateway that is still loading refuses checks at once.
+	const exitCodeUnavailable = 3
 	c.waitForStatus(gateway+" to be ready", func(s clusterStatus) bool { return s.findNode(gateway).Ready })
-	address := c.loadConfig(gateway).Listen.GRPCAddress
+	arguments := []string{"token", "check", "--endpoint", c.loadConfig(gateway).Listen.GRPCAddress}
+	deadline := time.Now().Add(testTimeout)
 	for secret, expectedCode := range expected {
-		exitCode, _, stderr := c.run(secret, "token", "check", "--endpoint", address)
+		exitCode, _, stderr := c.run(secret, arguments...)
+		for exitCode == exitCodeUnavailable && time.Now().Before(deadline) {
+			time.Sleep(pollInterval)
+			exitCode, _, stderr = c.run(secret, arguments...)
+		}
 		require.Equal(c.t, expectedCode, exitCode, stderr)
 	}
 }

@@ -40,6 +40,10 @@ const (
 	copyHeader = "vault-copy"
 )
 
+// clusterSlots bounds the clusters that run at once. They share one address space, so under the race detector more
+// of them only wait for each other's page faults, until one write takes a second.
+var clusterSlots = make(chan struct{}, 4)
+
 // testCluster is three stores in one process, connected by gRPC over in-memory connections.
 type testCluster struct {
 	t         testing.TB
@@ -85,6 +89,8 @@ func startCluster(t testing.TB, configure func(*Options)) *testCluster {
 }
 
 func startShardedCluster(t testing.TB, shardCount uint32, configure func(*Options)) *testCluster {
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	cluster := &testCluster{t: t, configure: configure, shardCount: shardCount}
 	for index := range 3 {
 		node := &testNode{cluster: cluster, name: fmt.Sprintf("store-%d", index), fs: vfs.NewCrashableMem(), peerConnections: map[string]*grpc.ClientConn{}}
