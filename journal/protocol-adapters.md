@@ -8,7 +8,7 @@ Proxies, OAuth libraries and kube-apiserver each have their own way to ask about
 
 ## Structure
 
-Package `adapter` calls the generated service interfaces in process, with the HTTP caller presented as a gRPC peer. It cannot
+Package `adapter` calls the generated service interfaces in process, with the HTTP caller presented as a gRPC peer; HTTP checks use a `ConnectionChecker` over the same check path. It cannot
 reach the index, so no adapter can skip authentication or freshness. Not built: handlers inside package `gateway`, which would
 save a few allocations, and grpc-gateway over a loopback connection, which would lose the caller's certificate.
 
@@ -80,6 +80,52 @@ The versions did not alternate, so the table shows no single change's gain. The 
 shows that it is not. Of the 13 to 18 µs that one adds, about 4 are the check and its authentication, and 2 to 4 are `net/http` copying, sorting and writing
 the response's headers, which an empty handler does not have. Envoy's ratio rose because the
 [new gRPC server](many-connections.md) cut the empty call from 34 µs to 9 µs; its check fell from 56 µs to 18 µs.
+
+## Removing the work that a connection repeats
+
+`perf` profiles of each adapter were compared with the empty handler's, scaled so that `net/http`'s request parsing is equal in both. No function
+dominated. A point below is 1% of the empty request, about 0.45 µs; each figure is from one TokenReview profile before and one after.
+
+| Change | Points before | After |
+|---|---|---|
+| A connection retains its certificate's access. Each request compares the expiry and the identity of the loaded TLS files (`pki.Validity`), instead of hashing the certificate for a map. | 3.0 | 0.6 (introspection's profile) |
+| `token.Parse` decodes with a table and allocates nothing. | 2.4 | 1.7 |
+| The body is read into a pooled buffer. | 2.6 | 1.6 |
+| The review's audiences are decoded into a pooled array. | 3.3 | 2.4 |
+| The response is encoded without concatenated strings. | 1.7 | 1.1 |
+| The whole handler, which also lost the `CheckRequest`, the check's allocation and the reading of the peer from the context | 23.3 | 16.1 |
+
+`BenchmarkParse`, three alternating runs: `encoding/base32` took 637 to 670 ns and two allocations; the table 366 to 383 ns and one, because `hash/crc32`
+makes its input escape; the table with a bytewise checksum 386 to 415 ns and none. The last was chosen although it is slower alone, since every check of
+every protocol parses a token and the allocation rate sets how often the collector runs.
+
+Ratios of three alternating runs of 120,000 requests, on the shared machine:
+
+| Version | Load average | `/v1/auth` | Introspection | TokenReview | `/v1/check` |
+|---|---|---|---|---|---|
+| Before | 159, 104, 88 | 1.25, 1.26, 1.27 | 1.34, 1.25, 1.32 | 1.30, 1.29, 1.35 | 1.22, 1.28, 1.19 |
+| After (`0f66f2d`) | 179, 130, 83 | 1.20, 1.22, 1.18 | 1.22, 1.16, 1.18 | 1.28, 1.26, 1.21 | 1.23, 1.21, 1.20 |
+
+Each change alone, with 80,000 requests at a load average of 136 to 215. The noise, up to 0.1 within a version, exceeds most steps:
+
+| Version, cumulative | `/v1/auth` | Introspection | TokenReview | `/v1/check` |
+|---|---|---|---|---|
+| Before | 1.21, 1.30, 1.30 | 1.26, 1.31, 1.25 | 1.30, 1.25, 1.27 | 1.31, 1.24, 1.28 |
+| Token parser (`352d2b0`) | 1.25, 1.27, 1.22 | 1.21, 1.20, 1.17 | 1.31, 1.29, 1.30 | 1.18, 1.20, 1.21 |
+| Caller per connection, pooled buffers | 1.22, 1.27, 1.22 | 1.25, 1.21, 1.15 | 1.23, 1.28, 1.26 | 1.18, 1.23, 1.19 |
+| Retained certificate access (two runs hit the time limit) | 1.20 | 1.22 | 1.20 | 1.25 |
+
+`/v1/auth` and introspection gained clearly, TokenReview less, and `/v1/check` nothing that the first table shows, although its profile is now like the others.
+The old code's medians were 0.01 to 0.15 higher on the quiet machine, so TokenReview and `/v1/check` may still exceed 1.3 there. That was not measured.
+
+TokenReview's remainder, in points: the check 7.3 (clocks 1.8, mostly the `CLOCK_BOOTTIME` system call; parsing and hashing 1.7; the lease and the index 1.1;
+finding the connection 1.0), reading and decoding the body 4.0, `net/http` storing, copying and sorting two headers 4.4, encoding 1.1, and system calls 3.8.
+
+Not done:
+
+- Caching an admin token's ID per connection. The benchmark's callers present certificates, and the cache would keep a secret in memory to save 0.4 µs.
+- Routing checks ahead of `http.ServeMux` (1.3 points). The empty handler would then no longer be behind the same router.
+- Dropping `Date` or `Cache-Control`, or writing responses on a hijacked connection. The first changes the responses, and the second is a second HTTP server.
 
 ## Large bodies
 
