@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -33,7 +34,8 @@ func TestLiveRowsIncludeWritesThatTheLeaderHasNotSynced(t *testing.T) {
 	defer cancel()
 	sequence, err := readSequence(ctx)
 	require.Error(t, err, "sequence=%d, expected at least %d", sequence, acknowledged)
-	requireCode(t, codes.DeadlineExceeded, err)
+	// The code depends on whether the caller or the store notices the deadline first.
+	require.Contains(t, []codes.Code{codes.DeadlineExceeded, codes.Unavailable}, status.Code(err))
 
 	resumeSyncs()
 	sequence, err = readSequence(newContext(t))
