@@ -194,3 +194,15 @@ counts no ticks. If the first acknowledgement was lost, that follower stayed out
 The same dumps explained a hang of `TestIsolatedLeaderLosesItsUncommittedEntries`, which was the test's fault. The third voter had taken
 the first leader's unreplicated entry as its vote floor, and the test then isolated that leader. The harness now waits until every voter
 has reached its floor.
+
+## Tests that failed on a loaded machine
+
+Each failed once or twice while several suites shared the machine. None showed a wrong answer.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestLogIsTruncatedBeyondBacklogBudget`, `TestBatchWithAnOversizedEntryRejectsItsLaterOperations` | Under the race detector, 32 clusters in one process slowed each other to about a write per second. Together but without the others, these two took 6 and 19 s. | The largest tests run first and alone. That was not enough, so four clusters run at once. |
+| `TestDeadStoreIsReplacedAndRefilled` | A gateway refused a check while the process was so starved that nodes could not probe themselves. | The test repeats a refused check, and compares the first answer. |
+| `TestVerifierDetectsPlantedFaults` | A late revocation on a disabled account gave a wrong reason, not the expected false valid. | The mock plants only false valid answers. |
+| `TestUnrepairableDamageIsAnExactGap` | It indexed the shards of a restarted vault node before its first poll. | It waits for them. |
+| `TestLiveRowsIncludeWritesThatTheLeaderHasNotSynced` | The store noticed the deadline before the caller, which changes the status code. | Either code is accepted. |

@@ -67,6 +67,17 @@ Each passed all 15 checkers. Up to five ran at once on one 32-core machine. [Sep
 | `49ff873` | 7004, `--faults all` | 10.25 min | 892,990 | 138 | 122 |
 | `49ff873` | 7005 | 10.25 min | 916,297 | 154 | 125 |
 | `5d587fc` | 7006, `--faults all` | 6 min | 523,041 | 84 | 77 |
+| `d5ae88f` | 8001, `--faults all` | 8 min | 516,835 | 119 | 88 |
+| `d5ae88f` | 8002, `--faults all --nodes-per-zone 2` | 8 min | 1,065,266 | 118 | 89 |
+| `d5ae88f` | 8003, `--faults all` | 8 min | 535,216 | 120 | 88 |
+| `0f1f12d` | 8004, `--faults all` | 8 min | 688,132 | 99 | 88 |
+| `0f1f12d` | 8005, `--faults all` | 8 min | 635,288 | 116 | 99 |
+| `0f1f12d` | 8006, `--faults all` | 8 min | 649,965 | 120 | 96 |
+| `0f1f12d` | 8007, `--faults all --nodes-per-zone 2` | 8 min | 1,363,607 | 122 | 104 |
+
+Seeds 8001 to 8007 shared the machine with the test suites, at a load average of 40 to 180. Seeds 8004 to 8007 repeat the check after the
+[last fix](fault-findings.md#a-starved-follower-never-repeated-a-lost-acknowledgement). Every run covers both check paths: readers omit the
+send time from 30% of their gRPC and client checks, which selects the barrier path.
 
 ## Cost
 
