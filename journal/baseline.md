@@ -41,4 +41,7 @@ tessaly bench restore --tokens 1000000   # 300,000 deleted accounts
 | 2 | 6.20 s | 2.95 s | 49,742 | 123 | 0.66 s | 106 s |
 | 3 | 4.59 s | 2.03 s | 49,738 | 64 | 0.61 s | 1 s |
 
-The restore time rises with the host's noise by more than it differs from the later commit's.
+In those runs the restore time rose with the host's noise. The later alternating runs in [Performance](../docs/performance.md) were quieter, and gave 5.0 to 5.7 s.
+
+The delay proxy of `baseline-vault` [limits the vault's feed](vault-ingest.md#the-feed-was-limited-by-the-test-network) to 60 MB/s per copy. That slowed a
+2 GB restore to 43 MB/s, so a gain at that size is partly the harness's. It does not show at 0.5 GB, which the baseline restores at 99 to 120 MB/s.
