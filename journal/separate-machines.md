@@ -55,16 +55,21 @@ No answer was wrong, and no check failed. Latencies are in milliseconds, over th
 | The same | 60 | 2.5 / 13.4 / 26 / 99 | 16 / 44 | 0 | 0.66 s |
 | With 300,000 accounts deleted, restored and read back | 40 | 3.2 / 23.7 / 39 / 148 | 32 / 159 | 0 | 0.77 s |
 | With 40.6 GB restored | 130 | 1.9 / 10.6 / 35 / 705 | 51 / 379 | **201 of 782,210** | 4.1 s |
+| The same on new machines, at 0f66f2d | 160 | 2.9 / 16.6 / 70 / 688 | 51 / 373 | 0 | 5.2 s |
 | A zone is lost, and the other two take the whole load | 25 | 2.3 / 13.3 / 25 / 1,376 | 14 / 864 | 0 | 0.77 s, two copies |
 | The zone returns, at three quarters of the load | 50 | 2.1 / 10.7 / 18 / 201 | 14 / 78 | 0 | |
 
-- **Standard load.** Each generator's check p99 (8 to 21 ms) was 1.1 to 2.1 times the p99 of a bare round trip on its link.
+- **Standard load.** In the first run, each generator's check p99 (10 to 21 ms) was 1.5 to 2.1 times the p99 of a bare round trip on its link.
 - **Accounts.** They were deleted at 49,581/s and restored in 2.0 s, of which the plan took 0.7 s. The job wrote 38 MB, so it did not
   rewrite the documents. Revocation p99 was at most 112 ms in any second until then; the rest of the tail came from reading the accounts back.
 - **Documents.** 112.3 s, or 361 MB/s, with a plan of 2.5 s and no mismatch in 3.26 million documents. The stores were saturated, with 26% of
-  a profile in compaction. The failed writes took 2 to 3.6 s. In that period stores handed over 32 leaders because their apply queues were
+  a profile in compaction. The failed writes took 2 to 3.6 s. In that period stores handed over about 30 leaders because their apply queues were
   full: the minimum restore rate, 32 MiB/s, is about all that two vCPUs apply. The gateway stall of the first series did not recur, and stays
   unexplained.
+- **Documents, at 0f66f2d.** Since eafb7b1 the minimum rate yields to an overloaded store. On a second full load (488 s) the restore took
+  **151.6 s**, or 268 MB/s, with no mismatch. No write failed, the longest took 1.35 s, and 6 leaders were handed over. So on these stores the goal of
+  120 s is met only at the cost of write timeouts, and is now missed. The two runs used different machines, so part of the difference may be theirs.
+  Both miss the goal of a check p99 of 2 ms, which is below the network's round trip.
 - **Zone.** Its 30 machines were cut off and then lost power. The longest write took 1.52 s. Check p99.9 over the run's 25 s is within the goal
   of 100 ms, but was 1.2 s in the worst second. The zone's gateways were ready, and the cluster healthy, 17 s after their start; the vault had no gap.
   One of the four generators missed the start of the last run.
@@ -93,8 +98,29 @@ The goal is met with 15 machines including the vault's. No write failed and no a
 
 The runs with one stream failed on machines that were 40 to 67% busy. One goroutine serves a check stream, and in a profile at 200,000 checks/s
 it ran for 7.9 of 8 s. So on these machines a caller needs a stream for about every 100,000 checks/s. The first series blamed the machines' total
-CPU; its run with more streams was worse, so that was probably true at its 71 cores. Separate roles cost less than combined ones, because every
+CPU; its run with more streams was worse, so that was probably true at its 71 cores. Separate roles cost less than combined ones, probably because every
 write goes to 6 lease holders instead of 15. In the combined run the vault had not yet caught up with the preload, and lagged by up to 49 s.
+
+## Randomized faults
+
+Two clusters received the same faults, each with a recorder on a machine of its own. Odd seeds ran on three nodes of both roles with small log
+segments and memtables, and even seeds on six stores and three gateways with the defaults. Each had three vault nodes, and machines of 1 or 2 vCPU.
+
+```sh
+tessaly verify --config client.toml --vault-config vault-client.toml --seed SEED --duration D
+```
+
+A fault began every 7 to 11 s. Every run drew from power loss of one machine, of a zone and of all 18 machines in one step; the last happened
+19 times to each cluster. A power loss kills the processes, drops unsynced writes and clears the runtime directory.
+
+| Seeds | Commit | Seconds each | Further faults | Operations | Restores | Result |
+|---|---|---|---|---|---|---|
+| 9201, 9202 | e382e0d | 540 | Symmetric, one-way and partial partitions, pauses, 30 IOPS; one at a time | 991,500; 1,035,428 | 210; 197 | passed |
+| 9203, 9204 | 0f66f2d | 540 | Partitions, 100 to 200 IOPS and packet loss, which stay in force during power losses | 965,988; 964,979 | 162; 139 | passed |
+| 9205, 9206 | 59d5d3b | 330 | Partitions, pauses, a zone with 80 to 120 ms of delay and packet loss; on the previous runs' data | 595,172; 580,599 | 138; 121 | passed |
+
+That is 47 minutes of recording in 23.5 minutes of elapsed time. A rehearsal (seed 9101, 1b62674, 200 s) passed too, and no other run was made. No
+node logged a panic. `minority_refusal`, `availability` and `node_health` were not exercised, and no clock was stepped.
 
 ## 102 stores
 
