@@ -206,3 +206,6 @@ Each failed once or twice while several suites shared the machine. None showed a
 | `TestVerifierDetectsPlantedFaults` | A late revocation on a disabled account gave a wrong reason, not the expected false valid. | The mock plants only false valid answers. |
 | `TestUnrepairableDamageIsAnExactGap` | It indexed the shards of a restarted vault node before its first poll. | It waits for them. |
 | `TestLiveRowsIncludeWritesThatTheLeaderHasNotSynced` | The store noticed the deadline before the caller, which changes the status code. | Either code is accepted. |
+
+A second reader checked the two assertions that were relaxed in the same series. `requireChecks` still compares every answer and only repeats a
+refusal, which the promises allow. The live-rows test still requires an error instead of an old sequence, and accepts either side's code for it.

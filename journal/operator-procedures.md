@@ -45,5 +45,5 @@ keeps the token that it began with. A write stream has one token, so such a retr
 ## Ports in tests
 
 `TestNginx` failed once with `Address already in use`: the test had closed a listener on port 0 and given the port to
-nginx, and the kernel assigned it to another listener in between. Six helpers did something like that. All now use the local
+nginx, and the kernel assigned it to another listener in between. Six test functions did something like that. All now use the local
 cluster's reservation (package `loopback`): a socket that stays bound, below the ephemeral range.
