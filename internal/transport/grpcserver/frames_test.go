@@ -153,18 +153,19 @@ func TestViolationClosesTheConnection(t *testing.T) {
 
 // The handlers ignore their cancellation, so resetting a call must not admit another.
 func TestCancelledCallsCountTowardMaxStreams(t *testing.T) {
-	release := make(chan struct{})
+	entered, release := make(chan struct{}, 3), make(chan struct{})
 	defer close(release)
 	client := startServer(t, func(ctx context.Context) error {
 		ctx.Done()
+		entered <- struct{}{}
 		<-release
 		return nil
 	}, func(options *Options) { options.MaxStreams = 2 }).dialFrames(t)
 	for id := uint32(1); id <= 5; id += 2 {
 		client.sendCall(id, emptyMessage)
-		require.NoError(t, client.WritePing(false, [8]byte{}))
 		if id < 5 {
-			readFrame[*http2.PingFrame](t, client)
+			// A call that is cancelled before it has taken its request returns at once.
+			<-entered
 			require.NoError(t, client.WriteRSTStream(id, http2.ErrCodeCancel))
 		}
 	}
