@@ -209,3 +209,9 @@ Each failed once or twice while several suites shared the machine. None showed a
 
 A second reader checked the two assertions that were relaxed in the same series. `requireChecks` still compares every answer and only repeats a
 refusal, which the promises allow. The live-rows test still requires an error instead of an old sequence, and accepts either side's code for it.
+
+## A stream-limit test cancelled its call too early
+
+`TestCancelledCallsCountTowardMaxStreams` timed out once under the race detector. It took a ping's response as proof that the handler was running. A call that is
+cancelled before it has taken its request returns at once and frees its stream, so the server rightly accepted the third call. The test now waits for the handler, and
+asserts the same. Of eight processes that each repeated it 1,000 times on four cores, seven hung before the change and none after.
