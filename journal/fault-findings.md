@@ -215,3 +215,9 @@ refusal, which the promises allow. The live-rows test still requires an error in
 `TestCancelledCallsCountTowardMaxStreams` timed out once under the race detector. It took a ping's response as proof that the handler was running. A call that is
 cancelled before it has taken its request returns at once and frees its stream, so the server rightly accepted the third call. The test now waits for the handler, and
 asserts the same. Of eight processes that each repeated it 1,000 times on four cores, seven hung before the change and none after.
+
+## Open: a copy's oldest restorable time moved during a clock jump
+
+`TestRetentionOverTwentyDaysAndClockJumps` failed once under the race detector, after the forward jump of the cluster's clocks. One copy's oldest restorable
+time advanced by 0.2 s, to the value that another copy already had. The guess is that the test took its reference while that copy was still expiring the
+history that was due before the jump. That is not confirmed, and the test is unchanged.
