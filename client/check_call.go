@@ -165,7 +165,7 @@ func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []streamAnsw
 			check.handler = nil
 		}
 	}
-	s.client.backlog.observeAnswers(completedCount, now-(latestDeadline-s.client.options.CheckTimeout))
+	s.client.backlog.ObserveAnswers(completedCount, now-(latestDeadline-s.client.options.CheckTimeout))
 	// Capacity is released first, because a handler may start the next check.
 	s.client.outstandingCheckCount.Add(-completedCount)
 	for index := range checks {

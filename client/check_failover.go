@@ -115,7 +115,7 @@ func (c *Client) runScanner() {
 		if wasPostponed = !wasPostponed && now-previousTime > 2*scanInterval; wasPostponed {
 			continue
 		}
-		c.backlog.update(now, c.outstandingCheckCount.Load())
+		c.backlog.Update(now, c.outstandingCheckCount.Load())
 		for _, g := range c.routing.Load().gateways {
 			for _, stream := range g.streams {
 				c.scanStream(stream, now)
@@ -158,7 +158,7 @@ func (s *checkStream) takeOverdueChecks(now time.Duration) (expired, hedges []pe
 	defer s.mutex.Unlock()
 	if now-s.lastReceiveTime < hedgeDelay {
 		// If no gateway answers promptly, a second copy only lengthens another queue.
-		canHedge, hedgeDelay = canHedge && !s.client.backlog.hasStandingQueue(), hedgeDelay*slowAnswerFactor
+		canHedge, hedgeDelay = canHedge && !s.client.backlog.HasStandingQueue(), hedgeDelay*slowAnswerFactor
 	}
 	for _, batch := range s.batches {
 		age := now - batch.createTime

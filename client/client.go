@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tessaly/registry/internal/backlog"
 )
 
 // Client is a connection pool to the gateways of one cluster. It is safe for concurrent use, and a
@@ -43,7 +45,7 @@ type Client struct {
 	streamCursor atomic.Uint32
 
 	outstandingCheckCount atomic.Int64
-	backlog               backlogLimiter
+	backlog               backlog.Limiter
 	retries               retryQueue
 	overloadRetries       *rate.Limiter
 	throttle              writeThrottle
@@ -56,7 +58,7 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	c := &Client{options: options, startTime: time.Now(), overloadRetries: rate.NewLimiter(overloadRetriesPerSecond, overloadRetriesPerSecond)}
-	c.backlog.checkTimeout = options.CheckTimeout
+	c.backlog.Timeout, c.backlog.MinLimit = options.CheckTimeout, minBacklogLimit
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.adminToken.Store(&options.AdminToken)
 	c.routing.Store(&routing{})
