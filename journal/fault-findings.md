@@ -216,8 +216,26 @@ refusal, which the promises allow. The live-rows test still requires an error in
 cancelled before it has taken its request returns at once and frees its stream, so the server rightly accepted the third call. The test now waits for the handler, and
 asserts the same. Of eight processes that each repeated it 1,000 times on four cores, seven hung before the change and none after.
 
-## Open: a copy's oldest restorable time moved during a clock jump
+## The retention test took its reference while expiry was unfinished
 
-`TestRetentionOverTwentyDaysAndClockJumps` failed once under the race detector, after the forward jump of the cluster's clocks. One copy's oldest restorable
-time advanced by 0.2 s, to the value that another copy already had. The guess is that the test took its reference while that copy was still expiring the
-history that was due before the jump. That is not confirmed, and the test is unchanged.
+**Symptom.** `TestRetentionOverTwentyDaysAndClockJumps` failed once under the race detector. After the forward jump of the cluster's clocks, one copy's
+oldest restorable time advanced by 0.2 s, to the value that another copy already had.
+
+**Cause.** A copy expires its shards one after another, and its own oldest time is the latest of theirs. So the test's wait for expiry ended with the first
+shard. The test then restarts two copies. One that was stopped in mid-pass expires its other shards 1.2 s after the restart, which is after the test has
+taken its reference. That history was due. The cluster's clocks cannot cause expiry: `raiseFloor` reads only the vault's clock, and a commit time enters
+`FindOldestNeededImage` only under a `max`, where it can postpone it.
+
+**Fix.** The test waits until every shard has expired, and compares each shard's oldest time, which `vault status --json` now prints. That is stricter: the
+copy's time hides an early expiry that stays below another shard's. The last comparison now also gives expiry time to run.
+
+| Temporary change to the vault | Old test | New test |
+|---|---|---|
+| One copy postpones the expiry of the shard with the latest image by 15 s, or until a restart | The same failure, 3 of 3 | Passes, 3 of 3 |
+| The same, and the test compares once more before any clock jumps | Fails there, 3 of 3 | Not run |
+| One shard expires by its head's commit time | Not run | Fails after the cluster's jump |
+| The guard notices a jump 3 s late | Not run | Fails after the vault's jump |
+
+**Wrong attempts.** A pause after shard 0 reproduced the failure in only one of two runs, since that shard may have the latest image. A first version of
+the new wait required every shard to start within a day of the target, and timed out twice. One shard's image had a position from two days before the target,
+probably because a day of the test can be shorter than the build of an image.

@@ -63,17 +63,19 @@ func (c *agingCluster) waitForImages() {
 	}
 }
 
-// listOldestTimes returns the oldest restorable time of each copy.
-func (c *agingCluster) listOldestTimes() map[string]time.Time {
-	oldest := map[string]time.Time{}
+// listOldestTimes returns the oldest restorable time of each shard in each copy.
+func (c *agingCluster) listOldestTimes() map[string][]time.Time {
+	oldest := map[string][]time.Time{}
 	for _, status := range c.waitForCopies(func(status copyReport) error { return checkCount("interval_count", len(status.RestorableIntervals), 1) }) {
-		oldest[status.Copy] = status.RestorableIntervals[0].Start
+		for _, shard := range status.Shards {
+			oldest[status.Copy] = append(oldest[status.Copy], shard.RestorableIntervals[0].Start)
+		}
 	}
 	return oldest
 }
 
 // requireOldestTimes gives expiry time to run, and requires that it has removed nothing.
-func (c *agingCluster) requireOldestTimes(expected map[string]time.Time, event string) {
+func (c *agingCluster) requireOldestTimes(expected map[string][]time.Time, event string) {
 	c.t.Helper()
 	time.Sleep(2 * vaultMaintenanceInterval)
 	require.Equal(c.t, expected, c.listOldestTimes(), "after %s", event)
@@ -117,10 +119,16 @@ func TestRetentionOverTwentyDaysAndClockJumps(t *testing.T) {
 	c.waitForArchive(c.commitWrite(client.DeleteAccount{Name: versionedAccount}).CommitTime)
 	target := time.Now().Add(c.elapsed - retainedDays*day)
 
-	// The entries that wrote the record expire, so only an image has it.
+	// The entries that wrote the record expire, so only an image has it. Shards expire one after another, and the
+	// copy's own interval moves with the first of them.
 	c.waitForCopies(func(status copyReport) error {
 		if intervals := status.RestorableIntervals; len(intervals) != 1 || intervals[0].Start.Before(target.Add(-day-time.Hour)) {
 			return fmt.Errorf("restorable_intervals=%v, expected one from the day before %s", intervals, target)
+		}
+		for number, shard := range status.Shards {
+			if origin := origins[status.Copy][number]; !shard.RestorableIntervals[0].Start.After(origin) {
+				return fmt.Errorf("shard=%d restorable_intervals=%v, expected a start after %s", number, shard.RestorableIntervals, origin)
+			}
 		}
 		return nil
 	})
@@ -185,5 +193,5 @@ func (c *agingCluster) requireNoExpiryAfterClockJumps() {
 	c.requireOldestTimes(expected, "a backward jump of the vault's clock")
 	c.runVaultCommand(exitSuccess, "clock", "confirm", "--yes")
 	c.waitForAlarm("clock_unconfirmed", false)
-	require.Equal(c.t, expected, c.listOldestTimes())
+	c.requireOldestTimes(expected, "the confirmation of the clock")
 }

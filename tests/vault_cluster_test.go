@@ -23,16 +23,15 @@ func buildShortLogOverrides() map[string]any {
 
 // copyReport holds the fields of one copy in `tessaly vault status` and `tessaly vault verify`.
 type copyReport struct {
-	Copy                string      `json:"copy"`
-	Error               string      `json:"error"`
-	ArchivedThrough     time.Time   `json:"archived_through"`
-	Gaps                []gapReport `json:"gaps"`
-	RestorableIntervals []struct {
-		Start time.Time `json:"start"`
-	} `json:"restorable_intervals"`
-	Alarms []alarmReport `json:"alarms"`
-	Shards []struct {
-		ArchivedSequence uint64 `json:"archived_sequence"`
+	Copy                string           `json:"copy"`
+	Error               string           `json:"error"`
+	ArchivedThrough     time.Time        `json:"archived_through"`
+	Gaps                []gapReport      `json:"gaps"`
+	RestorableIntervals []intervalReport `json:"restorable_intervals"`
+	Alarms              []alarmReport    `json:"alarms"`
+	Shards              []struct {
+		ArchivedSequence    uint64           `json:"archived_sequence"`
+		RestorableIntervals []intervalReport `json:"restorable_intervals"`
 	} `json:"shards"`
 	Damage []struct {
 		Object string `json:"object"`
@@ -40,6 +39,10 @@ type copyReport struct {
 	Heads []struct {
 		Sequence uint64 `json:"sequence"`
 	} `json:"heads"`
+}
+
+type intervalReport struct {
+	Start time.Time `json:"start"`
 }
 
 type alarmReport struct {

@@ -70,6 +70,8 @@ type vaultShardOutput struct {
 	LegalHolds       []string  `json:"legal_holds"`
 	FutureEntryCount uint64    `json:"future_entry_count"`
 	LateEntryCount   uint64    `json:"late_entry_count"`
+	// RestorableIntervals can start earlier than the copy's, which are those that all shards share.
+	RestorableIntervals []vaultIntervalOutput `json:"restorable_intervals"`
 }
 
 func newVaultStatusCommand(app *application) *cobra.Command {
@@ -126,9 +128,7 @@ func newVaultCopyOutput(result copyResult[*vaultv1.GetStatusResponse]) vaultCopy
 	output := vaultCopyOutput{
 		Copy: cmp.Or(status.GetCopy(), result.copyName), Error: formatError(result.err), ClusterID: status.GetClusterId(), ShardCount: status.GetShardCount(),
 		ArchivedThrough: convertTimestamp(status.GetArchivedThrough()), Gaps: convertAll(status.GetGaps(), newVaultGapOutput),
-		RestorableIntervals: convertAll(status.GetRestorableIntervals(), func(interval *vaultv1.Interval) vaultIntervalOutput {
-			return vaultIntervalOutput{Start: convertTimestamp(interval.GetStart()), End: convertTimestamp(interval.GetEnd())}
-		}),
+		RestorableIntervals: convertAll(status.GetRestorableIntervals(), newVaultIntervalOutput),
 		Alarms: convertAll(status.GetAlarms(), func(alarm *vaultv1.Alarm) vaultAlarmOutput {
 			return vaultAlarmOutput{Type: formatEnum(alarm.GetType(), "ALARM_TYPE_"), Node: alarm.GetNode(), Shard: alarm.Shard, Message: alarm.GetMessage()}
 		}),
@@ -138,6 +138,7 @@ func newVaultCopyOutput(result copyResult[*vaultv1.GetStatusResponse]) vaultCopy
 				ArchivedThrough: convertTimestamp(shard.GetArchivedThrough()), Hash: hex.EncodeToString(shard.GetHash()), Epoch: shard.GetEpoch(),
 				RetentionDays: shard.GetRetention().AsDuration().Hours() / hoursPerDay, LegalHolds: append([]string{}, shard.GetLegalHolds()...),
 				FutureEntryCount: shard.GetFutureEntryCount(), LateEntryCount: shard.GetLateEntryCount(),
+				RestorableIntervals: convertAll(shard.GetRestorableIntervals(), newVaultIntervalOutput),
 			}
 		}),
 	}
@@ -145,6 +146,10 @@ func newVaultCopyOutput(result copyResult[*vaultv1.GetStatusResponse]) vaultCopy
 		output.LagSeconds = new(status.GetLag().AsDuration().Seconds())
 	}
 	return output
+}
+
+func newVaultIntervalOutput(interval *vaultv1.Interval) vaultIntervalOutput {
+	return vaultIntervalOutput{Start: convertTimestamp(interval.GetStart()), End: convertTimestamp(interval.GetEnd())}
 }
 
 func newVaultGapOutput(gap *vaultv1.Gap) vaultGapOutput {
