@@ -48,7 +48,6 @@ type Client struct {
 	backlog               backlog.Limiter
 	retries               retryQueue
 	overloadRetries       *rate.Limiter
-	throttle              writeThrottle
 }
 
 // New returns a client. It does not wait for the network: connections open on first use.

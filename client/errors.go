@@ -43,6 +43,8 @@ type Error struct {
 
 	// cause is the error of the caller's context, if that ended the call.
 	cause error
+	// isShardOverloaded is set if the reason is ReasonOverloaded and concerns only one shard.
+	isShardOverloaded bool
 }
 
 func (e *Error) Error() string {
@@ -117,7 +119,7 @@ func convertError(err error) *Error {
 		return failure
 	}
 	callStatus := status.Convert(err)
-	failure := &Error{Reason: apierror.ReasonOf(err), Message: callStatus.Message()}
+	failure := &Error{Reason: apierror.ReasonOf(err), Message: callStatus.Message(), isShardOverloaded: apierror.FindOverloadedShard(err) != nil}
 	switch {
 	case isCertificateRejected(callStatus):
 		failure.Reason = ReasonUnauthenticated

@@ -68,6 +68,7 @@ type gateway struct {
 	revocationConnection *grpc.ClientConn
 	// writeStreams has one element for each of those two connections.
 	writeStreams map[*grpc.ClientConn]*writeStream
+	throttle     writeThrottle
 	// probeConnection carries nothing else, so a probe cannot queue behind a document.
 	probeConnection *grpc.ClientConn
 	streams         []*checkStream

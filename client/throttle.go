@@ -8,12 +8,16 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
-// throttleDuration is how long writes stay throttled after a gateway has refused one.
-const throttleDuration = time.Second
+const (
+	// throttleDuration is the longest time that writes stay throttled after a gateway has refused one.
+	throttleDuration = time.Second
+	// A write that is answered within promptWriteLatency has met no queue. An overloaded gateway's is 500 ms long.
+	promptWriteLatency = 100 * time.Millisecond
+)
 
-var errThrottled = newError(ReasonOverloaded, "not sent, because the cluster is overloaded")
+var errThrottled = newError(ReasonOverloaded, "not sent, because the gateway is overloaded")
 
-// writeThrottle keeps writes from an overloaded cluster, which must receive and decode each one that it refuses.
+// writeThrottle keeps writes from an overloaded gateway, which must receive and decode each one that it refuses.
 // Every refusal lowers the limit on attempts in flight by one, and every retry raises it by one, so the gateways
 // refuse about overloadRetriesPerSecond writes however many the callers start.
 type writeThrottle struct {
@@ -37,11 +41,17 @@ func (t *writeThrottle) startAttempt(now time.Duration, hasWaited bool) bool {
 	return true
 }
 
-func (t *writeThrottle) finishAttempt(now time.Duration, isRefused bool) {
+// finishAttempt records the result of an attempt that was sent at startTime. failure is nil if it committed. A
+// refusal by one shard changes no limit, because the gateway can still serve the others.
+func (t *writeThrottle) finishAttempt(startTime, now time.Duration, failure *Error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.inFlightCount--
-	if !isRefused {
+	if failure == nil && now-startTime < promptWriteLatency && startTime >= t.endTime-throttleDuration {
+		// The overload has ended since the last refusal.
+		t.endTime = 0
+	}
+	if !isGatewayRefusal(failure) {
 		return
 	}
 	if now >= t.endTime {
@@ -52,6 +62,10 @@ func (t *writeThrottle) finishAttempt(now time.Duration, isRefused bool) {
 	t.endTime = now + throttleDuration
 }
 
+func isGatewayRefusal(failure *Error) bool {
+	return failure != nil && failure.Reason == ReasonOverloaded && !failure.isShardOverloaded
+}
+
 // runWrite is runWithRetries for operations. Revocations use a connection of their own, and are never throttled.
 func (c *Client) runWrite(ctx context.Context, operations []*tessalyv1.Operation, send func(context.Context, *attempt) error) *Error {
 	isRevocation, isRefused := areRevocations(operations), false
@@ -60,13 +74,18 @@ func (c *Client) runWrite(ctx context.Context, operations []*tessalyv1.Operation
 			connection.useRevocationConnection()
 			return send(ctx, connection)
 		}
-		if !c.throttle.startAttempt(c.readElapsed(), isRefused) {
+		throttle, startTime := &connection.gateway.throttle, c.readElapsed()
+		if !throttle.startAttempt(startTime, isRefused) {
 			isRefused = true
 			return errThrottled
 		}
+		var failure *Error
 		err := send(ctx, connection)
-		isRefused = err != nil && convertError(err).Reason == ReasonOverloaded
-		c.throttle.finishAttempt(c.readElapsed(), isRefused)
+		if err != nil {
+			failure = convertError(err)
+		}
+		isRefused = isGatewayRefusal(failure)
+		throttle.finishAttempt(startTime, c.readElapsed(), failure)
 		return err
 	})
 }

@@ -112,5 +112,5 @@ func sendUnaryOperation(ctx context.Context, service tessalyv1.RegistryServiceCl
 }
 
 func convertResultError(failure *tessalyv1.Error) *Error {
-	return &Error{Reason: cmp.Or(failure.Reason, ReasonUnavailable), Message: failure.Message}
+	return &Error{Reason: cmp.Or(failure.Reason, ReasonUnavailable), Message: failure.Message, isShardOverloaded: failure.Shard != nil}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -17,7 +18,11 @@ import (
 // Domain is the domain of the google.rpc.ErrorInfo that every status carries.
 const Domain = "registry.tessaly"
 
-const reasonPrefix = "ERROR_REASON_"
+const (
+	reasonPrefix = "ERROR_REASON_"
+	// shardKey is the ErrorInfo's metadata key for tessalyv1.Error.shard.
+	shardKey = "shard"
+)
 
 var codeByReason = map[tessalyv1.ErrorReason]codes.Code{
 	tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT:       codes.InvalidArgument,
@@ -51,6 +56,8 @@ var reasonByCode = map[codes.Code]tessalyv1.ErrorReason{
 type reasonError struct {
 	reason tessalyv1.ErrorReason
 	cause  error
+	// shard is nil unless one shard is overloaded.
+	shard *uint32
 }
 
 func (e *reasonError) Error() string { return e.cause.Error() }
@@ -60,7 +67,11 @@ func (e *reasonError) Unwrap() error { return errors.Unwrap(e.cause) }
 // GRPCStatus lets a gRPC handler return the error, wrapped or not.
 func (e *reasonError) GRPCStatus() *status.Status {
 	plain := status.New(CodeOf(e.reason), e.Error())
-	detailed, err := plain.WithDetails(&errdetails.ErrorInfo{Domain: Domain, Reason: strings.TrimPrefix(e.reason.String(), reasonPrefix)})
+	info := &errdetails.ErrorInfo{Domain: Domain, Reason: strings.TrimPrefix(e.reason.String(), reasonPrefix)}
+	if e.shard != nil {
+		info.Metadata = map[string]string{shardKey: strconv.FormatUint(uint64(*e.shard), 10)}
+	}
+	detailed, err := plain.WithDetails(info)
 	if err != nil {
 		return plain
 	}
@@ -71,6 +82,11 @@ func (e *reasonError) GRPCStatus() *status.Status {
 // the reason's code and an ErrorInfo.
 func New(reason tessalyv1.ErrorReason, format string, args ...any) error {
 	return &reasonError{reason: reason, cause: fmt.Errorf(format, args...)}
+}
+
+// NewShardOverloaded returns an OVERLOADED error that says nothing about the other shards.
+func NewShardOverloaded(shard uint32, cause string) error {
+	return &reasonError{reason: tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, cause: fmt.Errorf("shard %d is overloaded: %s", shard, cause), shard: &shard}
 }
 
 // CodeOf returns the gRPC code of a reason. An unknown reason is INTERNAL, which leaves the outcome of
@@ -87,7 +103,7 @@ func FromProto(message *tessalyv1.Error) error {
 	if message == nil {
 		return nil
 	}
-	return &reasonError{reason: message.GetReason(), cause: errors.New(message.GetMessage())}
+	return &reasonError{reason: message.GetReason(), cause: errors.New(message.GetMessage()), shard: message.Shard}
 }
 
 // ToProto returns the message form of any error, or nil if err is nil.
@@ -95,7 +111,7 @@ func ToProto(err error) *tessalyv1.Error {
 	if err == nil {
 		return nil
 	}
-	return &tessalyv1.Error{Reason: ReasonOf(err), Message: strings.ToValidUTF8(status.Convert(err).Message(), "?")}
+	return &tessalyv1.Error{Reason: ReasonOf(err), Message: strings.ToValidUTF8(status.Convert(err).Message(), "?"), Shard: FindOverloadedShard(err)}
 }
 
 // ReasonOf returns the reason of an error of this package or of a gRPC call, wrapped or not. A timeout
@@ -108,10 +124,30 @@ func ReasonOf(err error) tessalyv1.ErrorReason {
 		return tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
 	}
 	received := status.Convert(err)
-	for _, detail := range received.Details() {
-		if info, ok := detail.(*errdetails.ErrorInfo); ok && info.GetDomain() == Domain {
-			return tessalyv1.ErrorReason(tessalyv1.ErrorReason_value[reasonPrefix+info.GetReason()])
-		}
+	if info := findErrorInfo(received); info != nil {
+		return tessalyv1.ErrorReason(tessalyv1.ErrorReason_value[reasonPrefix+info.GetReason()])
 	}
 	return reasonByCode[received.Code()]
+}
+
+// FindOverloadedShard returns the shard given to NewShardOverloaded, also after a gRPC call. It returns nil for
+// all other errors.
+func FindOverloadedShard(err error) *uint32 {
+	if known, ok := errors.AsType[*reasonError](err); ok {
+		return known.shard
+	}
+	shard, parseErr := strconv.ParseUint(findErrorInfo(status.Convert(err)).GetMetadata()[shardKey], 10, 32)
+	if parseErr != nil {
+		return nil
+	}
+	return new(uint32(shard))
+}
+
+func findErrorInfo(received *status.Status) *errdetails.ErrorInfo {
+	for _, detail := range received.Details() {
+		if info, ok := detail.(*errdetails.ErrorInfo); ok && info.GetDomain() == Domain {
+			return info
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -32,6 +33,8 @@ type budget struct {
 type admission struct {
 	revocations, writes, reads budget
 	cpu                        *overload.Limiter
+	// forwardedBytes is the part of writes that waits for a shard.
+	forwardedBytes atomic.Int64
 }
 
 func newAdmission() admission {

@@ -230,6 +230,7 @@ func (g *Gateway) tick(rotateSamples bool) {
 	isReady := true
 	for _, ticked := range g.getShards() {
 		isReady = ticked.tick(now) && isReady
+		ticked.backlog.tick(now.Monotonic)
 	}
 	g.publishHealth(isReady)
 }

@@ -96,7 +96,7 @@ func (g *Gateway) callLeaderRoute(ctx context.Context, target *shard, call func(
 			case code == codes.OK:
 				return nil
 			case code == codes.ResourceExhausted && lastErr == nil:
-				return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "shard %d is overloaded: %s", target.number, status.Convert(err).Message())
+				return apierror.NewShardOverloaded(target.number, status.Convert(err).Message())
 			case code != codes.Unavailable && code != codes.Canceled:
 				return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "call to the leader of shard %d failed: %v", target.number, err)
 			}

@@ -18,7 +18,8 @@ type shard struct {
 	// reloadSignal asks the loader for a new snapshot.
 	reloadSignal chan struct{}
 	// leader is nil while none is known. It changes only under mutex.
-	leader atomic.Pointer[leadership]
+	leader  atomic.Pointer[leadership]
+	backlog *shardBacklog
 
 	mutex sync.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
@@ -51,7 +52,7 @@ func (l *leadership) abandonCalls() {
 }
 
 func newShard(number uint32) *shard {
-	return &shard{number: number, reloadSignal: make(chan struct{}, 1), leaderFound: make(chan struct{})}
+	return &shard{number: number, backlog: newShardBacklog(), reloadSignal: make(chan struct{}, 1), leaderFound: make(chan struct{})}
 }
 
 // observeLeadership consumes a store's announcement. A wrong guess costs time only: a deposed leader

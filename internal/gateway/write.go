@@ -31,7 +31,11 @@ func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, reques
 	if err := registry.ValidateRequestID(requestID); err != nil {
 		return nil, err
 	}
-	release, err := g.admitWrite(ctx, principal, operations)
+	class, size, err := g.classifyWrite(principal, operations)
+	if err != nil {
+		return nil, err
+	}
+	release, err := g.admit(ctx, class, size)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +58,11 @@ func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, reques
 		return nil, err
 	}
 	runInParallel(parts, func(part *writePart) {
-		part.results = g.forwardWrite(ctx, part.shard, &nodepb.WriteRequest{
+		var share backlogShare
+		if class == g.admission.writes {
+			share = backlogShare{byteCount: int64(size+requestOverhead) * int64(len(part.operations)) / int64(len(operations)), isSingle: len(operations) == 1}
+		}
+		part.results = g.forwardWrite(ctx, part.shard, share, &nodepb.WriteRequest{
 			Shard:       part.shard.number,
 			Principal:   principal,
 			RequestId:   requestID,
@@ -76,9 +84,10 @@ func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, reques
 	return results, nil
 }
 
-// admitWrite refuses a caller that can write nothing before its request costs a log entry.
-func (g *Gateway) admitWrite(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) (release func(), err error) {
-	size, isRevocation := 0, true
+// classifyWrite returns the arguments of admit. It refuses a caller that can write nothing before its request
+// costs a log entry.
+func (g *Gateway) classifyWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (class budget, size int, err error) {
+	isRevocation := true
 	for _, operation := range operations {
 		size += operation.SizeVT()
 		isRevocation = isRevocation && registry.IsRevocation(operation)
@@ -86,13 +95,13 @@ func (g *Gateway) admitWrite(ctx context.Context, principal *nodepb.Principal, o
 	access := registry.NewAccess(principal)
 	switch mayRevoke := access.AllowsAny(registry.PermissionRevoke); {
 	case isRevocation && mayRevoke:
-		return g.admit(ctx, g.admission.revocations, size)
+		return g.admission.revocations, size, nil
 	case mayRevoke || access.AllowsAny(registry.PermissionWrite):
-		return g.admit(ctx, g.admission.writes, size)
+		return g.admission.writes, size, nil
 	case isRevocation:
-		return nil, access.RequireAny(registry.PermissionRevoke)
+		return budget{}, 0, access.RequireAny(registry.PermissionRevoke)
 	default:
-		return nil, access.RequireAny(registry.PermissionWrite)
+		return budget{}, 0, access.RequireAny(registry.PermissionWrite)
 	}
 }
 
@@ -144,7 +153,10 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 }
 
 // forwardWrite returns one result for each operation, also if the call fails.
-func (g *Gateway) forwardWrite(ctx context.Context, target *shard, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
+func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlogShare, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
+	if err := g.enterBacklog(target, share); err != nil {
+		return buildFailedResults(err, len(request.GetOperations()))
+	}
 	start := time.Now()
 	var results []*tessalyv1.WriteResult
 	err := g.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) (err error) {
@@ -152,22 +164,27 @@ func (g *Gateway) forwardWrite(ctx context.Context, target *shard, request *node
 		results, err = leader.write(ctx, request)
 		return err
 	})
-	g.metrics.writeDuration.Observe(time.Since(start).Seconds())
+	latency := time.Since(start)
+	g.leaveBacklog(target, share, err == nil, latency)
+	g.metrics.writeDuration.Observe(latency.Seconds())
 	if err == nil && len(results) != len(request.GetOperations()) {
 		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 			"shard %d returned %d results, expected %d", target.number, len(results), len(request.GetOperations()))
 	}
 	if err != nil {
-		results = make([]*tessalyv1.WriteResult, len(request.GetOperations()))
-		failure := apierror.ToProto(err)
-		for index := range results {
-			results[index] = &tessalyv1.WriteResult{Error: failure}
-		}
-		return results
+		return buildFailedResults(err, len(request.GetOperations()))
 	}
 	now := g.readExpiryTime().UnixNano()
 	for _, result := range results {
 		g.observeCommitTime(result.GetCommitTime().AsTime().UnixNano(), now)
+	}
+	return results
+}
+
+func buildFailedResults(err error, count int) []*tessalyv1.WriteResult {
+	results, failure := make([]*tessalyv1.WriteResult, count), apierror.ToProto(err)
+	for index := range results {
+		results[index] = &tessalyv1.WriteResult{Error: failure}
 	}
 	return results
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,11 +13,13 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/transport"
 )
 
 const (
-	// maxStreamWrites bounds the running writes of one stream. Beyond it the gateway stops reading the stream.
+	// maxStreamWrites bounds one stream's running revocations and its other writes that are not yet authenticated.
+	// Beyond it the gateway stops reading the stream.
 	maxStreamWrites = transport.MaxPublicStreams
 	// writeReplyInterval is the shortest average time between two messages with replies on one stream.
 	writeReplyInterval = 500 * time.Microsecond
@@ -50,13 +53,16 @@ type writeStream struct {
 	ctx     context.Context
 	replies *callstream.Outbox
 	slots   *semaphore.Weighted
+	// running counts the calls that have no reply yet.
+	running sync.WaitGroup
 }
 
 // receiveCalls returns io.EOF once the caller has closed its side and every reply is sent.
 func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamServer) error {
 	for s.replies.WaitForSpace(s.ctx, nil) {
 		message, err := stream.Recv()
-		if errors.Is(err, io.EOF) && s.slots.Acquire(s.ctx, maxStreamWrites) == nil {
+		if errors.Is(err, io.EOF) {
+			s.running.Wait()
 			s.replies.WaitUntilSent(s.ctx)
 		}
 		if err != nil {
@@ -66,6 +72,7 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 			if err := s.slots.Acquire(s.ctx, 1); err != nil {
 				return err
 			}
+			s.running.Add(1)
 			s.caller.gateway.writeWorkers.start(func() { s.serveCall(call) })
 		}
 	}
@@ -74,11 +81,18 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 
 // serveCall authenticates the caller again, since its credential may have been revoked.
 func (s *writeStream) serveCall(call *tessalyv1.WriteCall) {
-	defer s.slots.Release(1)
+	defer s.running.Done()
 	ctx, cancel := context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, leaderTimeout))
 	defer cancel()
 	var result *tessalyv1.WriteResult
 	principal, err := s.caller.authenticate(ctx, s.caller.filterSendTime(call.GetSendTimeUnixNanos()))
+	if registry.IsRevocation(call.GetOperation()) {
+		// A stream that sends too many revocations is slowed down instead of refused.
+		defer s.slots.Release(1)
+	} else {
+		// Admission bounds the write from here on. Those that wait for a slow shard must not stop the stream.
+		s.slots.Release(1)
+	}
 	if err == nil {
 		result, err = s.caller.gateway.writeOne(ctx, principal, call.GetOperation())
 	}

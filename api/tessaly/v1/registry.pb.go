@@ -174,9 +174,12 @@ func (RecordState) EnumDescriptor() ([]byte, []int) {
 }
 
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        ErrorReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=tessaly.v1.ErrorReason" json:"reason,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reason  ErrorReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=tessaly.v1.ErrorReason" json:"reason,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Set with OVERLOADED if only this shard is overloaded, so requests for other accounts may succeed. A status
+	// has it in the metadata of its ErrorInfo, under the key "shard".
+	Shard         *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +226,13 @@ func (x *Error) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *Error) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
 }
 
 type Account struct {
@@ -2269,10 +2279,12 @@ var File_api_tessaly_v1_registry_proto protoreflect.FileDescriptor
 const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/tessaly/v1/registry.proto\x12\n" +
-	"tessaly.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"R\n" +
+	"tessaly.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"w\n" +
 	"\x05Error\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.tessaly.v1.ErrorReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa8\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
+	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"\xa8\x02\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\x06R\x03uid\x12\x16\n" +
@@ -2621,6 +2633,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 	if File_api_tessaly_v1_registry_proto != nil {
 		return
 	}
+	file_api_tessaly_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[16].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),

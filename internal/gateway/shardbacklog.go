@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/backlog"
+)
+
+const (
+	// shardBacklogTimeout limits a shard's standing queue of single writes to 750 ms of its throughput.
+	shardBacklogTimeout = 3 * time.Second
+	// minShardBacklog is the number of single writes that may always wait for one shard.
+	minShardBacklog = 32
+)
+
+// shardBacklog is the writes that wait for one shard, apart from revocations. Its limits keep a slow shard from
+// using up the memory that the writes to all shards share. See journal/overload.md.
+type shardBacklog struct {
+	byteCount atomic.Int64
+	// singleCount and singles cover only writes of one operation. A batch can be slow without any queue.
+	singleCount atomic.Int64
+	singles     backlog.Limiter
+}
+
+func newShardBacklog() *shardBacklog {
+	return &shardBacklog{singles: backlog.Limiter{Timeout: shardBacklogTimeout, MinLimit: minShardBacklog}}
+}
+
+// backlogShare is the part of a request that one shardBacklog counts. The zero value counts nothing and is never refused.
+type backlogShare struct {
+	byteCount int64
+	isSingle  bool
+}
+
+// enterBacklog counts a write until leaveBacklog, or refuses it. A shard may hold as much of the write budget as
+// all shards together leave free, so however many of them stall, the others keep a part.
+func (g *Gateway) enterBacklog(target *shard, share backlogShare) error {
+	waiting := target.backlog
+	switch {
+	case share.byteCount > 0 && waiting.byteCount.Load() >= writeBudgetBytes-g.admission.forwardedBytes.Load():
+		return apierror.NewShardOverloaded(target.number, "the writes that wait for it have used up its share of the gateway's memory")
+	case share.isSingle && !waiting.singles.Allows(waiting.singleCount.Load()+1):
+		return apierror.NewShardOverloaded(target.number, "it commits more slowly than writes arrive")
+	}
+	g.addToBacklog(waiting, share, 1)
+	return nil
+}
+
+func (g *Gateway) leaveBacklog(target *shard, share backlogShare, isAnswered bool, latency time.Duration) {
+	g.addToBacklog(target.backlog, share, -1)
+	if share.isSingle && isAnswered {
+		target.backlog.singles.ObserveAnswers(1, latency)
+	}
+}
+
+func (g *Gateway) addToBacklog(waiting *shardBacklog, share backlogShare, sign int64) {
+	waiting.byteCount.Add(sign * share.byteCount)
+	g.admission.forwardedBytes.Add(sign * share.byteCount)
+	if share.isSingle {
+		waiting.singleCount.Add(sign)
+	}
+}
+
+func (b *shardBacklog) tick(now time.Duration) { b.singles.Update(now, b.singleCount.Load()) }

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/apierror"
+)
+
+// fillBacklog enters share until the shard refuses it, and returns how often it was accepted.
+func fillBacklog(t *testing.T, g *Gateway, target *shard, share backlogShare) (acceptedCount int) {
+	t.Helper()
+	for ; ; acceptedCount++ {
+		if err := g.enterBacklog(target, share); err != nil {
+			require.Equal(t, &target.number, apierror.FindOverloadedShard(err))
+			return acceptedCount
+		}
+	}
+}
+
+func TestStalledShardsLeaveMemoryForTheOthers(t *testing.T) {
+	g, share := new(Gateway), backlogShare{byteCount: requestOverhead, isSingle: true}
+	stalled, healthy := newShard(0), newShard(1)
+	stalledCount := fillBacklog(t, g, stalled, share)
+	require.Equal(t, writeBudgetBytes/requestOverhead/2, stalledCount)
+	require.NoError(t, g.enterBacklog(stalled, backlogShare{}), "a revocation")
+	require.Equal(t, stalledCount/2, fillBacklog(t, g, healthy, share))
+
+	for range stalledCount {
+		g.leaveBacklog(stalled, share, false, leaderTimeout)
+	}
+	require.Equal(t, stalledCount/2, fillBacklog(t, g, healthy, share), "the timed-out writes have returned their memory")
+}
+
+func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
+	const interval, answerCount = 100 * time.Millisecond, 100
+	g, slow, single := new(Gateway), newShard(0), backlogShare{byteCount: 1, isSingle: true}
+	for range 10 * answerCount {
+		require.NoError(t, g.enterBacklog(slow, single))
+	}
+	var now time.Duration
+	runInterval := func(latency time.Duration) {
+		for range answerCount {
+			g.leaveBacklog(slow, single, true, latency)
+		}
+		now += interval
+		slow.backlog.tick(now)
+	}
+	for range 3 {
+		runInterval(time.Second)
+	}
+	require.Equal(t, 750-7*answerCount, fillBacklog(t, g, slow, single))
+	require.NoError(t, g.enterBacklog(slow, backlogShare{byteCount: 1}), "a part of a batch")
+	require.NoError(t, g.enterBacklog(newShard(1), single))
+
+	runInterval(time.Millisecond)
+	for range 10 * answerCount {
+		require.NoError(t, g.enterBacklog(slow, single))
+	}
+}
