@@ -121,6 +121,14 @@ func BucketKey(kind Kind, bucket uint32, digest []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(make([]byte, 0, 5+len(digest)), byte(kind)), bucket), digest...)
 }
 
+// ParseRequestBucket returns the time bucket of a KindRequest key. isRequest is false for any other key.
+func ParseRequestBucket(key []byte) (bucket uint32, isRequest bool) {
+	if len(key) < 5 || KindOf(key) != KindRequest {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(key[1:]), true
+}
+
 // FencedWriteKey returns the key of a KindFencedWrite row or, without a rowKey, the fence's first key.
 func FencedWriteKey(fenceSequence uint64, rowKey []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 9+len(rowKey)), byte(KindFencedWrite)), fenceSequence), rowKey...)

@@ -1,32 +1,23 @@
 package overlay_test
 
 import (
-	"errors"
+	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry/registrytest"
 	"github.com/tessaly/registry/internal/store/overlay"
 )
 
-type mapReader map[string]string
-
-func (m mapReader) Get(key []byte) ([]byte, bool, error) {
-	value, found := m[string(key)]
-	return []byte(value), found, nil
-}
-
-func (mapReader) Scan([]byte, []byte, func(key, value []byte) bool) error {
-	return errors.ErrUnsupported
-}
-
-func replayEntries(entries []*logentry.Entry) mapReader {
-	rows := mapReader{}
+func replayEntries(entries []*logentry.Entry) registrytest.Rows {
+	rows := registrytest.Rows{}
 	for _, entry := range entries {
 		for _, mutation := range entry.GetMutations() {
-			key, value := string(mutation.GetKey()), string(mutation.GetValue())
+			key, value := string(mutation.GetKey()), mutation.GetValue()
 			if mutation.GetType() == logentry.MutationType_MUTATION_TYPE_PUT {
 				rows[key] = value
 			} else {
@@ -43,6 +34,7 @@ func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
 	keys := rapid.SampledFrom([][]byte{
 		logentry.SingletonKey(logentry.KindWatermark), logentry.NameKey(logentry.KindAccount, "a"),
 		logentry.NameKey(logentry.KindAccountRevocation, "a"), logentry.NameKey(logentry.KindToken, "a"),
+		buildRequestKey(0, 1), buildRequestKey(0, 2), buildRequestKey(1, 1), buildRequestKey(2, 1),
 	})
 	values := rapid.SampledFrom([][]byte{nil, []byte("x"), []byte("yz"), make([]byte, 300)})
 	mutations := rapid.Custom(func(t *rapid.T) *logentry.Mutation {
@@ -79,10 +71,69 @@ func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
 				expectedValue, expectedFound := expected[string(key)]
 				require.Equal(t, expectedFound, found)
 				if found {
-					require.Equal(t, expectedValue, string(value))
+					require.Equal(t, string(expectedValue), string(value))
 				}
 				require.Equal(t, len(entries)-removedCount, inFlight.ByteCount())
 			},
 		})
 	})
+}
+
+func buildRequestKey(bucket uint32, order uint64) []byte {
+	return logentry.BucketKey(logentry.KindRequest, bucket, binary.BigEndian.AppendUint64(nil, order))
+}
+
+// countingReader counts the calls of Get.
+type countingReader struct {
+	registrytest.Rows
+	getCount int
+}
+
+func (r *countingReader) Get(key []byte) ([]byte, bool, error) {
+	r.getCount++
+	return r.Rows.Get(key)
+}
+
+// Each write reads its absent request row and is applied at once. Then it or a random earlier write is retried.
+func TestRequestRowsAreFoundAcrossFilterRebuilds(t *testing.T) {
+	const writeCount, inheritedCount = 20_000, 2000
+	for name, scenario := range map[string]struct {
+		selectOrder      func(index int) uint64
+		maxFirstGetCount int
+	}{
+		"IDs in time order": {func(index int) uint64 { return uint64(index) }, writeCount / 10},
+		"random IDs":        {func(int) uint64 { return rand.Uint64() }, writeCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base := &countingReader{Rows: registrytest.Rows{}}
+			var keys [][]byte
+			for range inheritedCount {
+				keys = append(keys, buildRequestKey(1, rand.Uint64()|1<<32))
+				base.Rows[string(keys[len(keys)-1])] = nil
+			}
+			var inFlight overlay.Overlay
+			reader, firstGetCount := inFlight.NewReader(base), 0
+			for index := range writeCount {
+				key := buildRequestKey(1, scenario.selectOrder(index))
+				base.getCount = 0
+				_, found, err := reader.Get(key)
+				require.NoError(t, err)
+				require.False(t, found)
+				firstGetCount += base.getCount
+
+				inFlight.Add(&logentry.Entry{Sequence: uint64(index + 1), Mutations: []*logentry.Mutation{{Key: key}}}, 1)
+				base.Rows[string(key)], keys = nil, append(keys, key)
+				inFlight.RemoveApplied(uint64(index + 1))
+				retried := key
+				if index%10 == 0 {
+					retried = keys[rand.IntN(len(keys))]
+				}
+				_, found, err = reader.Get(retried)
+				require.NoError(t, err)
+				require.True(t, found, "key=%x", retried)
+			}
+			t.Logf("first_get_count=%d", firstGetCount)
+			require.LessOrEqual(t, firstGetCount, scenario.maxFirstGetCount)
+		})
+	}
 }
