@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,6 +20,9 @@ const (
 	// targetSchedulingDelay is the wait for a CPU above which the limit falls. The signal is not request
 	// latency, which also rises during an election, when refusing requests would not help.
 	targetSchedulingDelay = 10 * time.Millisecond
+	// The delay is the least of the last sampleCount samples. A single sample is often long because a flush or
+	// another process holds the CPU for a time slice, which a lower limit does not change.
+	sampleCount = 3
 	// The limit falls by decreaseFactor in each sample, or further if the delay exceeds the sample interval.
 	decreaseFactor = 0.8
 	increaseFactor = 1.1
@@ -80,6 +84,7 @@ func NewLimiter(cpuCount int) *Limiter {
 func (l *Limiter) Run(ctx context.Context) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
+	var delays delayWindow
 	for {
 		select {
 		case <-ctx.Done():
@@ -91,8 +96,17 @@ func (l *Limiter) Run(ctx context.Context) {
 		runtime.Gosched()
 		delay := time.Since(startTime)
 		l.setCPUCount(runtime.GOMAXPROCS(0))
-		l.observeDelay(delay)
+		l.observeDelay(delays.addSample(delay))
 	}
+}
+
+// delayWindow holds the latest samples, oldest first.
+type delayWindow [sampleCount]time.Duration
+
+// addSample returns the delay that has lasted for the whole window.
+func (w *delayWindow) addSample(delay time.Duration) time.Duration {
+	w[copy(w[:], w[1:])] = delay
+	return slices.Min(w[:])
 }
 
 // setCPUCount follows the runtime, which follows the process's CPU affinity and quota.

@@ -72,3 +72,14 @@ func TestUrgentRequestsDisplaceNormalOnesAndAreBounded(t *testing.T) {
 		require.ErrorIs(t, <-normal, ErrOverloaded)
 	})
 }
+
+func TestOnlyALastingDelayCounts(t *testing.T) {
+	var delays delayWindow
+	for range 2 {
+		require.Zero(t, delays.addSample(0))
+		for range sampleCount - 1 {
+			require.Zero(t, delays.addSample(time.Second))
+		}
+	}
+	require.Equal(t, time.Second, delays.addSample(time.Minute))
+}
