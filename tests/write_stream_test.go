@@ -2,7 +2,9 @@ package tests
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/transport"
 )
 
 func buildCreateCall(callID uint64, name, requestID string) *tessalyv1.WriteCall {
@@ -75,4 +78,40 @@ func TestRevokedAdminTokenCannotWriteOnItsOpenStream(t *testing.T) {
 		_, err = anonymous.Recv()
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 	})
+}
+
+func TestStalledShardDoesNotStopAWriteStream(t *testing.T) {
+	const stalledCount, healthyCallID = transport.MaxPublicStreams + 1, 0
+	c := startCluster(t, devcluster.Options{NodesPerZone: 2})
+	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
+	stalledStores := c.getReplica(c.waitForLeader(ledgerAccount, stores...), ledgerAccount).GetVoters()
+	healthyAccount := ledgerAccount
+	for index := 0; slices.Contains(stalledStores, c.waitForLeader(healthyAccount, stores...)); index++ {
+		require.Less(t, index, 100, "every shard is on stores=%v", stalledStores)
+		healthyAccount = fmt.Sprintf("healthy-%d", index)
+	}
+	for _, name := range stalledStores {
+		require.NoError(t, c.SetSyncDelay(c.ctx, name, time.Hour))
+		defer func() { require.NoError(t, c.SetSyncDelay(c.ctx, name, 0)) }()
+	}
+
+	request := new(tessalyv1.WriteStreamRequest)
+	for index := range uint64(stalledCount) {
+		request.Calls = append(request.Calls, buildCreateCall(index+1, ledgerAccount, ""))
+	}
+	request.Calls = append(request.Calls, buildCreateCall(healthyCallID, healthyAccount, ""))
+	stream, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).WriteStream(c.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(request))
+	for {
+		message, err := stream.Recv()
+		require.NoError(t, err)
+		for _, reply := range message.GetReplies() {
+			if reply.GetCallId() == healthyCallID {
+				require.Nil(t, reply.GetResult().GetError())
+				return
+			}
+			require.Equal(t, client.ReasonOverloaded, reply.GetResult().GetError().GetReason(), "the healthy shard's write waited for reply=%v", reply)
+		}
+	}
 }

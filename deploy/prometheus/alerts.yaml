@@ -42,11 +42,13 @@ groups:
         annotations:
           summary: The gateway refuses over 1% of its checks.
       - alert: TessalyWritesRefused
-        expr: sum by (instance) (rate(tessaly_store_write_refusals_total{priority=~"revocation|write"}[2m])) > 0
+        expr: >-
+          sum by (instance) (rate(tessaly_store_write_refusals_total{priority=~"revocation|write"}[2m])) > 0
+          or sum by (instance) (rate(tessaly_gateway_refused_requests_total{class="shard_backlog"}[2m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The store refuses writes because its queues are full.
+          summary: Writes are refused because a store commits them more slowly than they arrive.
       - alert: TessalyGatewayOverloaded
         expr: sum by (instance, class) (rate(tessaly_gateway_refused_requests_total{class=~"revocations|writes|reads"}[2m])) > 0
         for: 5m

@@ -21,6 +21,8 @@ type metrics struct {
 	writeDuration       prometheus.Histogram
 	snapshotLoads       prometheus.Counter
 	refusedRequests     *prometheus.CounterVec
+	// refusedByBacklog is the series of refusedRequests for the writes to a slow shard.
+	refusedByBacklog prometheus.Counter
 }
 
 func newMetrics(gateway *Gateway) *metrics {
@@ -71,6 +73,7 @@ func newMetrics(gateway *Gateway) *metrics {
 	for _, class := range []budget{gateway.admission.revocations, gateway.admission.writes, gateway.admission.reads} {
 		created.refusedRequests.WithLabelValues(class.name)
 	}
+	created.refusedByBacklog = created.refusedRequests.WithLabelValues("shard_backlog")
 	return created
 }
 

@@ -155,6 +155,7 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 // forwardWrite returns one result for each operation, also if the call fails.
 func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlogShare, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
 	if err := g.enterBacklog(target, share); err != nil {
+		g.metrics.refusedByBacklog.Inc()
 		return buildFailedResults(err, len(request.GetOperations()))
 	}
 	start := time.Now()
