@@ -47,7 +47,7 @@ type Index struct {
 func New(shardCount uint32) *Index {
 	return &Index{
 		tokens: tokenTable{
-			seed:       maphash.MakeSeed(),
+			keyEncoder: newKeyEncoder(),
 			partitions: make([]tokenPartition, max(totalPartitionCount/shardCount, 1)),
 		},
 		accounts: accountTable{
@@ -83,13 +83,13 @@ type Record struct {
 
 // Lookup fills record with everything that decides the token's validity, and returns the keys it read.
 func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
-	hash := x.tokens.hashID(*id)
+	key, hash := x.tokens.encodeID(id)
 	dependencies := freshness.Dependencies{shardKey, freshness.Key(hash)}
 	if x.isWithinWatermarkStep(id.Expiry()) {
 		dependencies[3] = watermarkKey
 	}
 	*record = Record{Facts: registry.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark, QuarantinedThrough: x.quarantinedThrough}}
-	entry := x.tokens.find(id, hash)
+	entry := x.tokens.find(&key, hash)
 	if entry == nil {
 		return dependencies
 	}
@@ -136,7 +136,8 @@ func (x *Index) findPrefixRevocation(name []byte) uint64 {
 func (x *Index) KeyOf(change *Change) freshness.Key {
 	switch change.key.Kind {
 	case logentry.KindToken, logentry.KindTokenRevocation:
-		return freshness.Key(x.tokens.hashID(change.key.TokenID))
+		_, hash := x.tokens.encodeID(&change.key.TokenID)
+		return freshness.Key(hash)
 	case logentry.KindAccount, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation:
 		return freshness.Key(x.accounts.hashName(change.key.Name))
 	case logentry.KindWatermark:

@@ -159,14 +159,14 @@ func fillIndex(index *Index, first, end int) {
 }
 
 func TestMemoryPerTokenWhileGrowingAndShrinking(t *testing.T) {
-	require.EqualValues(t, 36, unsafe.Sizeof(tokenEntry{}))
+	require.EqualValues(t, 32, unsafe.Sizeof(tokenEntry{}))
 	require.EqualValues(t, 128, unsafe.Sizeof(accountEntry{}))
 	const stepSize, tokenCount = 15_000, 450_000
 	index := New(256)
 	defer index.Free()
 	fillIndex(index, 0, 10*stepSize)
 	for count := 10 * stepSize; count < tokenCount; count += stepSize {
-		require.LessOrEqual(t, index.ComputeStatistics().Bytes, 64*count, "token_count=%d", count)
+		require.LessOrEqual(t, index.ComputeStatistics().Bytes, 54*count, "token_count=%d", count)
 		fillIndex(index, count, count+stepSize)
 	}
 

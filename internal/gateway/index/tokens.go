@@ -2,14 +2,13 @@ package index
 
 import (
 	"fmt"
-	"hash/maphash"
 
 	"github.com/tessaly/registry/internal/token"
 )
 
 const (
 	// A partition grows when its load would pass maxLoadPercent, to resizedLoadPercent. The small step keeps
-	// a token below 50 bytes at every size.
+	// a token below 44 bytes at every size.
 	maxLoadPercent     = 86
 	resizedLoadPercent = 74
 	// A partition shrinks when its load falls below minLoadPercent.
@@ -22,9 +21,10 @@ const (
 	sequenceBits = 32 + 14
 )
 
-// tokenEntry holds the token row and the revocation of one ID in 36 bytes. It is free if it has neither.
+// tokenEntry holds the token row and the revocation of one ID in 32 bytes, so two share a cache line.
+// It is free if it has neither.
 type tokenEntry struct {
-	id token.ID
+	key tokenKey
 	// flags holds flagExists, flagRevoked and the high bits of the created sequence.
 	flags       uint16
 	sequenceLow uint32
@@ -34,9 +34,9 @@ type tokenEntry struct {
 
 func (e *tokenEntry) isFree() bool { return e.flags&flagMask == 0 }
 
-// hasID rejects most other IDs by their last eight bytes, without a call.
-func (e *tokenEntry) hasID(id *token.ID) bool {
-	return [8]byte(e.id[token.IDSize-8:]) == [8]byte(id[token.IDSize-8:]) && e.id == *id
+// hasKey rejects most other keys by eight bytes, without a call.
+func (e *tokenEntry) hasKey(key *tokenKey) bool {
+	return [8]byte(e.key[8:]) == [8]byte(key[8:]) && e.key == *key
 }
 
 func (e *tokenEntry) createdSequence() uint64 {
@@ -53,7 +53,7 @@ func (e *tokenEntry) setCreatedSequence(sequence uint64) {
 // tokenTable is a hash table with linear probing. It is split into partitions that are resized one at a
 // time, so that no resize blocks checks for long or doubles the memory in use.
 type tokenTable struct {
-	seed       maphash.Seed
+	keyEncoder
 	partitions []tokenPartition
 }
 
@@ -73,8 +73,6 @@ func (p *tokenPartition) getEntry(index int) *tokenEntry {
 	return &p.blocks[uint(index)/blockLength][uint(index)%blockLength]
 }
 
-func (t *tokenTable) hashID(id token.ID) uint64 { return maphash.Comparable(t.seed, id) }
-
 func (t *tokenTable) selectPartition(hash uint64) *tokenPartition {
 	return &t.partitions[uint64(uint32(hash))*uint64(len(t.partitions))>>32]
 }
@@ -91,22 +89,22 @@ func (p *tokenPartition) nextIndex(index int) int {
 	return 0
 }
 
-// probe returns the index of the entry for id, or of the free entry where it belongs.
-func (p *tokenPartition) probe(id *token.ID, hash uint64) int {
+// probe returns the index of the entry for key, or of the free entry where it belongs.
+func (p *tokenPartition) probe(key *tokenKey, hash uint64) int {
 	index := p.computeHomeIndex(hash)
-	for entry := p.getEntry(index); !entry.isFree() && !entry.hasID(id); entry = p.getEntry(index) {
+	for entry := p.getEntry(index); !entry.isFree() && !entry.hasKey(key); entry = p.getEntry(index) {
 		index = p.nextIndex(index)
 	}
 	return index
 }
 
-// find returns the entry for id, or nil.
-func (t *tokenTable) find(id *token.ID, hash uint64) *tokenEntry {
+// find returns the entry for key, or nil.
+func (t *tokenTable) find(key *tokenKey, hash uint64) *tokenEntry {
 	partition := t.selectPartition(hash)
 	if partition.count == 0 {
 		return nil
 	}
-	if entry := partition.getEntry(partition.probe(id, hash)); !entry.isFree() {
+	if entry := partition.getEntry(partition.probe(key, hash)); !entry.isFree() {
 		return entry
 	}
 	return nil
@@ -115,14 +113,14 @@ func (t *tokenTable) find(id *token.ID, hash uint64) *tokenEntry {
 // setFlag sets one flag of the entry for id, which it creates if necessary, and reports whether the
 // flag was already set. The entry is valid until the table's next change.
 func (t *tokenTable) setFlag(id token.ID, flag uint16) (entry *tokenEntry, wasSet bool) {
-	hash := t.hashID(id)
+	key, hash := t.encodeID(&id)
 	partition := t.selectPartition(hash)
 	if (partition.count+1)*100 > partition.capacity()*maxLoadPercent {
 		t.resize(partition)
 	}
-	entry = partition.getEntry(partition.probe(&id, hash))
+	entry = partition.getEntry(partition.probe(&key, hash))
 	if entry.isFree() {
-		entry.id = id
+		entry.key = key
 		partition.count++
 	}
 	wasSet = entry.flags&flag != 0
@@ -133,8 +131,8 @@ func (t *tokenTable) setFlag(id token.ID, flag uint16) (entry *tokenEntry, wasSe
 // clearFlag clears one flag of the entry for id and removes an entry that has none left. It returns the
 // entry's previous value and whether the flag was set.
 func (t *tokenTable) clearFlag(id token.ID, flag uint16) (previous tokenEntry, wasSet bool) {
-	hash := t.hashID(id)
-	entry := t.find(&id, hash)
+	key, hash := t.encodeID(&id)
+	entry := t.find(&key, hash)
 	if entry == nil || entry.flags&flag == 0 {
 		return tokenEntry{}, false
 	}
@@ -144,7 +142,7 @@ func (t *tokenTable) clearFlag(id token.ID, flag uint16) (previous tokenEntry, w
 		return previous, true
 	}
 	partition := t.selectPartition(hash)
-	t.removeAt(partition, partition.probe(&id, hash))
+	t.removeAt(partition, partition.probe(&key, hash))
 	if partition.count*100 < partition.capacity()*minLoadPercent && computeBlockCount(partition.count) < len(partition.blocks) {
 		t.resize(partition)
 	}
@@ -155,7 +153,7 @@ func (t *tokenTable) clearFlag(id token.ID, flag uint16) (previous tokenEntry, w
 func (t *tokenTable) removeAt(partition *tokenPartition, hole int) {
 	capacity := partition.capacity()
 	for index := partition.nextIndex(hole); !partition.getEntry(index).isFree(); index = partition.nextIndex(index) {
-		home := partition.computeHomeIndex(t.hashID(partition.getEntry(index).id))
+		home := partition.computeHomeIndex(t.hashKey(&partition.getEntry(index).key))
 		if (index-home+capacity)%capacity >= (index-hole+capacity)%capacity {
 			*partition.getEntry(hole), hole = *partition.getEntry(index), index
 		}
@@ -173,7 +171,7 @@ func (t *tokenTable) resize(partition *tokenPartition) {
 	for _, block := range previous {
 		for index := range block {
 			if entry := &block[index]; !entry.isFree() {
-				*partition.getEntry(partition.probe(&entry.id, t.hashID(entry.id))) = *entry
+				*partition.getEntry(partition.probe(&entry.key, t.hashKey(&entry.key))) = *entry
 			}
 		}
 	}
