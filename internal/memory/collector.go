@@ -29,8 +29,9 @@ func TuneHeap(headroomBytes int) (stop func()) {
 		return func() {}
 	}
 	// The advice outlasts this allocation, whose pages are never touched: the runtime does not unmap its
-	// heap, and reuses low addresses first.
-	AdviseHugePages(make([]byte, 2*headroomBytes))
+	// heap, and reuses low addresses first. It covers only what every cycle uses, because the kernel
+	// makes a huge page resident again after the runtime has returned a part of it.
+	AdviseHugePages(make([]byte, headroomBytes))
 	runtime.GC()
 	ctx, cancel := context.WithCancel(context.Background())
 	var adjuster sync.WaitGroup
