@@ -92,8 +92,8 @@ func (c *Client) CheckAsync(token string, handler CheckHandler) {
 	}
 	now := c.readElapsed()
 	check := pendingCheck{token: token, handler: handler, deadline: now + c.options.CheckTimeout}
-	streams := c.routing.Load().preferredStreams
-	streams[c.streamCursor.Load()%uint32(len(streams))].enqueue(&check, now)
+	gateways := c.routing.Load().preferredGateways
+	gateways[c.gatewayCursor.Load()%uint32(len(gateways))].checkStreams.current.Load().enqueue(&check, now)
 }
 
 // pendingCheck is one attempt to get an answer. It is copied by value and has one owner at a time: a

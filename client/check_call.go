@@ -12,8 +12,12 @@ import (
 	"github.com/tessaly/registry/internal/transport/grpcstream"
 )
 
-// run makes CheckStream calls, one after another, until the gateway's lifetime ends. Each starts when there is a
-// check to send. After a call without any answer, checks fail at once with its error for a growing delay.
+// answersPerLock bounds the checks that the receiver takes while it holds the stream's mutex. A longer hold
+// outlasts a caller's spinning, and the caller then waits for the scheduler. See journal/client-check-path.md.
+const answersPerLock = 16
+
+// run makes CheckStream calls, one after another, until the gateway's lifetime ends. Each starts when the stream
+// is needed. After a call without any answer, checks fail at once with its error for a growing delay.
 // A rejection is never repeated in that way, because the credential may have become valid.
 func (s *checkStream) run() {
 	lifetime := s.gateway.lifetime
@@ -35,7 +39,8 @@ func (s *checkStream) run() {
 			reconnectTime = s.client.readElapsed() + reconnectDelay
 			s.lastError.Store(failure)
 		}
-		if failure.isRetryable() {
+		// A gateway that refuses a further connection may still serve the first.
+		if failure.isRetryable() && s.gateway.checkStreams.isPrimary(s) {
 			s.gateway.markUnhealthy(disconnected)
 		}
 		s.evictChecks(failure)
@@ -81,15 +86,19 @@ func (s *checkStream) serveCall(ctx context.Context) (hasAnswered bool, err erro
 			return hasAnswered, err
 		}
 		now := s.client.readElapsed()
-		checks = s.takeAnsweredChecks(response.checkIDs, now, checks[:0])
-		s.deliverAnswers(checks, response.answers, now)
+		for start := 0; start < len(response.checkIDs); start += answersPerLock {
+			end := min(start+answersPerLock, len(response.checkIDs))
+			checks = s.takeAnsweredChecks(response.checkIDs[start:end], now, checks[:0])
+			s.deliverAnswers(checks, response.answers[start:end], now)
+		}
 	}
 }
 
 func (s *checkStream) setCall(call *grpcstream.Stream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.call = call
+	s.call.Store(call)
+	s.gateway.checkStreams.selectStream()
 }
 
 func (s *checkStream) sendDueBatches() {
@@ -101,7 +110,7 @@ func (s *checkStream) sendDueBatches() {
 func (s *checkStream) sendAndUnlock() {
 	defer s.mutex.Unlock()
 	for !s.isSending && s.nextSendID < s.dueEndID {
-		call := s.call
+		call := s.call.Load()
 		if call == nil {
 			sendSignal(s.openSignal)
 			return

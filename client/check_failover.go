@@ -101,7 +101,7 @@ func (c *Client) selectNextGateway(check *pendingCheck, previous *gateway) *gate
 
 func (c *Client) resendCheck(check *pendingCheck, g *gateway, now time.Duration) {
 	check.resendCount = min(check.resendCount+1, maxBackoffExponent)
-	g.streams[c.streamCursor.Load()%uint32(len(g.streams))].enqueue(check, now)
+	g.checkStreams.current.Load().enqueue(check, now)
 }
 
 // runScanner applies timeouts, hedges and delayed retries until the client closes. One periodic scan
@@ -117,7 +117,7 @@ func (c *Client) runScanner() {
 		}
 		c.backlog.Update(now, c.outstandingCheckCount.Load())
 		for _, g := range c.routing.Load().gateways {
-			for _, stream := range g.streams {
+			for _, stream := range g.checkStreams.streams {
 				c.scanStream(stream, now)
 			}
 		}

@@ -36,15 +36,17 @@ type checkBatch struct {
 type checkStream struct {
 	client  *Client
 	gateway *gateway
-	// openSignal has a value if a batch has become due while there was no call.
+	// openSignal has a value if the stream is needed while it has no call.
 	openSignal chan struct{}
 	// lastError is the most recent failure, for the message of a check that times out.
 	lastError atomic.Pointer[Error]
+	// call is nil while there is none. It and unansweredCount change only under mutex.
+	call            atomic.Pointer[grpcstream.Stream]
+	unansweredCount atomic.Int32
 
 	// mutex guards the remaining fields. It is never held during a call of a handler or a write.
 	mutex sync.Mutex
-	// call is nil while there is none. The goroutine that sets isSending has the use of request.
-	call      *grpcstream.Stream
+	// The goroutine that sets isSending has the use of request.
 	isSending bool
 	request   tessalyv1.CheckStreamRequest
 	// batches holds every batch with a remaining check. IDs from nextSendID on have not been sent.
@@ -89,6 +91,7 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	}
 	batch.checks = append(batch.checks, *check)
 	batch.remainingCount++
+	s.unansweredCount.Add(1)
 	isFull := len(batch.checks) == maxBatchSize
 	if isFull {
 		s.closeOpenBatch()
@@ -130,16 +133,18 @@ func (s *checkStream) createBatch(now time.Duration) *checkBatch {
 	return batch
 }
 
-// closeOpenBatch ends the open batch and directs new checks to the next stream.
+// closeOpenBatch ends the open batch and selects the gateway and the stream of the next one.
 func (s *checkStream) closeOpenBatch() {
 	s.openBatch = nil
-	s.client.streamCursor.Add(1)
+	s.gateway.checkStreams.selectStream()
+	s.client.gatewayCursor.Add(1)
 }
 
 // removeCheck transfers a check from its batch to the caller. Removing the last one empties the batch.
 func (s *checkStream) removeCheck(batch *checkBatch, index int) pendingCheck {
 	check := batch.checks[index]
 	batch.checks[index] = pendingCheck{}
+	s.unansweredCount.Add(-1)
 	if batch.remainingCount--; batch.remainingCount == 0 {
 		delete(s.batches, batch.id)
 		batch.checks = batch.checks[:0]

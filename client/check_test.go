@@ -170,7 +170,7 @@ func TestCancellationLimitAndClose(t *testing.T) {
 func TestEachCheckCompletesOnceUnderFaults(t *testing.T) {
 	const callerCount, checksPerCaller = 4, 10_000
 	cluster := startMockCluster(t, "a", "a", "b")
-	c := cluster.openClient(t, func(options *client.Options) { options.HedgeDelay, options.StreamsPerGateway = 5*time.Millisecond, 2 })
+	c := cluster.openClient(t, func(options *client.Options) { options.HedgeDelay = 5 * time.Millisecond })
 	callCounts := make([]atomic.Int32, callerCount*checksPerCaller)
 	var completedCount, wrongCount atomic.Int64
 	var callers sync.WaitGroup

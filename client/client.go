@@ -40,9 +40,9 @@ type Client struct {
 	routingMutex        sync.Mutex
 	routing             atomic.Pointer[routing]
 	startedGatewayCount int
-	// streamCursor selects the stream that new checks join. It advances once per batch instead of
+	// gatewayCursor selects the gateway that receives new checks. It advances once per batch instead of
 	// once per check, which spreads load without making batches smaller.
-	streamCursor atomic.Uint32
+	gatewayCursor atomic.Uint32
 
 	outstandingCheckCount atomic.Int64
 	backlog               backlog.Limiter

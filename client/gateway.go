@@ -71,7 +71,7 @@ type gateway struct {
 	throttle     writeThrottle
 	// probeConnection carries nothing else, so a probe cannot queue behind a document.
 	probeConnection *grpc.ClientConn
-	streams         []*checkStream
+	checkStreams    streamPool
 
 	health      atomic.Int32
 	probeSignal chan struct{}
@@ -113,10 +113,8 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 	for _, connection := range connections[:2] {
 		g.writeStreams[connection] = c.newWriteStream(connection)
 	}
-	for range c.options.StreamsPerGateway {
-		g.streams = append(g.streams, newCheckStream(g))
-	}
-	for _, stream := range g.streams {
+	g.checkStreams.createStreams(g)
+	for _, stream := range g.checkStreams.streams {
 		c.goroutines.Go(stream.run)
 	}
 	c.goroutines.Go(func() {

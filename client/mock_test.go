@@ -49,6 +49,8 @@ type mockGateway struct {
 	batchCount   atomic.Int64
 	streamCount  atomic.Int64
 	lastSendTime atomic.Int64
+	// refusesStreams fails new check streams and leaves the open ones.
+	refusesStreams atomic.Bool
 }
 
 // mockCluster holds gateways whose calls, except checks, all go to one handler.
@@ -144,6 +146,9 @@ func (g *mockGateway) Check(context.Context, *tessalyv1.CheckRequest) (*tessalyv
 // CheckStream answers each batch in reverse order.
 func (g *mockGateway) CheckStream(stream tessalyv1.CheckService_CheckStreamServer) error {
 	g.streamCount.Add(1)
+	if g.refusesStreams.Load() {
+		return apierror.New(client.ReasonUnavailable, "too many streams")
+	}
 	scopes, audiences := []string{"read", "write"}, []string{g.endpoint.Zone}
 	var results []tessalyv1.CheckResponse
 	var response tessalyv1.CheckStreamResponse

@@ -16,7 +16,6 @@ const (
 	DefaultCheckTimeout         = 2 * time.Second
 	DefaultRequestTimeout       = 10 * time.Second
 	DefaultHedgeDelay           = 40 * time.Millisecond
-	DefaultStreamsPerGateway    = 1
 	DefaultMaxOutstandingChecks = 1 << 18
 )
 
@@ -54,9 +53,6 @@ type Options struct {
 	RequestTimeout time.Duration
 	// HedgeDelay is how long a gateway may be silent before its checks are also sent to another.
 	HedgeDelay time.Duration
-	// StreamsPerGateway is the number of check streams to each gateway, each on its own connection.
-	// Fewer streams form larger batches and cost less CPU.
-	StreamsPerGateway int
 	// MaxOutstandingChecks bounds unanswered checks. Further ones fail with ReasonOverloaded.
 	MaxOutstandingChecks int
 	// OmitSendTime keeps gateways from answering under their leases, so that every check waits for a
@@ -95,7 +91,6 @@ func (o Options) resolve() (Options, error) {
 		applyDefault("CheckTimeout", &o.CheckTimeout, DefaultCheckTimeout),
 		applyDefault("RequestTimeout", &o.RequestTimeout, DefaultRequestTimeout),
 		applyDefault("HedgeDelay", &o.HedgeDelay, DefaultHedgeDelay),
-		applyDefault("StreamsPerGateway", &o.StreamsPerGateway, DefaultStreamsPerGateway),
 		applyDefault("MaxOutstandingChecks", &o.MaxOutstandingChecks, DefaultMaxOutstandingChecks),
 	)
 	return o, err

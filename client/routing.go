@@ -8,8 +8,8 @@ import (
 // routing is an immutable view of the gateways, replaced when membership or health changes.
 type routing struct {
 	gateways []*gateway
-	// preferredStreams are the streams of the gateways with the best rank. It is never empty.
-	preferredStreams []*checkStream
+	// preferredGateways are those with the best rank. It is never empty.
+	preferredGateways []*gateway
 }
 
 func buildRouting(gateways []*gateway) *routing {
@@ -18,9 +18,9 @@ func buildRouting(gateways []*gateway) *routing {
 	for index, g := range gateways {
 		switch rank := g.computeRank(); {
 		case index == 0 || rank < bestRank:
-			bestRank, next.preferredStreams = rank, slices.Clone(g.streams)
+			bestRank, next.preferredGateways = rank, []*gateway{g}
 		case rank == bestRank:
-			next.preferredStreams = append(next.preferredStreams, g.streams...)
+			next.preferredGateways = append(next.preferredGateways, g)
 		}
 	}
 	return next

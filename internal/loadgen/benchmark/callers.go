@@ -14,11 +14,11 @@ import (
 	"github.com/tessaly/registry/internal/loadgen"
 )
 
-// defaultConnectionsPerGateway applies when CallerOptions.ConnectionCount is zero.
+// defaultConnectionsPerGateway applies when CallerOptions.ConnectionCount is zero. The Go client opens its
+// own as it needs them.
 var defaultConnectionsPerGateway = map[Protocol]int{
-	ProtocolClient: client.DefaultStreamsPerGateway,
-	ProtocolGRPC:   8,
-	ProtocolHTTP:   512,
+	ProtocolGRPC: 8,
+	ProtocolHTTP: 512,
 }
 
 // CallerSet has one caller for each gateway that receives traffic.
@@ -26,7 +26,7 @@ type CallerSet struct {
 	// Callers is the argument for loadgen.Start. Callers[i] checks through Gateways[i].
 	Callers  []loadgen.Caller
 	Gateways []*tessalyv1.Endpoint
-	// ConnectionCount is the total of check connections.
+	// ConnectionCount is the total of check connections, or zero for the Go client.
 	ConnectionCount int
 
 	target       *Target
@@ -118,8 +118,7 @@ func (s *CallerSet) openChecker(
 	if options.Failover {
 		clientOptions = buildClientOptions(identity, gateway.Zone, s.target.endpoints...)
 	}
-	clientOptions.CheckTimeout, clientOptions.StreamsPerGateway = loadgen.RequestTimeout, connectionCount
-	clientOptions.OmitSendTime = unary.OmitSendTime
+	clientOptions.CheckTimeout, clientOptions.OmitSendTime = loadgen.RequestTimeout, unary.OmitSendTime
 	checker, err := client.New(clientOptions)
 	return loadgen.ClientChecker{Client: checker}, err
 }

@@ -46,7 +46,7 @@ var ErrInvalidOptions = errors.New("invalid options")
 type CallerOptions struct {
 	Protocol Protocol
 	Path     Path
-	// ConnectionCount is the total of check connections. Zero selects a default for the protocol.
+	// ConnectionCount is the total of gRPC or HTTP check connections. Zero selects a default for the protocol.
 	ConnectionCount int
 	// Zone, unless empty, limits the traffic to that zone's gateways.
 	Zone string
@@ -149,6 +149,8 @@ func (o CallerOptions) validate() error {
 		return fmt.Errorf("path=%q, expected lease or barrier", o.Path)
 	case o.ConnectionCount < 0 || o.ConnectionCount > MaxConnectionCount:
 		return fmt.Errorf("connections=%d, expected 0 to %d", o.ConnectionCount, MaxConnectionCount)
+	case o.ConnectionCount != 0 && o.Protocol == ProtocolClient:
+		return fmt.Errorf("connections=%d requires protocol grpc or http; the Go client opens connections as it needs them", o.ConnectionCount)
 	case o.Failover && o.Protocol != ProtocolClient:
 		return fmt.Errorf("protocol=%s, expected client for failover", o.Protocol)
 	}
