@@ -64,3 +64,17 @@ func TestBenchVerifiesAnswersWhileAZoneIsIsolated(t *testing.T) {
 	require.Equal(t, []string{"c1"}, report.Fault.FailedGateways)
 	require.NotNil(t, report.Fault.MinorityFirstRefusal)
 }
+
+func TestBenchColdStartMeasuresAGatewayWithoutAStore(t *testing.T) {
+	acquireClusterSlot(t)
+	var report benchmark.Report
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	commandLine := "bench check --tokens 3000 --shards 3 --no-vault --duration 1s --cold-start" + smallLoadFlags
+	commandRunner{t: t, ctx: ctx}.decodeJSON(&report, exitSuccess, strings.Fields(commandLine)...)
+	requireVerifiedTraffic(t, &report)
+	require.False(t, report.IsAlsoStore)
+	require.False(t, report.ColdStart.IsAlsoStore)
+	require.GreaterOrEqual(t, report.ColdStart.TokenCount, uint64(3000))
+	require.Greater(t, report.ColdStart.ResidentBytesPerToken, report.ColdStart.IndexBytesPerToken)
+}

@@ -44,7 +44,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 
 	callers := &options.Callers
 	flags.StringVar((*string)(&callers.Protocol), "protocol", string(callers.Protocol), "client, grpc or http")
-	flags.IntVar(&callers.ConnectionCount, "connections", 0, "check connections in total (default per gateway: client 1, grpc 8, http 512)")
+	flags.IntVar(&callers.ConnectionCount, "connections", 0, "grpc or http check connections in total (default per gateway: grpc 8, http 512)")
 	flags.StringVar((*string)(&callers.Path), "path", string(callers.Path), "lease, or barrier for a quorum round per check")
 	flags.BoolVar(&callers.Failover, "failover", false, "let the Go client send checks to other gateways")
 	flags.BoolVar(&callers.UseProfileIdentity, "profile-identity", false, "send the load as the profile's identity instead of a new admin token")
@@ -60,7 +60,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&options.Fault), "fault", "", fmt.Sprintf("own cluster: inject one of %v", benchmark.Faults))
 	flags.DurationVar(&options.FaultOffset, "fault-at", options.FaultOffset, "offset of the fault in the measured period")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "length of isolate-vault; the measured period includes the catch-up")
-	flags.BoolVar(&options.ColdStart, "cold-start", false, "own cluster: restart a gateway afterwards and measure its start")
+	flags.BoolVar(&options.ColdStart, "cold-start", false, "own cluster: restart a gateway afterwards and measure its start; sets the default of --gateways-per-zone to 1")
 
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU profiles of the servers and the generator to this `directory`")
 	s.output.registerFlags(command)
@@ -84,6 +84,10 @@ func (s *benchSettings) buildOptions(app *application, command *cobra.Command) (
 		// Keep the standard number of tokens per account.
 		standard := benchmark.StandardOptions().Dataset
 		options.Dataset.AccountCount = max(options.Dataset.TokenCount/(standard.TokenCount/standard.AccountCount), 1)
+	}
+	if options.ColdStart && !flags.Changed("gateways-per-zone") {
+		// A store's memory and recovery time are not the gateway's.
+		options.Cluster.GatewaysPerZone = 1
 	}
 	if s.startAt != "" {
 		var err error

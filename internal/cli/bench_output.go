@@ -58,8 +58,11 @@ func buildBenchFields(report *benchmark.Report) []field {
 	add := func(name, format string, args ...any) {
 		fields = append(fields, field{name, fmt.Sprintf(format, args...)})
 	}
-	add("load", "%d accounts, %d tokens, %d s, protocol %s, %d connections, %s path",
-		report.AccountCount, report.TokenCount, report.DurationSeconds, report.Protocol, report.ConnectionCount, report.Path)
+	protocol := string(report.Protocol)
+	if report.ConnectionCount > 0 {
+		protocol += fmt.Sprintf(", %d connections", report.ConnectionCount)
+	}
+	add("load", "%d accounts, %d tokens, %d s, protocol %s, %s path", report.AccountCount, report.TokenCount, report.DurationSeconds, protocol, report.Path)
 	if len(report.CoreSets) > 0 {
 		add("cores", "%s", formatCoreSets(report.CoreSets))
 	}
@@ -144,7 +147,11 @@ func formatPercentiles(p50, p99, p999 float64) string {
 }
 
 func formatMemory(memory benchmark.MemoryFigures) string {
-	return fmt.Sprintf("index %.0f B per token, process %.0f B per token", memory.IndexBytesPerToken, memory.ResidentBytesPerToken)
+	process := "gateway-only process"
+	if memory.IsAlsoStore {
+		process = "process with its store"
+	}
+	return fmt.Sprintf("index %.1f B per token, %s %.1f B per token", memory.IndexBytesPerToken, process, memory.ResidentBytesPerToken)
 }
 
 func formatCoreSets(coreSets map[string]string) string {

@@ -22,8 +22,6 @@ const (
 // ColdStartFigures describes a gateway that was restarted with an empty index.
 type ColdStartFigures struct {
 	Node string `json:"node"`
-	// IsAlsoStore is true if the time and the resident memory include those of a store.
-	IsAlsoStore bool `json:"is_also_store"`
 	// ReadySeconds counts from the start of the process.
 	ReadySeconds float64 `json:"ready_seconds"`
 	TokenCount   uint64  `json:"token_count"`
@@ -52,7 +50,6 @@ func (t *Target) measureColdStart(ctx context.Context, name string) (*ColdStartF
 		if status.GetGateway().GetReady() {
 			return &ColdStartFigures{
 				Node:          name,
-				IsAlsoStore:   node.HasRole(devcluster.RoleStore),
 				ReadySeconds:  divide(float64(time.Since(startTime)), float64(time.Second)),
 				TokenCount:    status.Gateway.TokenCount,
 				MemoryFigures: computeMemoryFigures(status),

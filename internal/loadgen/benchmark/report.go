@@ -44,7 +44,7 @@ type Settings struct {
 	Seed            uint64   `json:"seed"`
 	AccountCount    int      `json:"account_count"`
 	TokenCount      int      `json:"token_count"`
-	ConnectionCount int      `json:"connection_count"`
+	ConnectionCount int      `json:"connection_count,omitempty"`
 	DocumentBytes   int      `json:"document_bytes"`
 	DurationSeconds int      `json:"duration_seconds"`
 	WorkerIndexes   []int    `json:"worker_indexes"`
@@ -188,8 +188,10 @@ func computeCPUFigures(samples *Samples, traffic TrafficFigures) CPUFigures {
 // MemoryFigures describes the gateway with the largest values, per token that it holds.
 type MemoryFigures struct {
 	IndexBytesPerToken float64 `json:"gateway_index_bytes_per_token"`
-	// ResidentBytesPerToken is that of the whole process, which may also be a store.
+	// ResidentBytesPerToken is that of the whole process.
 	ResidentBytesPerToken float64 `json:"gateway_rss_bytes_per_token"`
+	// IsAlsoStore is true if the process's figures include those of a store.
+	IsAlsoStore bool `json:"is_also_store"`
 }
 
 func computeMemoryFigures(node *tessalyv1.NodeStatus) MemoryFigures {
@@ -197,12 +199,14 @@ func computeMemoryFigures(node *tessalyv1.NodeStatus) MemoryFigures {
 	return MemoryFigures{
 		IndexBytesPerToken:    divide(float64(node.GetGateway().GetIndexBytes()), tokenCount),
 		ResidentBytesPerToken: divide(float64(node.GetProcess().GetResidentBytes()), tokenCount),
+		IsAlsoStore:           node.GetStore() != nil,
 	}
 }
 
 func (f *MemoryFigures) keepLarger(other MemoryFigures) {
 	f.IndexBytesPerToken = max(f.IndexBytesPerToken, other.IndexBytesPerToken)
 	f.ResidentBytesPerToken = max(f.ResidentBytesPerToken, other.ResidentBytesPerToken)
+	f.IsAlsoStore = f.IsAlsoStore || other.IsAlsoStore
 }
 
 // setFigures computes the figures from samples. TimeSeries and Samples are set too.
