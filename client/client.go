@@ -48,6 +48,8 @@ type Client struct {
 	backlog               backlog.Limiter
 	retries               retryQueue
 	overloadRetries       *rate.Limiter
+	// attemptTimeResumption is the elapsed time until which writes carry no attempt time.
+	attemptTimeResumption atomic.Int64
 }
 
 // New returns a client. It does not wait for the network: connections open on first use.

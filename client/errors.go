@@ -28,6 +28,7 @@ const (
 	ReasonRequestIDReused    = tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED
 	ReasonLimitExceeded      = tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED
 	ReasonOverloaded         = tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED
+	ReasonAttemptExpired     = tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED
 	// ReasonUnavailable means that there is no answer. The outcome of a write is unknown.
 	ReasonUnavailable = tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
 
@@ -158,7 +159,7 @@ func (e *Error) isRecorded() bool {
 
 // isRetryable reports whether another attempt may succeed.
 func (e *Error) isRetryable() bool {
-	return e.Reason == ReasonUnavailable || e.Reason == ReasonOverloaded
+	return e.Reason == ReasonUnavailable || e.Reason == ReasonOverloaded || e.Reason == ReasonAttemptExpired
 }
 
 // withContextError returns a copy of e that also reports why ctx ended, if it has.

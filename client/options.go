@@ -60,7 +60,8 @@ type Options struct {
 	// per check. Set it if the caller's wall clock may stop together with a gateway's.
 	OmitSendTime bool
 
-	// Logger receives a warning if a profile's files cannot be reloaded. Nil selects slog.Default.
+	// Logger receives a warning if a profile's files cannot be reloaded, or if the clock seems to be slow.
+	// Nil selects slog.Default.
 	Logger *slog.Logger
 
 	// source is set by LoadProfile.

@@ -76,6 +76,9 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		if !latest.isRetryable() {
 			return latest
 		}
+		if latest.Reason == ReasonAttemptExpired {
+			c.suspendAttemptTimes(latest)
+		}
 		// An attempt that was cut short or found no connection says less about the cause than the one before it.
 		if failure == nil || ctx.Err() == nil && (mayHaveArrived || !hasReachedGateway) {
 			hasReachedGateway = mayHaveArrived

@@ -116,7 +116,7 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 // sendBatch makes one attempt and returns a retryable error if any operation needs another. Every
 // attempt sends the whole batch, because each shard recognizes a repetition by its content.
 func sendBatch(ctx context.Context, connection *attempt, request *tessalyv1.BatchWriteRequest, states []writeState) error {
-	response, err := tessalyv1.NewRegistryServiceClient(connection).BatchWrite(ctx, request)
+	response, err := tessalyv1.NewRegistryServiceClient(connection).BatchWrite(connection.gateway.client.attachAttemptTime(ctx), request)
 	if err == nil && len(response.Results) != len(states) {
 		err = newError(ReasonUnavailable, "batch response has result_count=%d, expected %d", len(response.Results), len(states))
 	}

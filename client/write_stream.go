@@ -55,10 +55,13 @@ func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv
 	stream := g.writeStreams[connection.ClientConn]
 	// A large write would delay the others. One that began before the token was replaced must keep its principal.
 	if operation.SizeVT() > callstream.MaxItemBytes || getPinnedToken(ctx) != stream.adminToken {
-		return sendUnaryOperation(ctx, tessalyv1.NewRegistryServiceClient(connection), operation)
+		return sendUnaryOperation(g.client.attachAttemptTime(ctx), tessalyv1.NewRegistryServiceClient(connection), operation)
 	}
 	reply, mayHaveArrived, err := stream.Call(ctx, nil, func(callID uint64) callstream.Item {
-		return &tessalyv1.WriteCall{CallId: callID, Operation: operation, SendTimeUnixNanos: g.client.readSendTime(), TimeoutMillis: computeTimeoutMillis(ctx)}
+		return &tessalyv1.WriteCall{
+			CallId: callID, Operation: operation, TimeoutMillis: computeTimeoutMillis(ctx),
+			SendTimeUnixNanos: g.client.readSendTime(), AttemptTimeUnixNanos: g.client.readAttemptTime(),
+		}
 	})
 	connection.isSentOnStream = mayHaveArrived
 	switch result := reply.GetResult(); {

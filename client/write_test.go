@@ -20,6 +20,7 @@ var (
 	committed      = &tessalyv1.WriteResult{Revision: 3}
 	errUnavailable = apierror.New(client.ReasonUnavailable, "no quorum")
 	errOverloaded  = apierror.New(client.ReasonOverloaded, "queue is full")
+	errExpired     = apierror.New(client.ReasonAttemptExpired, "the attempt time is old")
 	errDenied      = apierror.New(client.ReasonPermissionDenied, "no scope")
 	errNotFound    = apierror.New(client.ReasonNotFound, "no account")
 )
@@ -30,12 +31,13 @@ func TestWriteOutcomes(t *testing.T) {
 		expectedOutcome client.Outcome
 		expectedReason  client.ErrorReason
 	}{
-		"committed":                        {[]any{committed}, client.OutcomeCommitted, 0},
-		"committed after retries":          {[]any{errUnavailable, errOverloaded, committed}, client.OutcomeCommitted, 0},
-		"rejected":                         {[]any{errDenied}, client.OutcomeRejected, client.ReasonPermissionDenied},
-		"rejected after overload":          {[]any{errOverloaded, errDenied}, client.OutcomeRejected, client.ReasonPermissionDenied},
-		"gateway rejection after unknown":  {[]any{errUnavailable, errDenied}, client.OutcomeUnknown, client.ReasonUnavailable},
-		"recorded rejection after unknown": {[]any{errUnavailable, errNotFound}, client.OutcomeRejected, client.ReasonNotFound},
+		"committed":                          {[]any{committed}, client.OutcomeCommitted, 0},
+		"committed after retries":            {[]any{errUnavailable, errOverloaded, committed}, client.OutcomeCommitted, 0},
+		"committed after an expired attempt": {[]any{errExpired, committed}, client.OutcomeCommitted, 0},
+		"rejected":                           {[]any{errDenied}, client.OutcomeRejected, client.ReasonPermissionDenied},
+		"rejected after overload":            {[]any{errOverloaded, errDenied}, client.OutcomeRejected, client.ReasonPermissionDenied},
+		"gateway rejection after unknown":    {[]any{errUnavailable, errDenied}, client.OutcomeUnknown, client.ReasonUnavailable},
+		"recorded rejection after unknown":   {[]any{errUnavailable, errNotFound}, client.OutcomeRejected, client.ReasonNotFound},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startMockCluster(t, "a", "b")

@@ -6,7 +6,7 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 | Area | Entries |
 |---|---|
 | Checks | [Freshness](freshness.md), [the gateway's index](validity-index.md), [the client's check path](client-check-path.md), [protocol adapters](protocol-adapters.md), [10,000 connections](many-connections.md), [latency at the standard load](check-latency.md), [garbage collection](garbage-collection.md) |
-| Writes | [Request evaluation](request-evaluation.md), [the store's write path](store-write-path.md), [the cost of a write](write-path-cost.md), [the state database](state-database.md), [overload](overload.md) |
+| Writes | [Request evaluation](request-evaluation.md), [the store's write path](store-write-path.md), [the cost of a write](write-path-cost.md), [the state database](state-database.md), [overload](overload.md), [delayed writes](delayed-writes.md) |
 | Replication | [The Raft log](raft-log.md), [the Raft host](raft-host.md), [the cost of replication](replication-cost.md), [confirming leadership for a barrier](barrier-confirmation.md), [restarting from an older disk](disk-verification.md), [membership and placement](placement.md), [connections and certificates](node-transport.md) |
 | Vault | [Storage layout](vault-layout.md), [the cost of ingest](vault-ingest.md), [retention and gaps](vault-retention.md), [unarchived entries and exact gaps](vault-backlog.md) |
 | Restores | [The live side](restore-fence.md), [the vault's side](restore.md), [throughput](restore-throughput.md), [pacing](background-pacing.md), [rebuild and forced recovery](disaster-recovery.md) |

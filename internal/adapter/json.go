@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"golang.org/x/sync/semaphore"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	handlers "github.com/tessaly/registry/internal/adapter/tessalyv1"
 )
 
@@ -22,8 +24,10 @@ var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{Use
 func (s *Services) newJSONHandler() (http.Handler, error) {
 	routes := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler),
-		// Authorization becomes metadata regardless. No other header does.
-		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		// Authorization becomes metadata regardless. Of the other headers, only the attempt time does.
+		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
+			return tessalyv1.AttemptTimeMetadataKey, strings.EqualFold(name, tessalyv1.AttemptTimeMetadataKey)
+		}),
 		// Otherwise a POST with curl's default content type may run the GET method of its path.
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllCharacters),

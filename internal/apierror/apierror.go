@@ -32,6 +32,7 @@ var codeByReason = map[tessalyv1.ErrorReason]codes.Code{
 	tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS:         codes.AlreadyExists,
 	tessalyv1.ErrorReason_ERROR_REASON_REVISION_MISMATCH:      codes.Aborted,
 	tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION:    codes.FailedPrecondition,
+	tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED:        codes.FailedPrecondition,
 	tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED:      codes.InvalidArgument,
 	tessalyv1.ErrorReason_ERROR_REASON_SECRET_NOT_RECOVERABLE: codes.AlreadyExists,
 	tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED:         codes.ResourceExhausted,

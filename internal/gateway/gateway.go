@@ -79,8 +79,10 @@ type Gateway struct {
 	// sessions maps store IDs to sessions. The map is replaced, never modified.
 	sessions      atomic.Pointer[map[uint64]*session]
 	majorityClock majorityClock
-	// observedCommitTime is the highest commit time that the gateway has seen.
+	// observedCommitTime is the highest plausible commit time that the gateway has seen.
 	observedCommitTime atomic.Int64
+	// newestCommitTime is the highest one, however far it is ahead of the clocks.
+	newestCommitTime atomic.Int64
 
 	snapshotSlots *semaphore.Weighted
 	admission     admission
@@ -259,9 +261,10 @@ func (g *Gateway) readExpiryTime() time.Time {
 	return time.Unix(0, expiryTime)
 }
 
-// observeCommitTime raises the commit time that the gateway passes with writes. It ignores a time beyond
+// observeCommitTime raises the commit times that the gateway passes with writes. observedCommitTime ignores one beyond
 // the allowed skew, which no leader would adopt and which would hide every valid one.
 func (g *Gateway) observeCommitTime(commitTime, now int64) {
+	storeMaximum(&g.newestCommitTime, commitTime)
 	if commitTime <= now+2*int64(clock.MaxSkew) {
 		storeMaximum(&g.observedCommitTime, commitTime)
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 // writeOne runs one operation and turns its rejection into an error.
-func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
-	results, err := g.write(ctx, principal, registry.GetRequestID(operation), []*tessalyv1.Operation{operation})
+func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, arrivalTime int64, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
+	results, err := g.write(ctx, principal, arrivalTime, registry.GetRequestID(operation), []*tessalyv1.Operation{operation})
 	if err != nil {
 		return nil, err
 	}
@@ -26,8 +26,10 @@ func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, ope
 }
 
 // write validates the operations, sends each shard its part, and returns one result for each operation.
-// An error means that nothing was sent.
-func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, requestID string, operations []*tessalyv1.Operation) ([]*tessalyv1.WriteResult, error) {
+// An error means that nothing was sent. arrivalTime is from stampWrite.
+func (g *Gateway) write(
+	ctx context.Context, principal *nodepb.Principal, arrivalTime int64, requestID string, operations []*tessalyv1.Operation,
+) ([]*tessalyv1.WriteResult, error) {
 	if err := registry.ValidateRequestID(requestID); err != nil {
 		return nil, err
 	}
@@ -68,6 +70,7 @@ func (g *Gateway) write(ctx context.Context, principal *nodepb.Principal, reques
 			RequestId:   requestID,
 			Fingerprint: fingerprint,
 			Operations:  part.operations,
+			ArrivalTime: arrivalTime,
 		})
 	})
 

@@ -104,7 +104,10 @@ type WriteRequest struct {
 	// The highest commit time that the gateway has seen.
 	ObservedCommitTime int64 `protobuf:"varint,5,opt,name=observed_commit_time,json=observedCommitTime,proto3" json:"observed_commit_time,omitempty"`
 	// Prepared by registry.PrepareOperation: validated, documents compressed, token IDs set.
-	Operations    []*v1.Operation `protobuf:"bytes,6,rep,name=operations,proto3" json:"operations,omitempty"`
+	Operations []*v1.Operation `protobuf:"bytes,6,rep,name=operations,proto3" json:"operations,omitempty"`
+	// When the write reached the gateway, in Unix nanoseconds. If the commit time would exceed it by more than
+	// registry.MaxWriteDelay, the call fails with DEADLINE_EXCEEDED. Zero sets no limit.
+	ArrivalTime   int64 `protobuf:"fixed64,7,opt,name=arrival_time,json=arrivalTime,proto3" json:"arrival_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +182,13 @@ func (x *WriteRequest) GetOperations() []*v1.Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetArrivalTime() int64 {
+	if x != nil {
+		return x.ArrivalTime
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -1758,7 +1768,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x124\n" +
-	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\"\x88\x02\n" +
+	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\"\xab\x02\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -1768,7 +1778,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x14observed_commit_time\x18\x05 \x01(\x03R\x12observedCommitTime\x125\n" +
 	"\n" +
 	"operations\x18\x06 \x03(\v2\x15.tessaly.v1.OperationR\n" +
-	"operations\"B\n" +
+	"operations\x12!\n" +
+	"\farrival_time\x18\a \x01(\x10R\varrivalTime\"B\n" +
 	"\rWriteResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\">\n" +
 	"\n" +

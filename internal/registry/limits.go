@@ -23,8 +23,6 @@ const (
 const (
 	// DefaultTokenLifetime applies to a token issued with neither a ttl nor an ID.
 	DefaultTokenLifetime = time.Hour
-	// RequestRetention is the least time for which a request ID is remembered.
-	RequestRetention = 10 * time.Minute
 
 	// lifetimeTolerance admits a token of the maximum lifetime whose expiry was rounded up, or was
 	// computed from a client's clock.

@@ -13,8 +13,8 @@ import (
 
 // Request and quota rows are keyed by time bucket first, so that one range delete expires a bucket.
 const (
-	// requestBucketWidth is twice the retention, so half of the look-ups read one bucket and half two.
-	requestBucketWidth = 2 * RequestRetention
+	// requestBucketWidth exceeds RequestRetention, so a look-up reads one bucket or two. It is part of the stored format.
+	requestBucketWidth = 20 * time.Minute
 	quotaBucketWidth   = 24 * time.Hour
 	keyDigestSize      = 16
 )

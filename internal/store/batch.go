@@ -40,6 +40,10 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if reused != nil {
 					return registry.Outcome{Results: slices.Repeat([]*tessalyv1.WriteResult{reused}, len(part.GetOperations()))}, nil
 				}
+				// The shard may have forgotten an earlier attempt. A gateway does not repeat a call after this code.
+				if err := registry.CheckWriteDelay(request.GetArrivalTime(), environment.CommitTime); err != nil {
+					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway too long ago: %v", err)
+				}
 				outcome, err := registry.Evaluate(reader, environment, part)
 				if err != nil {
 					s.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)

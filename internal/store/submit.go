@@ -11,9 +11,8 @@ import (
 	"github.com/tessaly/registry/internal/registry"
 )
 
-// maxQueueWait is the age at which a task is dropped, since a call on a write stream has no deadline. A repeated
-// request must be evaluated while the shard remembers its request ID.
-const maxQueueWait = registry.RequestRetention / 10
+// maxQueueWait is the age at which a task is dropped, since a call on a write stream has no deadline.
+const maxQueueWait = registry.MaxWriteDelay
 
 // Task is one entry for a shard's leader to evaluate and commit.
 type Task struct {

@@ -4,3 +4,7 @@ package tessalyv1
 // SendTimeMetadataKey is the gRPC metadata key for the caller's wall clock at the start of a call, in decimal
 // Unix nanoseconds. It is to the call's admin token what CheckRequest.send_time_unix_nanos is to a checked one.
 const SendTimeMetadataKey = "tessaly-send-time-unix-nanos"
+
+// AttemptTimeMetadataKey is the gRPC metadata key, and the HTTP header, that gives a unary write what
+// WriteCall.attempt_time_unix_nanos gives a streamed one. Its value is decimal.
+const AttemptTimeMetadataKey = "tessaly-attempt-time-unix-nanos"

@@ -46,6 +46,8 @@ const (
 	ErrorReason_ERROR_REASON_OVERLOADED ErrorReason = 11
 	// No quorum or no proof of freshness. The outcome of a write is unknown.
 	ErrorReason_ERROR_REASON_UNAVAILABLE ErrorReason = 12
+	// The write's attempt time is over a minute old. This attempt has no effect.
+	ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED ErrorReason = 13
 )
 
 // Enum value maps for ErrorReason.
@@ -64,6 +66,7 @@ var (
 		10: "ERROR_REASON_LIMIT_EXCEEDED",
 		11: "ERROR_REASON_OVERLOADED",
 		12: "ERROR_REASON_UNAVAILABLE",
+		13: "ERROR_REASON_ATTEMPT_EXPIRED",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":            0,
@@ -79,6 +82,7 @@ var (
 		"ERROR_REASON_LIMIT_EXCEEDED":         10,
 		"ERROR_REASON_OVERLOADED":             11,
 		"ERROR_REASON_UNAVAILABLE":            12,
+		"ERROR_REASON_ATTEMPT_EXPIRED":        13,
 	}
 )
 
@@ -1662,8 +1666,11 @@ type WriteCall struct {
 	SendTimeUnixNanos int64 `protobuf:"varint,3,opt,name=send_time_unix_nanos,json=sendTimeUnixNanos,proto3" json:"send_time_unix_nanos,omitempty"`
 	// How long the gateway tries, as the deadline of a unary call. Zero leaves it to the gateway.
 	TimeoutMillis uint32 `protobuf:"varint,4,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The caller's wall clock when it sent this attempt, or zero. An attempt that arrives over a minute later is
+	// refused, so it cannot take effect after the shard has forgotten the request_id.
+	AttemptTimeUnixNanos int64 `protobuf:"fixed64,5,opt,name=attempt_time_unix_nanos,json=attemptTimeUnixNanos,proto3" json:"attempt_time_unix_nanos,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WriteCall) Reset() {
@@ -1720,6 +1727,13 @@ func (x *WriteCall) GetSendTimeUnixNanos() int64 {
 func (x *WriteCall) GetTimeoutMillis() uint32 {
 	if x != nil {
 		return x.TimeoutMillis
+	}
+	return 0
+}
+
+func (x *WriteCall) GetAttemptTimeUnixNanos() int64 {
+	if x != nil {
+		return x.AttemptTimeUnixNanos
 	}
 	return 0
 }
@@ -2411,12 +2425,13 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"operations\x18\x02 \x03(\v2\x15.tessaly.v1.OperationR\n" +
 	"operations\"A\n" +
 	"\x12WriteStreamRequest\x12+\n" +
-	"\x05calls\x18\x01 \x03(\v2\x15.tessaly.v1.WriteCallR\x05calls\"\xb1\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2\x15.tessaly.v1.WriteCallR\x05calls\"\xe8\x01\n" +
 	"\tWriteCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\v2\x15.tessaly.v1.OperationR\toperation\x12/\n" +
 	"\x14send_time_unix_nanos\x18\x03 \x01(\x03R\x11sendTimeUnixNanos\x12%\n" +
-	"\x0etimeout_millis\x18\x04 \x01(\rR\rtimeoutMillis\"G\n" +
+	"\x0etimeout_millis\x18\x04 \x01(\rR\rtimeoutMillis\x125\n" +
+	"\x17attempt_time_unix_nanos\x18\x05 \x01(\x10R\x14attemptTimeUnixNanos\"G\n" +
 	"\x13WriteStreamResponse\x120\n" +
 	"\areplies\x18\x01 \x03(\v2\x16.tessaly.v1.WriteReplyR\areplies\"V\n" +
 	"\n" +
@@ -2456,7 +2471,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"allowStale\"g\n" +
 	"\x12ListTokensResponse\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*\xc4\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*\xe6\x03\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dERROR_REASON_INVALID_ARGUMENT\x10\x01\x12 \n" +
@@ -2471,7 +2486,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x1bERROR_REASON_LIMIT_EXCEEDED\x10\n" +
 	"\x12\x1b\n" +
 	"\x17ERROR_REASON_OVERLOADED\x10\v\x12\x1c\n" +
-	"\x18ERROR_REASON_UNAVAILABLE\x10\f*\xd3\x01\n" +
+	"\x18ERROR_REASON_UNAVAILABLE\x10\f\x12 \n" +
+	"\x1cERROR_REASON_ATTEMPT_EXPIRED\x10\r*\xd3\x01\n" +
 	"\vRecordState\x12\x1c\n" +
 	"\x18RECORD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RECORD_STATE_ACTIVE\x10\x01\x12\x19\n" +

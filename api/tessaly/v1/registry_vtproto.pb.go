@@ -1482,6 +1482,12 @@ func (m *WriteCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttemptTimeUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttemptTimeUnixNanos))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.TimeoutMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMillis))
 		i--
@@ -2690,6 +2696,9 @@ func (m *WriteCall) SizeVT() (n int) {
 	}
 	if m.TimeoutMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMillis))
+	}
+	if m.AttemptTimeUnixNanos != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6561,6 +6570,16 @@ func (m *WriteCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptTimeUnixNanos", wireType)
+			}
+			m.AttemptTimeUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptTimeUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11565,6 +11584,16 @@ func (m *WriteCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptTimeUnixNanos", wireType)
+			}
+			m.AttemptTimeUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptTimeUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,26 @@
+package registry
+
+import (
+	"fmt"
+	"time"
+)
+
+// A write takes effect once because its last attempt is evaluated while the shard remembers the request ID, or not
+// at all. The retention is the sum of the three intervals that can separate that attempt from the first one.
+const (
+	// RetryWindow is how long after its first attempt a caller may repeat a write.
+	RetryWindow = 10 * time.Minute
+	// MaxWriteDelay bounds an attempt's time from the caller to a gateway, and again from there to its evaluation.
+	MaxWriteDelay = time.Minute
+	// RequestRetention is the least time for which a request ID is remembered.
+	RequestRetention = RetryWindow + 2*MaxWriteDelay
+)
+
+// CheckWriteDelay returns an error if a write took more than MaxWriteDelay from startTime to endTime, both in
+// Unix nanoseconds. A zero startTime means that the sender gave none.
+func CheckWriteDelay(startTime, endTime int64) error {
+	if startTime == 0 || startTime >= endTime-int64(MaxWriteDelay) {
+		return nil
+	}
+	return fmt.Errorf("delay=%s, expected at most %s", time.Unix(0, endTime).Sub(time.Unix(0, startTime)).Round(time.Millisecond), MaxWriteDelay)
+}

@@ -1,0 +1,62 @@
+# Writes that outlast their request IDs
+
+## Problem
+
+A shard remembered a request ID for 10 minutes, and nothing bounded the age of an attempt. A frozen gateway, proxy or network path could
+hold one attempt while another committed, and deliver it after the ID had expired. The write then took effect twice: it could enable an
+account that had been disabled since. A review found this; it was only documented as an assumption. A deadline does not help, because it is
+relative, and a hypervisor can stop every clock of the gateway.
+
+## Design
+
+An attempt can be held in two intervals, and each now has a check of its own, with a limit of one minute.
+
+| Interval | Evidence | Checked by | Outcome |
+|---|---|---|---|
+| From the caller until the gateway reads it | The caller's *attempt time*, if it sends one | The gateway, against the arrival time | `ATTEMPT_EXPIRED`: this attempt did nothing |
+| From then until its evaluation | The *arrival time*, read once before any wait | The leader, against the commit time | `UNAVAILABLE`: the gateway's own earlier attempt, or another part, may have committed |
+
+Both checks use the same arrival time, so stopped clocks gain nothing: an arrival time that is old enough to admit a late attempt is refused
+by the leader. The leader compares with the commit time because that is what expires request IDs.
+
+The arrival time is the later of the majority's wall time and the newest commit time that the gateway has seen. The retention rose to 12
+minutes, since a repetition in the tenth minute can be delayed by two more. The buckets keep their width, so 60% of look-ups read two of them
+instead of 50%.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Only the newest commit time as the arrival time | A gateway that is loading has none, and after a minute without a leader every write would be refused once. |
+| Only the gateway's clock | After the cluster's clocks step forward and back, commit times stay ahead, and every write would be refused until the clocks catch up. |
+| The leader compares with its own clock | A leader that was frozen together with the gateway has the same stopped clock. |
+| The existing send time instead of a new field | It only selects the lease path. Callers with slow clocks that send it would have lost their writes, and callers that must omit it their protection. |
+| One check at the leader, of the earlier of both times | Its refusal has an unknown outcome, so a caller could not tell a slow clock from a failure. |
+| Exempting revocations | A repeated prefix revocation also revokes the tokens that were issued since. |
+| Closing all connections when a gateway notices a pause | It needs no caller's clock, but covers neither a proxy nor the network, and every clock step would disconnect all callers. |
+| A longer retention alone | It moves the limit, and costs disk at the write rate. |
+
+None of these was built.
+
+## Wrong clocks
+
+A caller that still waits for its attempt has almost certainly not been delayed by a minute, so a refusal that arrives points to its clock. The Go
+client then logs a warning, repeats the write and omits the attempt time for a minute. A slow clock thus costs one further round trip per minute, and
+the protection of the first interval. A fast clock weakens that protection by its error.
+
+A gateway that starts while commit times are over a minute ahead of the clocks has its writes refused until its first update from any shard.
+
+## What remains
+
+An attempt without an attempt time that is held *before* the gateway reads it looks like a new request. A caller that itself repeats a write after
+more than 10 minutes, or a forward step of the cluster's clocks between two attempts, can also still apply it twice.
+
+## Tests
+
+| Test | Fails without |
+|---|---|
+| `TestAttemptThatOutlastsItsRequestIDHasNoEffect`, on real processes behind a proxy that holds the attempt | The gateway's check: the account is enabled again. |
+| `TestWriteThatItsGatewayHeldTooLongHasNoEffect` | The leader's check |
+| `TestRepeatedWriteKeepsItsArrivalTime` | The arrival time in the forwarded request |
+| `TestLatestAcceptedAttemptReturnsTheFirstResults` | The longer retention |
+| `TestCallersWithWrongClocksCanRevoke` | The commit time in the arrival time |
