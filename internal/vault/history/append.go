@@ -46,6 +46,17 @@ func (s *Shard) Append(ctx context.Context, encodedEntries [][]byte) error {
 	return chainErr
 }
 
+// RequestAppend asks the shard's writer to append the entries that it has buffered. It does not block.
+func (s *Shard) RequestAppend() {
+	select {
+	case s.appendRequests <- struct{}{}:
+	default:
+	}
+}
+
+// GetAppendRequests returns the channel that has a value after RequestAppend.
+func (s *Shard) GetAppendRequests() <-chan struct{} { return s.appendRequests }
+
 // SealIfDue seals the open segment if it is large or old, or a write to it has failed.
 func (s *Shard) SealIfDue(ctx context.Context) error {
 	if s.head != nil && (s.head.file == nil || s.head.isFull() || s.options.Clock.Monotonic() >= s.head.sealTime) {

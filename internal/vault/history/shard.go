@@ -31,6 +31,8 @@ type Shard struct {
 
 	// head is the open segment that extends the newest extent, or nil.
 	head *stagedSegment
+	// appendRequests has a value while a reader waits for entries that are not appended yet.
+	appendRequests chan struct{}
 
 	// maintenanceMutex serializes the operations that change history below the head.
 	maintenanceMutex sync.Mutex
@@ -72,6 +74,8 @@ func (a *Archive) newShard(number uint32, lastRecorded time.Time) *Shard {
 		logger:  a.options.Logger.With("shard", number),
 		guard:   retention.NewGuard(a.options.Clock, lastRecorded),
 		readers: map[uint64]*segment.Reader{},
+
+		appendRequests: make(chan struct{}, 1),
 	}
 }
 

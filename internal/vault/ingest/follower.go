@@ -97,7 +97,7 @@ func (f *follower) advanceHead(ctx context.Context) error {
 func (f *follower) followSource(ctx context.Context, source entrySource) error {
 	preferred := f.findPreferredStore()
 	request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: f.shard.GetHead().GetSequence() + 1}
-	for entries, err := range pullFrames(ctx, source, request, f.options.FlushInterval) {
+	for entries, err := range pullFrames(ctx, source, request, f.options.FlushInterval, f.shard.GetAppendRequests()) {
 		if err == nil && len(entries) > 0 {
 			if err = f.shard.Append(ctx, entries); err == nil {
 				f.recordAdvance(source.name)

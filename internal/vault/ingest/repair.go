@@ -74,7 +74,7 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 	if request.GetRequiredSequence() != 0 {
 		backfill = f.shard.BackfillEnd
 	}
-	err = backfill(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval))
+	err = backfill(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
 	isSameGap := func(current history.Gap) bool {
 		return current.After.GetSequence() == gap.After.GetSequence() && current.Last.GetSequence() == gap.Last.GetSequence()
 	}

@@ -110,9 +110,12 @@ func (b *frameBuffer) take() (entries [][]byte) {
 	return entries
 }
 
-// pullFrames yields the entries that request selects, whenever a frame is full and at least once per
-// flushInterval, then possibly with none. Entries received before an error come before it.
-func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEntriesRequest, flushInterval time.Duration) iter.Seq2[[][]byte, error] {
+// pullFrames yields the entries that request selects, whenever a frame is full. It also yields them, possibly none,
+// once per flushInterval and per value of flushRequests, which may be nil. Entries received before an error come
+// before it.
+func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEntriesRequest, flushInterval time.Duration,
+	flushRequests <-chan struct{},
+) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		request := proto.CloneOf(request)
@@ -142,6 +145,8 @@ func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEnt
 				more = yield(entries, nil)
 			case <-ticker.C:
 				ticker.Reset(flushInterval)
+				more = yield(buffer.take(), nil)
+			case <-flushRequests:
 				more = yield(buffer.take(), nil)
 			case <-done:
 				if yield(buffer.take(), nil) && receiveErr != nil {

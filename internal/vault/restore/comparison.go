@@ -80,11 +80,12 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 }
 
 // waitForHead waits, for at most archiveTimeout, until the shard's newest archived position is sufficient.
+// Meanwhile ingest does not wait for its flush interval.
 func waitForHead(ctx context.Context, shard *history.Shard, isSufficient func(*logentry.Position) bool) {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	for !isSufficient(shard.GetHead()) {
-		if sleep(ctx, archivePollInterval) != nil {
+		if shard.RequestAppend(); sleep(ctx, archivePollInterval) != nil {
 			return
 		}
 	}

@@ -201,6 +201,14 @@ func TestFenceOfAnotherHistoryIsComparedWithLiveRows(t *testing.T) {
 	require.Equal(t, encodeSteps(t, registrytest.ComputeRestoreSteps(t, target, current, registry.NameRange{End: "c"})), encodeSteps(t, leader.steps))
 }
 
+func TestWaitForHeadRequestsAnAppend(t *testing.T) {
+	shard, _ := archiveStates(t, registrytest.Rows{})
+	waitForHead(t.Context(), shard, func(*logentry.Position) bool { return true })
+	require.Empty(t, shard.GetAppendRequests())
+	waitForHead(t.Context(), shard, func(*logentry.Position) bool { return len(shard.GetAppendRequests()) > 0 })
+	require.Len(t, shard.GetAppendRequests(), 1)
+}
+
 func TestTransferReactsToTheLeader(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	target, current := generateRows(t, random), generateRows(t, random)
