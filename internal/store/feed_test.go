@@ -75,11 +75,40 @@ func TestPullEntriesFromEverySequence(t *testing.T) {
 	leader.start()
 	leader.read(buildGetAccount("account/0", last))
 	require.Len(t, leader.store.getReplica(0).committed.Load().GetSkippedIndexes(), 1)
+	// Without its proposal index, a replica searches the log, as it does for what an earlier process applied.
+	leader.store.getReplica(0).proposals.reset(leader.store.getReplica(0).committed.Load().GetIndex() + 1)
 	for sequence := uint64(1); sequence <= last; sequence++ {
 		receiveHistory(t, leader.pullEntries(sequence), positions[sequence-1], last)
+		receiveHistory(t, follower.pullEntries(sequence), positions[sequence-1], last)
 	}
 	_, err = leader.pullEntries(0).Recv()
 	requireCode(t, codes.InvalidArgument, err)
+}
+
+func TestProposalIndexAnswersOnlyForTheIndexesThatItCovers(t *testing.T) {
+	var index proposalIndex
+	index.reset(10)
+	older, newer := proposalRange{11, 5, 8}, proposalRange{14, 8, 9}
+	index.addRange(older)
+	index.addRange(newer)
+	requireRange := func(first, end uint64, expected proposalRange, isExpectedKnown bool) {
+		t.Helper()
+		found, isKnown := index.findFirstRange(first, end)
+		require.Equal(t, expected, found)
+		require.Equal(t, isExpectedKnown, isKnown)
+	}
+	requireRange(9, 20, proposalRange{}, false)
+	requireRange(10, 20, older, true)
+	requireRange(12, 15, newer, true)
+	requireRange(12, 14, proposalRange{}, true)
+
+	index.removeBefore(1)
+	requireRange(9, 20, proposalRange{}, false)
+	index.removeBefore(12)
+	requireRange(11, 20, proposalRange{}, false)
+	requireRange(12, 20, newer, true)
+	index.reset(13)
+	requireRange(13, 20, proposalRange{}, true)
 }
 
 func TestProposalThatBreaksTheChainIsRejectedWhole(t *testing.T) {

@@ -108,45 +108,51 @@ func (r *replica) findProposal(committed *storepb.AppliedState, lowIndex, sequen
 	index, firstSequence = committed.GetIndex()+1, committed.GetPosition().GetSequence()+1
 	for low, high := max(lowIndex, r.getFirstIndex()), index; low < high; {
 		middle := low + (high-low)/2
-		foundIndex, proposal, err := r.readFirstProposal(committed, middle, high)
+		found, err := r.findFirstProposal(committed, middle, high)
 		switch {
 		case errors.Is(err, multiraft.ErrCompacted):
 			low = middle + 1
 		case err != nil:
 			return 0, 0, fmt.Errorf("search log: shard=%d index=%d: %w", r.shard, middle, err)
-		case proposal == nil:
+		case found.endSequence == 0:
 			high = middle
-		case proposal.GetFirstSequence()+uint64(len(proposal.GetEntries())) <= sequence:
-			low = foundIndex + 1
+		case found.endSequence <= sequence:
+			low = found.index + 1
 		default:
-			index, firstSequence, high = foundIndex, proposal.GetFirstSequence(), middle
+			index, firstSequence, high = found.index, found.firstSequence, middle
 		}
 	}
 	return index, firstSequence, nil
 }
 
-// readFirstProposal returns the first applied proposal in [first, end) with its index, or nil.
-func (r *replica) readFirstProposal(committed *storepb.AppliedState, first, end uint64) (uint64, *storepb.Proposal, error) {
+// findFirstProposal returns the first applied proposal in [first, end), or the zero value. It reads the log only for
+// what an earlier process applied.
+func (r *replica) findFirstProposal(committed *storepb.AppliedState, first, end uint64) (proposalRange, error) {
+	if found, isKnown := r.proposals.findFirstRange(first, end); isKnown {
+		return found, nil
+	}
 	for index := first; index < end; index++ {
 		raftEntries, err := r.raft.ReadEntries(index, index+1, 0)
 		if err != nil {
-			return 0, nil, err
+			return proposalRange{}, err
 		} else if len(raftEntries) == 0 {
-			return 0, nil, fmt.Errorf("index=%d is applied, but is not readable in the log", index)
+			return proposalRange{}, fmt.Errorf("index=%d is applied, but is not readable in the log", index)
 		}
-		if proposal, err := decodeAppliedProposal(committed, raftEntries[0]); proposal != nil || err != nil {
-			return index, proposal, err
+		if proposal, err := decodeAppliedProposal(committed, raftEntries[0]); err != nil {
+			return proposalRange{}, err
+		} else if proposal != nil {
+			return proposalRange{index, proposal.GetFirstSequence(), proposal.GetFirstSequence() + uint64(len(proposal.GetEntries()))}, nil
 		}
 	}
-	return 0, nil, nil
+	return proposalRange{}, nil
 }
 
 // findFirstSequence returns the oldest sequence that a logCursor can return.
 func (r *replica) findFirstSequence() (uint64, error) {
 	committed := r.committed.Load()
-	_, proposal, err := r.readFirstProposal(committed, r.getFirstIndex(), committed.GetIndex()+1)
-	if proposal != nil {
-		return proposal.GetFirstSequence(), nil
+	found, err := r.findFirstProposal(committed, r.getFirstIndex(), committed.GetIndex()+1)
+	if found.endSequence != 0 {
+		return found.firstSequence, nil
 	}
 	if err != nil && !errors.Is(err, multiraft.ErrCompacted) {
 		return 0, fmt.Errorf("read log: shard=%d: %w", r.shard, err)

@@ -37,6 +37,8 @@ type replica struct {
 	snapshotIndex          atomic.Uint64
 	installedSnapshotCount atomic.Uint64
 	retention              retention
+	// proposals includes every proposal of committed that this process has applied and the log retains.
+	proposals proposalIndex
 
 	// Only the group's goroutine uses the remaining fields. ledTerm is zero unless the store leads.
 	ledTerm      uint64
@@ -56,6 +58,7 @@ func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica,
 	if err != nil {
 		return nil, fmt.Errorf("open replica: shard=%d: %w", shard, err)
 	}
+	r.proposals.reset(state.GetIndex() + 1)
 	r.committed.Store(state)
 	r.applier = startApplier(store, shard, state)
 	return r, nil
@@ -107,6 +110,7 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 	switch {
 	case err == nil:
 		next.Position = position
+		r.proposals.addRange(proposalRange{raftEntry.Index, previous.GetPosition().GetSequence() + 1, position.GetSequence() + 1})
 	case errors.Is(err, errTermMismatch), errors.Is(err, logentry.ErrChainMismatch) && running == nil:
 		r.logger.Warn("skipped proposal", "index", raftEntry.Index, "error", err)
 		r.store.metrics.skippedProposals.Inc()

@@ -159,6 +159,7 @@ func (s *Store) advanceTruncationLimits() {
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
 	for _, replica := range s.listReplicas() {
+		replica.proposals.removeBefore(replica.getFirstIndex())
 		if err := errors.Join(replica.trimSavedEntries(), replica.advanceTruncationLimit(s.getLogBudget())); err != nil && s.running.Err() == nil {
 			replica.logger.Error("truncation limit did not advance", "error", err)
 		}

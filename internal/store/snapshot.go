@@ -140,6 +140,7 @@ func (s *snapshotSink) Commit() error {
 	}
 	// The old log stays readable until the host resets it, but its skipped proposals are not all known.
 	r.snapshotIndex.Store(s.state.GetIndex())
+	r.proposals.reset(s.state.GetIndex() + 1)
 	r.committed.Store(s.state)
 	r.installedSnapshotCount.Add(1)
 	return nil
