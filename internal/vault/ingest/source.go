@@ -127,7 +127,7 @@ func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEnt
 		go func() {
 			defer close(done)
 			for batch, err := range receiveMessages(ctx, entryTimeout, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.EntryBatch], error) {
-				return source.client.PullEntries(ctx, request)
+				return source.client.PullEntries(ctx, request, grpc.ForceCodecV2(batchCodec{}))
 			}) {
 				if receiveErr = err; err != nil || !buffer.add(ctx, batch.GetEntries()) {
 					return
