@@ -42,6 +42,7 @@ func (s *Shard) Append(ctx context.Context, encodedEntries [][]byte) error {
 	if err := s.head.appendFrame(encodedEntries[:len(entries)], entries, last); err != nil {
 		return err
 	}
+	s.recent.addEntries(head, entries, last)
 	s.publishState(func() { s.unsealed = s.head.describeEntries() })
 	return chainErr
 }

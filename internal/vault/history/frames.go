@@ -123,8 +123,12 @@ func (s *Shard) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte
 
 // ReadPosition returns the position at an archived sequence, or ErrNotCovered.
 func (s *Shard) ReadPosition(ctx context.Context, sequence uint64) (*logentry.Position, error) {
-	if bound := findBound(s.GetState(), sequence); bound != nil {
+	state := s.GetState()
+	if bound := findBound(state, sequence); bound != nil {
 		return bound, nil
+	}
+	if cached := s.recent.findPosition(findExtent(state, sequence).GetLast(), sequence); cached != nil {
+		return cached, nil
 	}
 	entries, err := s.ReadEntries(ctx, sequence)
 	if err != nil {

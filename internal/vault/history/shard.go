@@ -30,7 +30,8 @@ type Shard struct {
 	guard   *retention.Guard
 
 	// head is the open segment that extends the newest extent, or nil.
-	head *stagedSegment
+	head   *stagedSegment
+	recent recentPositions
 	// appendRequests has a value while a reader waits for entries that are not appended yet.
 	appendRequests chan struct{}
 
