@@ -19,6 +19,10 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// rejectionCodes is gRPC's mapping of the HTTP statuses with which a proxy refuses a credential. Any other status may pass
+// with another attempt.
+var rejectionCodes = map[string]codes.Code{"401": codes.Unauthenticated, "403": codes.PermissionDenied}
+
 // Receive returns the next encoded message, which belongs to the caller. After the last one it returns io.EOF
 // if the server's status is OK, and otherwise the cause of the call's end.
 func (s *Stream) Receive() ([]byte, error) {
@@ -114,7 +118,11 @@ func (s *Stream) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	}
 	httpStatus, isFirst := fields[":status"]
 	if isFirst && (httpStatus != "200" || !strings.HasPrefix(fields["content-type"], "application/grpc")) {
-		return fmt.Errorf("response has http_status=%q content_type=%q, expected gRPC", httpStatus, fields["content-type"])
+		err := fmt.Errorf("response has http_status=%q content_type=%q, expected gRPC", httpStatus, fields["content-type"])
+		if code, isRejection := rejectionCodes[httpStatus]; isRejection {
+			s.cancel(status.Errorf(code, "address=%s: %v", s.options.Address, err))
+		}
+		return err
 	}
 	if frame.StreamEnded() {
 		result, err := decodeStatus(fields)

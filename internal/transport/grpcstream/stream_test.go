@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -132,6 +133,21 @@ func TestStatusFollowsTheLastMessage(t *testing.T) {
 	options.Metadata = nil
 	_, err = openStream(t, options).Receive()
 	require.Equal(t, codes.Unauthenticated, status.Code(err))
+}
+
+func TestProxyStatusBecomesACode(t *testing.T) {
+	for httpStatus, expected := range map[string]codes.Code{"401": codes.Unauthenticated, "403": codes.PermissionDenied, "502": codes.Unavailable} {
+		listener := listen(t)
+		stream := openStream(t, buildOptions(listener))
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = accepted.Close() })
+		var block bytes.Buffer
+		require.NoError(t, hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: ":status", Value: httpStatus}))
+		require.NoError(t, http2.NewFramer(accepted, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true}))
+		_, err = stream.Receive()
+		require.Equal(t, expected, status.Code(err), "http_status=%s: %v", httpStatus, err)
+	}
 }
 
 func TestOversizedResponseEndsTheCall(t *testing.T) {
