@@ -53,11 +53,11 @@ hand-offs depends on that timer. A first attempt with the race detector exceeded
 ## Left as it is
 
 - An anonymous unary call of health or Envoy's service may buffer up to 9 MiB for 2 s, so only bandwidth bounds their total.
-  Nothing limits the number of connections.
+  Nothing limits the number of connections. Both were [bounded later](listener-limits.md).
 - One refused write limits a client's writes to all gateways for a second, to the number then in flight plus 200 retries per
   second. A load that rises in that second can be refused although the cluster could serve it. This was not measured.
 - A busy client whose usual latency exceeds 1/20 of `CheckTimeout` still gets a backlog limit, of 1/4 of the timeout at its rate.
-- The check stream reports a proxy's HTTP 401 or 403 as unavailable, where gRPC maps it to a rejection.
+- The check stream reports a proxy's HTTP 401 or 403 as unavailable, where gRPC maps it to a rejection. That was fixed later.
 
 ## The changed assertion of the overload test
 

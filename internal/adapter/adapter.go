@@ -29,6 +29,8 @@ type Services struct {
 	Restore  tessalyv1.RestoreServiceServer
 	// Authenticate returns the caller's principal.
 	Authenticate func(context.Context) (*nodepb.Principal, error)
+	// RecognizeCaller is as in transport.Guard. It is required on a connlimit.Listener.
+	RecognizeCaller func(context.Context) bool
 	// NewConnectionChecker is called once per HTTP connection, with a context that has its peer.
 	NewConnectionChecker func(context.Context) ConnectionChecker
 }
@@ -41,7 +43,7 @@ type ConnectionChecker interface {
 
 // RegisterHTTP makes server, which must use TLS, serve mux with the HTTP protocols added under /v1/ and /oauth2/.
 func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
-	server.ConnContext, server.Handler = s.attachPeer, mux
+	server.ConnContext, server.Handler = s.attachPeer, s.chargeAnonymousRequests(mux)
 	jsonAPI, err := s.newJSONHandler()
 	if err != nil {
 		return err
@@ -58,14 +60,14 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	mux.HandleFunc("POST /v1/tokenreview", handleTokenReview)
 	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
 	mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
-	server.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	server.Handler = s.chargeAnonymousRequests(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..".
 		if strings.HasPrefix(request.URL.Path, subrequestPath+"/") {
 			handleSubrequest(response, request)
 		} else {
 			mux.ServeHTTP(response, request)
 		}
-	})
+	}))
 	return nil
 }
 

@@ -19,6 +19,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (
@@ -46,13 +47,14 @@ type connectionPeer struct {
 	completion sync.Once
 	checker    ConnectionChecker
 	services   *Services
+	ticket     *connlimit.Ticket
 	peer.Peer
 }
 
 type connectionPeerKey struct{}
 
 func (s *Services) attachPeer(ctx context.Context, connection net.Conn) context.Context {
-	remote := &connectionPeer{services: s, Peer: peer.Peer{Addr: connection.RemoteAddr()}}
+	remote := &connectionPeer{services: s, ticket: connlimit.GetTicket(connection), Peer: peer.Peer{Addr: connection.RemoteAddr()}}
 	return context.WithValue(peer.NewContext(ctx, &remote.Peer), connectionPeerKey{}, remote)
 }
 

@@ -29,6 +29,7 @@ func handleIntrospection(response http.ResponseWriter, request *http.Request) {
 	if err == nil {
 		checked, err = buffers.checkToken(request, authorization, tokenString, readSendTime(request))
 	}
+	recognizeFormCredential(request, err)
 	switch {
 	case err != nil:
 		// Section 2.3 has 401 also for a caller that lacks the privilege.
@@ -69,6 +70,7 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 	if err == nil {
 		err = s.revokeToken(buildCallerContext(request, authorization), tokenString)
 	}
+	recognizeFormCredential(request, err)
 	if err != nil {
 		writeOAuthError(response, request, err, http.StatusBadRequest)
 		return

@@ -33,6 +33,8 @@ type Node struct {
 	RuntimeDirectory string `toml:"runtime_directory,omitempty" config:"path"`
 	// HeapHeadroom is the allocation between two garbage collections.
 	HeapHeadroom ByteSize `toml:"heap_headroom"`
+	// MaxConnections bounds the connections of the gRPC and HTTP listeners together.
+	MaxConnections int `toml:"max_connections"`
 
 	Listen Addresses `toml:"listen"`
 	// Advertise defaults to Listen, field by field.
@@ -134,7 +136,7 @@ type Testing struct {
 // DefaultNode returns the values of the keys that a file may omit.
 func DefaultNode() Node {
 	return Node{
-		Roles: []string{RoleGateway, RoleStore}, HeapHeadroom: 256 * MiB,
+		Roles: []string{RoleGateway, RoleStore}, HeapHeadroom: 256 * MiB, MaxConnections: 100_000,
 		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB, SnapshotRate: 64 * MiB},
 		Lease: Lease{Duration: Duration{750 * time.Millisecond}, Margin: Duration{250 * time.Millisecond}, MaxHolders: 16},
 		Store: Store{
@@ -227,6 +229,8 @@ func (n *Node) validateLimits() error {
 	switch {
 	case n.HeapHeadroom < 4*MiB || n.HeapHeadroom > 4*GiB:
 		return fmt.Errorf("heap_headroom=%s, expected 4MiB to 4GiB", n.HeapHeadroom)
+	case n.MaxConnections < 1:
+		return fmt.Errorf("max_connections=%d, expected at least 1", n.MaxConnections)
 	case n.Raft.ElectionTimeout.Duration < minElectionTimeout:
 		return fmt.Errorf("raft.election_timeout=%s, expected at least %s", n.Raft.ElectionTimeout, minElectionTimeout)
 	case n.Raft.RetainedLogSize <= 0:

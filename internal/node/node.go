@@ -27,6 +27,7 @@ import (
 	"github.com/tessaly/registry/internal/store"
 	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // node is one process's components.
@@ -51,6 +52,7 @@ type node struct {
 	host    *multiraft.Host
 
 	nodeListener, grpcListener, httpListener net.Listener
+	connections                              *connlimit.Limiter
 
 	stopping atomic.Bool
 	// stopCause receives the failure, or nil, with which the shutdown begins.
@@ -90,7 +92,7 @@ func (n *node) run(ctx context.Context) (err error) {
 			err = errors.Join(err, closeResource())
 		}
 	}()
-	for _, open := range []func() error{n.loadCredentials, n.openDirectory, n.openListeners, n.connectPeers, n.openStore, n.createGateway} {
+	for _, open := range []func() error{n.loadCredentials, n.openDirectory, n.createConnectionLimiter, n.openListeners, n.connectPeers, n.openStore, n.createGateway} {
 		if err := open(); err != nil {
 			return err
 		}

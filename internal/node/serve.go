@@ -16,6 +16,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -77,7 +78,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	servers.start("node listener", func(context.Context) error { return nodeServer.Serve(n.nodeListener) })
 	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(nonblocking.Listener{Listener: n.grpcListener}) })
 	servers.start("HTTP listener", func(context.Context) error {
-		return httpServer.ServeTLS(nonblocking.Listener{Listener: n.httpListener}, "", "")
+		return httpServer.ServeTLS(connlimit.Listener{Listener: nonblocking.Listener{Listener: n.httpListener}, Limiter: n.connections}, "", "")
 	})
 	storage.tasks.Go(func() { n.credentials.Watch(storage.ctx, n.logger) })
 	storage.tasks.Go(func() { n.monitor.Run(storage.ctx) })
@@ -152,7 +153,7 @@ func (n *node) newPublicServer() *grpcserver.Server {
 		authv3.Authorization_Check_FullMethodName, healthpb.Health_Check_FullMethodName,
 	}
 	server := transport.Guard{
-		Server: transport.NewPublicServer(n.credentials, inlineMethods...), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller,
+		Server: transport.NewPublicServer(n.credentials, n.connections, inlineMethods...), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller,
 	}
 	tessalyv1.RegisterClusterServiceServer(server, &clusterService{node: n})
 	tessalyv1.RegisterRecoveryServiceServer(server, n.recovery.GetOperatorService())

@@ -14,6 +14,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -24,6 +25,8 @@ const (
 	// maxAnonymousUnreadBytes bounds the input that a stream of an unrecognized caller holds. A health watch
 	// reads only its first request, and reflection reads none while its responses are unread.
 	maxAnonymousUnreadBytes = 16 << 10
+	// maxAnonymousRequestBytes bounds a unary request of such a caller. It holds Envoy's largest headers.
+	maxAnonymousRequestBytes = 128 << 10
 	// maxUnguardedRequestBytes is the largest check that is decoded for any caller if all of it has arrived.
 	// That costs about as much as recognizing the caller.
 	maxUnguardedRequestBytes = 4 << 10
@@ -67,7 +70,8 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	for index, method := range description.Methods {
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.MethodName)
 		guarded.Methods[index].Handler = func(service any, ctx context.Context, receive receiveFunc, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			receive, err := g.admitCall(ctx, guarded.ServiceName, limitDecoding(receive, maxSize))
+			defer g.chargeAnonymousCall(ctx).FinishCall()
+			receive, err := g.admitCall(ctx, guarded.ServiceName, limitDecoding(receive, maxSize), maxAnonymousRequestBytes)
 			if err != nil {
 				return nil, err
 			}
@@ -77,12 +81,10 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	for index, method := range description.Streams {
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
 		guarded.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
-			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize))
+			defer g.chargeAnonymousCall(stream.Context()).FinishCall()
+			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize), maxAnonymousUnreadBytes)
 			if err != nil {
 				return err
-			}
-			if !strings.HasPrefix(guarded.ServiceName, publicServicePrefix) && !g.RecognizeCaller(stream.Context()) {
-				grpcserver.LimitUnreadBytes(stream.Context(), maxAnonymousUnreadBytes)
 			}
 			return method.Handler(service, guardedStream{stream, receive})
 		}
@@ -90,8 +92,22 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	g.Server.RegisterService(&guarded, implementation)
 }
 
+// chargeAnonymousCall returns the ticket that it has charged for the call, or nil if the connection is recognized.
+func (g Guard) chargeAnonymousCall(ctx context.Context) *connlimit.Ticket {
+	ticket := connlimit.FromContext(ctx)
+	if !ticket.IsAnonymous() {
+		return nil
+	}
+	if g.RecognizeCaller(ctx) {
+		ticket.Recognize()
+		return nil
+	}
+	ticket.StartCall()
+	return ticket
+}
+
 // admitCall returns the function that the call's handler must use instead of receive.
-func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiveFunc) (receiveFunc, error) {
+func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiveFunc, maxUnreadBytes int) (receiveFunc, error) {
 	isRegistryAPI := strings.HasPrefix(serviceName, publicServicePrefix)
 	// The other services refuse a caller with other codes than Authenticate, which must not depend on timing.
 	maySkipRecognition := !isRegistryAPI || serviceName == tessalyv1.CheckService_ServiceDesc.ServiceName
@@ -99,8 +115,13 @@ func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiv
 	case maySkipRecognition && isComplete && size <= maxUnguardedRequestBytes, g.RecognizeCaller(ctx):
 		return receive, nil
 	case isRegistryAPI:
-		return receive, g.Authenticate(ctx)
+		err := g.Authenticate(ctx)
+		if err == nil {
+			connlimit.FromContext(ctx).Recognize()
+		}
+		return receive, err
 	default:
+		grpcserver.LimitUnreadBytes(ctx, maxUnreadBytes)
 		return limitWait(receive), nil
 	}
 }

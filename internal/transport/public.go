@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -21,12 +22,12 @@ const (
 )
 
 // NewPublicServer returns the server for the public listener. Its services authenticate callers.
-// inlineMethods is grpcserver.Options.InlineMethods.
-func NewPublicServer(credentials *pki.Credentials, inlineMethods ...string) *grpcserver.Server {
+// limiter and inlineMethods are as in grpcserver.Options.
+func NewPublicServer(credentials *pki.Credentials, limiter *connlimit.Limiter, inlineMethods ...string) *grpcserver.Server {
 	return grpcserver.New(grpcserver.Options{
 		Credentials: credentials.TransportCredentials(credentials.PublicServerConfig()), Codec: codec.Codec{}, InlineMethods: inlineMethods,
 		MaxStreams: MaxPublicStreams, MaxHeaderBytes: maxPublicHeaderBytes, MaxRequestBytes: maxPublicRequestBytes,
-		StreamWindow: publicStreamWindow, ConnectionWindow: connectionWindow,
+		StreamWindow: publicStreamWindow, ConnectionWindow: connectionWindow, Limiter: limiter,
 		HandshakeTimeout: handshakeTimeout, KeepaliveTimeout: publicKeepaliveTimeout,
 	})
 }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/peer"
+
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (
@@ -80,15 +82,17 @@ type connection struct {
 type socket struct {
 	net.Conn
 	// owner is nil during the handshake.
-	owner *connection
+	owner  *connection
+	ticket *connlimit.Ticket
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
+func (s *socket) Read(buffer []byte) (size int, err error) {
+	defer func() { s.ticket.AddInput(size) }()
 	if s.owner == nil {
 		return s.Conn.Read(buffer)
 	}
 	s.owner.prepareToBlock()
-	size, err := s.Conn.Read(buffer)
+	size, err = s.Conn.Read(buffer)
 	s.owner.silentPeriods.Store(0)
 	return size, err
 }
@@ -122,7 +126,8 @@ func (c *connection) performHandshake() error {
 	if !c.open(secure) {
 		return errors.Join(net.ErrClosed, secure.Close())
 	}
-	c.headers.initialize(peer.NewContext(context.Background(), &peer.Peer{Addr: c.socket.RemoteAddr(), LocalAddr: c.socket.LocalAddr(), AuthInfo: authInfo}))
+	ctx := connlimit.NewContext(context.Background(), c.socket.ticket)
+	c.headers.initialize(peer.NewContext(ctx, &peer.Peer{Addr: c.socket.RemoteAddr(), LocalAddr: c.socket.LocalAddr(), AuthInfo: authInfo}))
 	c.framer = http2.NewFramer(nil, secure)
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)
 	c.framer.SetReuseFrames()

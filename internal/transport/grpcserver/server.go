@@ -20,12 +20,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/encoding"
+
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // acceptRetryDelay follows a failure to accept, such as a lack of file descriptors.
 const acceptRetryDelay = 50 * time.Millisecond
 
-// Options configures a Server. Every field but InlineMethods is required.
+// Options configures a Server. Every field but InlineMethods and Limiter is required.
 type Options struct {
 	Credentials credentials.TransportCredentials
 	// Codec must not retain the bytes that it decodes.
@@ -35,6 +37,8 @@ type Options struct {
 	// A streaming method in the list reads the connection inside RecvMsg, which it should call again promptly.
 	InlineMethods []string
 
+	// Limiter admits the connections and is told of their input. A handler's context has the connection's ticket.
+	Limiter *connlimit.Limiter
 	// MaxStreams bounds the calls of one connection. A cancelled call counts until its handler returns.
 	MaxStreams int
 	// MaxHeaderBytes bounds a request's headers, as SETTINGS_MAX_HEADER_LIST_SIZE counts them.
@@ -134,13 +138,17 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) addConnection(accepted net.Conn) {
+	added := newConnection(s, accepted)
+	// The reader notices the closed socket, and ends the calls.
+	ticket, isAdmitted := s.options.Limiter.Admit(func() { _ = added.socket.Close() })
+	added.socket.ticket = ticket
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopping {
-		_ = accepted.Close()
+	if s.isStopping || !isAdmitted {
+		ticket.Release()
+		_ = added.socket.Close()
 		return
 	}
-	added := newConnection(s, accepted)
 	s.connections[added] = struct{}{}
 	s.active.Add(1)
 	go added.serve()
@@ -152,6 +160,7 @@ func (s *Server) removeConnection(removed *connection) {
 	defer s.mutex.Unlock()
 	if _, found := s.connections[removed]; found {
 		delete(s.connections, removed)
+		removed.socket.ticket.Release()
 		s.active.Done()
 	}
 }

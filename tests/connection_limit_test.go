@@ -1,0 +1,106 @@
+package tests
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const shedConnectionsMetric = "tessaly_public_shed_connections_total"
+
+// openAuthenticatedConnections opens one connection to a1 for each way to present a credential. The result requires
+// that each of them still answers.
+func (c *testCluster) openAuthenticatedConnections(admin client.WriteResult) (requireOpen func()) {
+	var uses []func()
+	bearer, form := "Bearer "+admin.Token, encodeTokenForm(admin.Token)
+	for caller, body := range map[*protocolCaller]string{
+		new(c.openProtocolCaller("a1", c.getOperatorFiles())): form,
+		new(c.openTokenCaller("a1", bearer)):                  form,
+		new(c.openTokenCaller("a1", "")):                      form + "&" + url.Values{"client_secret": {admin.Token}}.Encode(),
+	} {
+		introspect := func() {
+			result := caller.sendUntilAnswered(http.MethodPost, "/oauth2/introspect", body, "Content-Type", "application/x-www-form-urlencoded")
+			require.Equal(c.t, http.StatusOK, result.statusCode, result.body)
+		}
+		introspect()
+		caller.c = c.withTest(c.t)
+		caller.c.ctx = httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{ConnectStart: func(_, address string) {
+			c.t.Errorf("the authenticated connection to address=%s was closed", address)
+		}})
+		uses = append(uses, introspect)
+	}
+	for connection, ctx := range map[*grpc.ClientConn]context.Context{
+		c.dialGateway("a1"):                    c.ctx,
+		c.openTokenCaller("a1", "").connection: metadata.AppendToOutgoingContext(c.ctx, "authorization", bearer),
+	} {
+		// A stream ends with its connection, and an unknown service is reported without ending it.
+		watch, err := healthpb.NewHealthClient(connection).Watch(ctx, &healthpb.HealthCheckRequest{Service: "unknown"})
+		require.NoError(c.t, err)
+		_, err = watch.Recv()
+		require.NoError(c.t, err)
+		go func() { _, _ = watch.Recv() }()
+		uses = append(uses, func() {
+			_, err := healthpb.NewHealthClient(connection).Check(ctx, &healthpb.HealthCheckRequest{})
+			require.NoError(c.t, err)
+			require.NoError(c.t, watch.Context().Err(), "the authenticated gRPC connection was closed")
+		})
+	}
+	return func() {
+		for _, use := range uses {
+			use()
+		}
+	}
+}
+
+func TestAnonymousConnectionsDisplaceNoAuthenticatedCaller(t *testing.T) {
+	const maxConnections = 100
+	c := startCluster(t, devcluster.Options{ConfigOverrides: map[string]any{"max_connections": maxConnections}})
+	admin := c.createAccountWithToken("admin/checker", "tessaly:check")
+	requireOpen := c.openAuthenticatedConnections(admin)
+
+	for _, address := range []string{c.getNode("a1").GRPCAddress, c.getNode("a1").HTTPAddress} {
+		shedCount := c.readMetric("a1", shedConnectionsMetric)
+		for range 3 * maxConnections {
+			connection, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = connection.Close() })
+		}
+		// The listener accepts these after all of the anonymous ones.
+		c.openAuthenticatedConnections(admin)()
+		requireOpen()
+		require.GreaterOrEqual(t, c.readMetric("a1", shedConnectionsMetric)-shedCount, 2.0*maxConnections)
+		require.LessOrEqual(t, c.readMetric("a1", "tessaly_public_connections"), 1.0*maxConnections)
+	}
+}
+
+// A health watch needs no credential and never ends.
+func TestAnonymousCallsCannotAccumulate(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	requireOpen := c.openAuthenticatedConnections(c.createAccountWithToken("admin/checker", "tessaly:check"))
+	for range 3 {
+		service := healthpb.NewHealthClient(c.openTokenCaller("a1", "").connection)
+		for range transport.MaxPublicStreams {
+			_, _ = service.Watch(c.ctx, &healthpb.HealthCheckRequest{}) // It fails if the connection has just been closed.
+		}
+	}
+	c.waitUntil(func() error {
+		if c.readMetric("a1", shedConnectionsMetric) == 0 {
+			return fmt.Errorf("anonymous_bytes=%.0f, expected a closed connection", c.readMetric("a1", "tessaly_public_anonymous_bytes"))
+		}
+		return nil
+	})
+	requireOpen()
+}
