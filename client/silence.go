@@ -17,24 +17,32 @@ const (
 	silenceCheckDelay = 100 * time.Millisecond
 	// silenceTimeout without an answer to the probe, or to any request, makes a gateway silent.
 	silenceTimeout = 300 * time.Millisecond
+	// A reply within recentReplyAge replaces a probe, so the attempts that queue at a busy gateway send none.
+	recentReplyAge = 10 * time.Millisecond
 )
 
 // waitForSilence returns true once the gateway is silent, and false once ctx has ended. Concurrent calls
 // share their probes.
 func (g *gateway) waitForSilence(ctx context.Context) bool {
 	for {
-		select {
-		case result := <-g.livenessProbes.DoChan("", func() (any, error) { return nil, g.probeLiveness() }):
-			if result.Err != nil && g.client.readElapsed()-time.Duration(g.lastReplyTime.Load()) >= silenceTimeout {
-				return true
+		if g.readReplyAge() >= recentReplyAge {
+			select {
+			case result := <-g.livenessProbes.DoChan("", func() (any, error) { return nil, g.probeLiveness() }):
+				if result.Err != nil && g.readReplyAge() >= silenceTimeout {
+					return true
+				}
+			case <-ctx.Done():
+				return false
 			}
-		case <-ctx.Done():
-			return false
 		}
 		if !sleep(ctx, silenceCheckDelay) {
 			return false
 		}
 	}
+}
+
+func (g *gateway) readReplyAge() time.Duration {
+	return g.client.readElapsed() - time.Duration(g.lastReplyTime.Load())
 }
 
 // probeLiveness returns an error if the gateway did not answer in time.

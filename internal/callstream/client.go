@@ -85,11 +85,10 @@ func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build f
 		return reply, false, status.Error(codes.Unavailable, "the call stream is closed")
 	}
 	if current.waitUntilOpen(ctx, abandoned) {
-		err = current.outbox.waitForBacklog(ctx, abandoned, maxUnsentBytes, c.MaxSendWait)
+		err = current.outbox.addInTurn(ctx, abandoned, build(callID), c.MaxSendWait)
 		mayHaveArrived = err == nil
 	}
 	if mayHaveArrived {
-		current.outbox.Add(build(callID))
 		select {
 		case reply, isReplied := <-replied:
 			if isReplied {

@@ -5,6 +5,7 @@
 package callstream
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -45,10 +46,12 @@ type Outbox struct {
 
 	mutex            sync.Mutex
 	messages, spares []*encodedMessage
-	// unsentBytes includes the messages that are being sent.
+	// unsentBytes includes the messages that are being sent, and the space reserved for items.
 	unsentBytes int
 	// sent is closed when a send ends. It is nil while nobody waits for that.
 	sent chan struct{}
+	// waiters holds a *waiter for each blocked call of addInTurn, oldest first.
+	waiters list.List
 }
 
 // NewOutbox returns an outbox that sends at most once per interval on average. Items that arrive less
@@ -58,15 +61,17 @@ func NewOutbox(interval time.Duration) *Outbox {
 }
 
 // Add encodes item, which the caller may change afterwards. It never waits for the stream.
-func (o *Outbox) Add(item Item) {
-	size := item.SizeVT()
+func (o *Outbox) Add(item Item) { o.encodeItem(item, item.SizeVT(), 0) }
+
+// encodeItem adds an item of the given size, for which unsentBytes already has reservedBytes.
+func (o *Outbox) encodeItem(item Item, size, reservedBytes int) {
 	o.mutex.Lock()
 	message := o.getOpenMessage()
 	startSize := len(message.data)
 	data := protowire.AppendVarint(protowire.AppendTag(message.data, itemFieldNumber, protowire.BytesType), uint64(size))
 	message.data = slices.Grow(data, size)[:len(data)+size]
 	_, err := item.MarshalToSizedBufferVT(message.data[len(data):])
-	o.unsentBytes += len(message.data) - startSize
+	o.unsentBytes += len(message.data) - startSize - reservedBytes
 	o.mutex.Unlock()
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: size=%d: %v", item, size, err))
@@ -92,41 +97,34 @@ func (o *Outbox) getOpenMessage() *encodedMessage {
 // WaitForSpace blocks while the peer is maxUnsentBytes behind. Whoever causes calls of Add uses it to bound
 // the outbox. It returns false if Run returns, ctx ends or abandoned is closed first.
 func (o *Outbox) WaitForSpace(ctx context.Context, abandoned <-chan struct{}) bool {
-	return o.waitForBacklog(ctx, abandoned, maxUnsentBytes, 0) == nil
+	return o.waitForBacklog(ctx, abandoned, maxUnsentBytes)
 }
 
 // WaitUntilSent blocks until the outbox is empty. It returns false if Run returns or ctx ends first.
 func (o *Outbox) WaitUntilSent(ctx context.Context) bool {
-	return o.waitForBacklog(ctx, nil, 0, 0) == nil
+	return o.waitForBacklog(ctx, nil, 0)
 }
 
-// waitForBacklog returns ErrBacklog if a send ends after a positive maxWait and the backlog is still too large.
-func (o *Outbox) waitForBacklog(ctx context.Context, abandoned <-chan struct{}, maxBytes int, maxWait time.Duration) error {
-	var startTime time.Time
+func (o *Outbox) waitForBacklog(ctx context.Context, abandoned <-chan struct{}, maxBytes int) bool {
 	for {
 		o.mutex.Lock()
 		if o.unsentBytes <= maxBytes {
 			o.mutex.Unlock()
-			return nil
+			return true
 		}
 		if o.sent == nil {
 			o.sent = make(chan struct{})
 		}
 		sent := o.sent
 		o.mutex.Unlock()
-		if startTime.IsZero() {
-			startTime = time.Now()
-		} else if maxWait > 0 && time.Since(startTime) > maxWait {
-			return ErrBacklog
-		}
 		select {
 		case <-sent:
 		case <-o.ended:
-			return errAbandoned
+			return false
 		case <-abandoned:
-			return errAbandoned
+			return false
 		case <-ctx.Done():
-			return errAbandoned
+			return false
 		}
 	}
 }
@@ -172,6 +170,8 @@ func (o *Outbox) recycleMessage(message *encodedMessage) {
 		message.Reset()
 		o.spares = append(o.spares, message)
 	}
+	o.admitWaiters()
+	o.refuseLateWaiters()
 	if o.sent != nil {
 		close(o.sent)
 		o.sent = nil
