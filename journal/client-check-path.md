@@ -9,7 +9,7 @@ The client must also leave a paused gateway quickly, without a timer per check.
 
 - Checks are values in a batch, and a check's ID is its batch ID and index. A ring indexed by check ID was rejected
   without measurement: one check that waits 2 s would pin every later slot.
-- The stream cursor advances per batch, not per check, so more gateways do not split a burst into smaller batches.
+- The gateway cursor advances per batch, not per check, so more gateways do not split a burst into smaller batches.
 - Callers do not send inline, although that would save a goroutine hand-off: `SendMsg` blocks on flow control when a
   gateway is paused, and `CheckAsync` must not block.
 - One scan every 10 ms does timeouts and hedging. Only a hedged check allocates its completion flag.
@@ -34,6 +34,60 @@ allocation per check, and the mock allocates each token string. A batch of one c
 Blocking callers form small batches because `SendMsg` only queues a message, so the sender is nearly always free; batches
 were [later spaced by 150 µs](check-latency.md#changes-to-the-product) while one is unanswered. The figures above predate
 that. Open-loop latency was not measured here.
+
+## The number of streams
+
+One goroutine serves a stream on each side. With the default of one stream per gateway, 2.6% of checks timed out at [ten times the traffic](separate-machines.md),
+and the caller had to know to set `StreamsPerGateway`.
+
+| Option | Result |
+|---|---|
+| The gateway spreads one stream's batches over goroutines | Not built. The client's receiver, with the benchmark's handler, needs 1.6 µs per check against the gateway's 1.8, so it would saturate next. |
+| Several streams in turn, always | Not built. A batch on an idle stream is sent at once, so the standard load would pay for smaller batches. |
+| One stream per 100,000 checks/s | Not built. A stream carried 200,000 to 600,000, depending on the machine. |
+| The first stream with fewer than 512 unanswered checks | Kept, and the option removed. It needs no timer and no rule for shrinking. |
+
+A further stream takes checks only once it is connected, and its failure does not mark the gateway unhealthy. So a paused gateway, or one that refuses connections, is treated as before.
+
+All runs used `tessaly bench check --no-vault` on a 32-vCPU machine with a load average of 14 to 35 from builds at idle priority, and alternated. None had a wrong answer.
+
+| Load | One stream | Two streams, fixed | Streams as needed |
+|---|---|---|---|
+| Closed loop (1), 1,000 checks/s | 1,759; 1,809; 1,749 | 2,158; 2,364; 2,365 | 2,503; 2,539; 2,592 |
+| Its gateway cores, of 6 | 3.5; 3.5; 3.6 | 4.6; 5.0; 4.9 | 5.0; 5.1; 5.0 |
+| Its p99, ms | 8.2; 8.6; 8.0 | 9.6; 7.4; 7.5 | 10.2; 9.0; 9.2 |
+| 800,000/s to one gateway (2), p50 / p99, ms | 549 / timeout; 303 / 416; 216 / 444 | | 1.6 / 45; 5.1 / 59; 1.1 / 14 |
+| Its failed checks | 466,556; 0; 0 | | 0; 0; 0 |
+| Standard load (3), µs per check | 9.9; 10.6; 10.1 | | 10.3; 10.2; 10.5 |
+| Its p50 / p99, ms | 0.51 / 9.7; 0.39 / 7.6; 0.68 / 10.3 | | 1.13 / 12.5; 0.61 / 9.3; 0.50 / 6.0 |
+
+1. `--tokens 600000 --warm-up 1s --duration 4s --rate 0 --write-rate 0 --gateway-cores 2`
+2. `--tokens 150000 --warm-up 1s --duration 2s --zone zone-a --gateway-cores 4 --rate 800000 --write-rate 0`
+3. `--tokens 150000 --warm-up 2s --duration 4s`
+
+Offered 1.1 million checks/s, a gateway with one core answered 609,000/s on one stream and 645,000/s on several, in one run each.
+
+### What limits the closed loop
+
+At first the adaptive streams were slower than two fixed ones, and the gateways used 3.9 of 6 cores. The first guess was the gateway's scheduler: a saturated stream's goroutine never blocks,
+so no thread may be polling the network. A yield after every 256 checks changed nothing (1,973 and 1,944 against 2,011 thousand checks/s).
+
+An execution trace of the generator showed the limit. In one second its nine senders waited 0.65 s in total for answers, but 1.4 s for the streams' mutexes, and goroutines that an
+unlock had woken waited 2.4 s more to run. All callers of a gateway append to one stream, and its receiver held that mutex for a whole message, longer than a caller spins.
+
+| Single runs of 2 s with 150,000 tokens | 1,000 checks/s | Gateway cores | µs per check |
+|---|---|---|---|
+| Two fixed streams, before and after the others | 2,364; 2,420 | 4.1; 4.7 | 1.7; 1.9 |
+| Streams as needed | 2,129 | 3.7 | 1.7 |
+| With 6 or 18 senders instead of 9 | 1,907; 2,287 | 3.5; 4.0 | 1.8; 1.7 |
+| With saturation at 128 checks | 2,596 | 4.9 | 1.9 |
+| With 16 answers per hold of the mutex (kept) | 2,740 | 4.4 | 1.6 |
+| The last two together | 2,610 | 5.1 | 2.0 |
+| 16 answers, and the gateway's yield | 2,568 | 4.2 | 1.6 |
+| 16 answers, and 18 senders | 2,459 | 4.5 | 1.8 |
+
+Twice the senders do not help, so the callers' own contention for that mutex probably remains the limit, at about 850,000 checks/s from one client to one gateway. An open batch per
+processor would remove it, but would make batches smaller at every lower load.
 
 ## Write outcomes
 

@@ -26,5 +26,6 @@ With the [Raft cache](raft-log.md) free of pointers too, a mark phase takes abou
 `GOGC` is a ratio, and a gateway's live heap varies from a few to hundreds of megabytes with its connections. An untouched ballast would count against `GOMEMLIMIT`. So a goroutine sets the percentage from the
 live size, and skips small changes because each stops the world.
 
-The runtime no longer asks for huge pages. The process allocates twice its headroom once, advises that range, and frees it without touching it. That relies on the runtime keeping its mappings and preferring
-low addresses; if it stopped doing so, only the advice would be lost.
+The runtime no longer asks for huge pages. The process allocates its headroom once, advises that range, and frees it without touching it. That relies on the runtime keeping its mappings and preferring
+low addresses; if it stopped doing so, only the advice would be lost. The range was at first twice the headroom, which
+[probably kept a burst's memory resident](validity-index.md#the-whole-process).
