@@ -96,5 +96,17 @@ three nodes. At that rate a million tokens of one account, which are in one shar
 
 ## Linear but slow
 
-An export reads each account again for its document, one call each, and reached 2,200 to 6,000 accounts per second. A restore
-of one account's tokens runs on one shard, at 3,000 to 7,000 tokens per second with its plan.
+The second run's listings and export seemed to grow faster than their work, with CPU ratios of 14 to 17. That was the idle scheduling class on a busy
+machine: each page resumes with one seek, and no step reads earlier pages again. One further run of `Scale/^accounts=` and `Scale/^account_tokens=`,
+on 32 cores at normal priority and with that code unchanged, was linear:
+
+| Step | Small, ms | Ten times, ms | CPU ratio |
+|---|---|---|---|
+| `accounts`, `list_all` | 175 | 1,574 | 8.7 |
+| `accounts`, `export` | 1,345 | 14,852 | 11.0 |
+| `account_tokens`, `list_all` | 96 | 946 | 10.5 |
+| `account_tokens`, `plan_restore_of_tokens` | 203 | 1,707 | 8.6 |
+| `account_tokens`, `restore_of_tokens` | 1,507 | 8,097 | 6.4 |
+
+An export reads each account again for its document, with one linearizable call each. That costs the servers 0.5 ms of CPU per account, 25 times what
+the listing does; documents in the listing's pages would avoid it. A restore of one account's tokens runs on one shard, at about 11,000 tokens per second with its plan.
