@@ -76,7 +76,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
 
 	servers.start("node listener", func(context.Context) error { return nodeServer.Serve(n.nodeListener) })
-	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(nonblocking.Listener{Listener: n.grpcListener}) })
+	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(n.grpcListener) })
 	servers.start("HTTP listener", func(context.Context) error {
 		return httpServer.ServeTLS(connlimit.Listener{Listener: nonblocking.Listener{Listener: n.httpListener}, Limiter: n.connections}, "", "")
 	})

@@ -1,18 +1,21 @@
 package nonblocking
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Connection is a net.Conn that waits in the runtime's poller like package net, but makes its own system calls.
 type Connection struct {
 	net.Conn
-	// raw is nil for a connection that is not TCP, which is then used as it is.
+	// raw is nil for a connection without a file descriptor, which is then used as it is.
 	raw            syscall.RawConn
 	reader, writer rawCall
 }
@@ -30,8 +33,8 @@ type rawCall struct {
 // NewConnection wraps connection.
 func NewConnection(connection net.Conn) *Connection {
 	c := &Connection{Conn: connection}
-	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
-		c.raw, _ = tcpConnection.SyscallConn() // It fails only for a zero net.TCPConn.
+	if socket, isSocket := connection.(syscall.Conn); isSocket {
+		c.raw, _ = socket.SyscallConn() // It fails only for a zero value.
 	}
 	c.reader.run = func(fileDescriptor uintptr) bool {
 		c.reader.count, c.reader.err = Read(fileDescriptor, c.reader.buffer)
@@ -55,7 +58,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	c.reader.buffer = nil
 	switch {
 	case err != nil:
-		return 0, c.newReadError(errors.Unwrap(err))
+		return 0, c.newReadError(cmp.Or(errors.Unwrap(err), err))
 	case c.reader.err != nil:
 		return 0, c.newReadError(os.NewSyscallError("read", c.reader.err))
 	case c.reader.count == 0 && len(buffer) > 0:
@@ -81,7 +84,7 @@ func (c *Connection) Write(data []byte) (int, error) {
 	return count + remainingCount, err
 }
 
-// TryWrite writes as much as it can without waiting for the peer, which is nothing unless the connection is TCP.
+// TryWrite writes as much as it can without waiting for the peer, which is nothing unless the connection is a socket.
 func (c *Connection) TryWrite(data []byte) (int, error) {
 	c.writer.mutex.Lock()
 	defer c.writer.mutex.Unlock()
@@ -102,6 +105,15 @@ func (c *Connection) writeOnce(data []byte) (int, error) {
 		return 0, os.NewSyscallError("write", c.writer.err)
 	}
 	return c.writer.count, nil
+}
+
+// DuplicateDescriptor returns a new file descriptor for the socket, which the caller must close.
+func (c *Connection) DuplicateDescriptor() (duplicate int, err error) {
+	if c.raw == nil {
+		return 0, errors.ErrUnsupported
+	}
+	controlErr := c.raw.Control(func(original uintptr) { duplicate, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return duplicate, errors.Join(controlErr, err)
 }
 
 // Listener accepts connections of type *Connection.

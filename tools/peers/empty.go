@@ -62,7 +62,7 @@ func serveEmpty(o *options) error {
 			HandshakeTimeout: time.Minute, KeepaliveTimeout: time.Minute,
 		})
 		tessalyv1.RegisterCheckServiceServer(server, emptyService{})
-		return server.Serve(listener)
+		return server.Serve(opened)
 	default:
 		return fmt.Errorf("system=%q, expected tls, grpc-go or grpcserver", o.system)
 	}

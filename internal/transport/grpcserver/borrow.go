@@ -48,7 +48,7 @@ func (c *connection) isFlushDeferred() bool {
 func (c *connection) readBorrowedFrame() {
 	c.loan.isReading = true
 	c.mutex.Unlock()
-	complete, isOpen := c.readFrame()
+	complete, isOpen := c.handleRead(c.framer.ReadFrame())
 	if complete != nil {
 		complete.start()
 	}

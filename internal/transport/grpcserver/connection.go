@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/peer"
 
+	"github.com/tessaly/registry/internal/poller"
 	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
@@ -80,7 +81,7 @@ type connection struct {
 
 // socket lies below TLS, where a read means that all buffered input has been handled.
 type socket struct {
-	net.Conn
+	*poller.Connection
 	// owner is nil during the handshake.
 	owner  *connection
 	ticket *connlimit.Ticket
@@ -89,19 +90,21 @@ type socket struct {
 func (s *socket) Read(buffer []byte) (size int, err error) {
 	defer func() { s.ticket.AddInput(size) }()
 	if s.owner == nil {
-		return s.Conn.Read(buffer)
+		return s.Connection.Read(buffer)
 	}
 	s.owner.prepareToBlock()
-	size, err = s.Conn.Read(buffer)
+	size, err = s.Connection.Read(buffer)
 	s.owner.silentPeriods.Store(0)
 	return size, err
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
 	c := &connection{
-		server: server, socket: socket{Conn: accepted}, streams: map[uint32]*stream{}, sendWindow: initialWindow, streamSendWindow: initialWindow,
+		server: server, socket: socket{Connection: poller.NewConnection(accepted)}, streams: map[uint32]*stream{},
+		sendWindow: initialWindow, streamSendWindow: initialWindow,
 	}
 	c.output.shrunk.L = &c.mutex
+	c.socket.SetPoller(server.poller, c.readFrames)
 	return c
 }
 
@@ -128,7 +131,7 @@ func (c *connection) performHandshake() error {
 	}
 	ctx := connlimit.NewContext(context.Background(), c.socket.ticket)
 	c.headers.initialize(peer.NewContext(ctx, &peer.Peer{Addr: c.socket.RemoteAddr(), LocalAddr: c.socket.LocalAddr(), AuthInfo: authInfo}))
-	c.framer = http2.NewFramer(nil, secure)
+	c.framer = http2.NewFramer(nil, c.socket.WrapReader(secure))
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)
 	c.framer.SetReuseFrames()
 	c.socket.owner = c
@@ -171,19 +174,24 @@ func (c *connection) open(secure net.Conn) bool {
 	return true
 }
 
-// readFrames is the reader. It returns when the connection has closed, or when an inline call has passed
-// the role to another goroutine.
+// readFrames is the reader. It returns when the connection has closed, when an inline call has passed
+// the role to another goroutine, or when the poller will call it again.
 func (c *connection) readFrames() {
 	for {
-		if ready, isOpen := c.readFrame(); !isOpen || ready != nil && !ready.dispatch() {
+		c.socket.BeginMessage()
+		frame, err := c.framer.ReadFrame()
+		if errors.Is(err, poller.ErrNoInput) {
+			if c.socket.Pause() {
+				return
+			}
+		} else if ready, isOpen := c.handleRead(frame, err); !isOpen || ready != nil && !ready.dispatch() {
 			return
 		}
 	}
 }
 
-// readFrame returns what handleFrame does, or closes the connection.
-func (c *connection) readFrame() (ready *stream, isOpen bool) {
-	frame, err := c.framer.ReadFrame()
+// handleRead takes the results of ReadFrame. It returns what handleFrame does, or closes the connection.
+func (c *connection) handleRead(frame http2.Frame, err error) (ready *stream, isOpen bool) {
 	if err == nil {
 		ready, err = c.handleFrame(frame)
 	}
@@ -207,6 +215,7 @@ func (c *connection) prepareToBlock() {
 	defer c.mutex.Unlock()
 	c.flushInBackground()
 	for c.output.size() > maxOutputBytes && c.state != stateClosed {
+		c.socket.ReleaseRunner()
 		c.output.shrunk.Wait()
 	}
 }
@@ -273,7 +282,7 @@ func (c *connection) closeWithError(err error) {
 		c.mutex.Lock()
 		c.output.addGoAway(c.lastStreamID, http2.ErrCode(code))
 		c.flushAndUnlock()
-		_, _ = io.Copy(io.Discard, c.socket.Conn)
+		_, _ = io.Copy(io.Discard, c.socket.Connection)
 	}
 	c.close()
 }

@@ -3,6 +3,7 @@
 //
 //   - A call that needs no wait runs on the goroutine that read it, and its response leaves in one write.
 //   - Any other call runs on a worker, which writes its own frames unless a write is in progress.
+//   - Among many connections, one that carries only such inline calls has no goroutine: package poller reads it.
 //   - An idle connection holds no output buffer, and a connection's HPACK state holds no pointer per entry.
 //
 // It has no interceptors, statistics handlers or compression, and a handler's context supports neither
@@ -15,12 +16,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/encoding"
 
+	"github.com/tessaly/registry/internal/poller"
 	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
@@ -36,6 +39,9 @@ type Options struct {
 	// method must call its context's Done before it waits, which passes the connection to another goroutine.
 	// A streaming method in the list reads the connection inside RecvMsg, which it should call again promptly.
 	InlineMethods []string
+	// MinPolledConnections is the number of open connections from which those with only inline unary calls
+	// move to the poller. Fewer connections are served sooner by their own goroutines.
+	MinPolledConnections int
 
 	// Limiter admits the connections and is told of their input. A handler's context has the connection's ticket.
 	Limiter *connlimit.Limiter
@@ -69,6 +75,10 @@ type Server struct {
 	methods  map[string]*method
 	services map[string]grpc.ServiceInfo
 	workers  workerPool
+	// poller is set by Serve, and may be nil.
+	poller *poller.Poller
+	// connectionCount is len(connections).
+	connectionCount atomic.Int64
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -118,6 +128,11 @@ func (s *Server) Serve(listener net.Listener) error {
 	if isStopping {
 		return grpc.ErrServerStopped
 	}
+	var err error
+	if s.poller, err = poller.New(s.workers.start); err != nil {
+		return err
+	}
+	defer s.poller.Close()
 	go s.runKeepalive()
 	for {
 		accepted, err := listener.Accept()
@@ -150,6 +165,7 @@ func (s *Server) addConnection(accepted net.Conn) {
 		return
 	}
 	s.connections[added] = struct{}{}
+	s.connectionCount.Add(1)
 	s.active.Add(1)
 	go added.serve()
 }
@@ -161,6 +177,7 @@ func (s *Server) removeConnection(removed *connection) {
 	if _, found := s.connections[removed]; found {
 		delete(s.connections, removed)
 		removed.socket.ticket.Release()
+		s.connectionCount.Add(-1)
 		s.active.Done()
 	}
 }

@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/metadata"
@@ -84,6 +86,24 @@ func (e *echoService) FullDuplexCall(stream testpb.TestService_FullDuplexCallSer
 	}
 }
 
+// bufferingCredentials reads ahead like TLS. Otherwise each frame would need a read from the socket, before which
+// every handler starts on a worker, and no unary call would run inline.
+type bufferingCredentials struct {
+	credentials.TransportCredentials
+}
+
+type bufferedConnection struct {
+	net.Conn
+	input *bufio.Reader
+}
+
+func (c bufferedConnection) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
+
+func (c bufferingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	_, info, err := c.TransportCredentials.ServerHandshake(raw)
+	return bufferedConnection{raw, bufio.NewReader(raw)}, info, err
+}
+
 type testServer struct {
 	*Server
 	service *echoService
@@ -92,7 +112,7 @@ type testServer struct {
 
 func newTestServer(service *echoService, adjust ...func(*Options)) *Server {
 	options := Options{
-		Credentials: insecure.NewCredentials(), Codec: codec.Codec{},
+		Credentials: bufferingCredentials{insecure.NewCredentials()}, Codec: codec.Codec{},
 		InlineMethods: []string{testpb.TestService_UnaryCall_FullMethodName, testpb.TestService_FullDuplexCall_FullMethodName},
 		MaxStreams:    64, MaxHeaderBytes: 64 << 10, MaxRequestBytes: 3 << 20, StreamWindow: testWindow, ConnectionWindow: testWindow,
 		HandshakeTimeout: testTimeout, KeepaliveTimeout: testTimeout,

@@ -49,6 +49,8 @@ type stream struct {
 	isAwaitingData bool
 	// isMessageIncomplete is true while only a part of a response message has been queued.
 	isMessageIncomplete bool
+	// wasLastCall is true if the connection had no other call when the handler returned.
+	wasLastCall bool
 }
 
 type cancelableContext struct {
@@ -94,6 +96,7 @@ func (c *callContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadl
 // Done means that the handler is about to wait, so it must no longer be the connection's reader.
 func (c *callContext) Done() <-chan struct{} {
 	if c.isReader.CompareAndSwap(true, false) {
+		c.connection.socket.ReleaseRunner()
 		c.connection.server.workers.start(c.connection.readFrames)
 	}
 	return c.getCancelable().Done()
@@ -147,7 +150,13 @@ func (s *stream) dispatch() (isStillReader bool) {
 	s.isStarted = true
 	s.isReader.Store(true)
 	s.runHandler()
-	return s.isReader.CompareAndSwap(true, false)
+	if !s.isReader.CompareAndSwap(true, false) {
+		return false
+	}
+	if c := s.connection; s.wasLastCall && c.server.connectionCount.Load() >= int64(c.server.options.MinPolledConnections) {
+		c.socket.SuggestDetach()
+	}
+	return true
 }
 
 func (s *stream) start() {
@@ -188,6 +197,7 @@ func (s *stream) finish(result error) {
 	s.sendStatus(http.StatusOK, statusBlock)
 	s.received.release()
 	delete(c.streams, s.id)
+	s.wasLastCall = len(c.streams) == 0
 	c.recallReader()
 	c.finishIfUnused()
 	if s.isReader.Load() {

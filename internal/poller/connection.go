@@ -1,0 +1,275 @@
+package poller
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessaly/registry/internal/nonblocking"
+)
+
+const (
+	// minMessagesBeforeDetach amortizes the system calls that move a connection between the two pollers.
+	minMessagesBeforeDetach = 8
+	// maxBytesPerResume bounds the input that a runner handles for one connection. More gets its own goroutine.
+	maxBytesPerResume = 2 << 10
+)
+
+// ErrNoInput is the result of a read that began a message on a detached connection without input. It is
+// temporary in the sense of net.Error, so a tls.Conn remains usable.
+var ErrNoInput error = noInputError{}
+
+type noInputError struct{}
+
+func (noInputError) Error() string   { return "the connection has no input" }
+func (noInputError) Timeout() bool   { return false }
+func (noInputError) Temporary() bool { return true }
+
+// Connection is a net.Conn whose reader can return instead of waiting for the next message. The reader calls
+// BeginMessage before each message, reads it through WrapReader's result, and calls Pause after ErrNoInput.
+type Connection struct {
+	// SetPoller sets these fields.
+	poller *Poller
+	resume func()
+
+	// Only the reader uses these fields.
+	isAtBoundary bool
+	messageCount int
+
+	// mutex guards the remaining fields. It is held during a system call on fileDescriptor, but never during a wait.
+	mutex sync.Mutex
+	// attached is nil while the connection is detached, and fileDescriptor is then valid.
+	attached       *nonblocking.Connection
+	fileDescriptor int
+	// runner has resumed the reader last, which has since read byteCount bytes.
+	runner    *runner
+	byteCount int
+	// mayHaveInput is false from a read that has emptied the socket until the next event.
+	mayHaveInput, hasEnded, isPaused bool
+	// A deadline or an unfinished write keeps the connection attached.
+	hasReadDeadline, hasWriteDeadline bool
+	writerCount                       int
+
+	localAddress, remoteAddress net.Addr
+}
+
+// NewConnection wraps socket, which must not be used otherwise.
+func NewConnection(socket net.Conn) *Connection {
+	return &Connection{attached: nonblocking.NewConnection(socket), localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
+}
+
+// SetPoller must precede SuggestDetach. resume continues the reader after Pause. It runs on a goroutine that other
+// connections need, so it must call ReleaseRunner before it waits for anything but this connection's Read or Write.
+func (c *Connection) SetPoller(poller *Poller, resume func()) { c.poller, c.resume = poller, resume }
+
+// BeginMessage lets reads fail with ErrNoInput until WrapReader's result has returned a byte.
+func (c *Connection) BeginMessage() { c.isAtBoundary = true }
+
+// WrapReader returns the reader of messages. source reads from c, for example through TLS.
+func (c *Connection) WrapReader(source io.Reader) io.Reader { return &messageReader{c, source} }
+
+type messageReader struct {
+	connection *Connection
+	source     io.Reader
+}
+
+func (r *messageReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if count > 0 {
+		// TLS may read ahead after it has filled buffer.
+		if r.connection.isAtBoundary = false; errors.Is(err, ErrNoInput) {
+			err = nil
+		}
+	}
+	return count, err
+}
+
+// Pause returns true if the reader must return, because resume will replace it. Otherwise it must read again.
+func (c *Connection) Pause() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPaused = c.attached == nil && !c.mayHaveInput
+	return c.isPaused
+}
+
+// claimReader records an event, and returns true if claimant must call resume.
+func (c *Connection) claimReader(claimant *runner, hasEnded bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.mayHaveInput, c.hasEnded = true, c.hasEnded || hasEnded
+	if !c.isPaused {
+		return false
+	}
+	c.isPaused, c.runner, c.byteCount = false, claimant, 0
+	claimant.current.Store(c)
+	return true
+}
+
+// ReleaseRunner passes the other connections to a new goroutine if they are waiting for this one's resume.
+func (c *Connection) ReleaseRunner() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.releaseRunner()
+}
+
+func (c *Connection) releaseRunner() {
+	if c.runner != nil && c.runner.current.CompareAndSwap(c, nil) {
+		c.poller.start(c.runner.run)
+	}
+	c.runner = nil
+}
+
+// SuggestDetach is called by the reader after each message that suits the poller. It detaches the connection
+// after several calls. If that fails, for example for lack of a file descriptor, the connection stays attached.
+func (c *Connection) SuggestDetach() {
+	if c.messageCount++; c.messageCount < minMessagesBeforeDetach || c.poller == nil {
+		return
+	}
+	c.messageCount = 0
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached == nil || c.writerCount > 0 || c.hasReadDeadline || c.hasWriteDeadline || runtime.GOMAXPROCS(0) < minProcessorCount {
+		return
+	}
+	// Closing its file descriptor is the only way to take a socket out of the runtime's poller.
+	duplicate, err := c.attached.DuplicateDescriptor()
+	if err != nil {
+		return
+	}
+	if !c.poller.addConnection(duplicate, c) {
+		_ = unix.Close(duplicate)
+		return
+	}
+	_ = c.attached.Close()
+	c.attached, c.fileDescriptor, c.mayHaveInput = nil, duplicate, true
+}
+
+func (c *Connection) attach() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.attachLocked()
+}
+
+// attachLocked returns the connection that can wait.
+func (c *Connection) attachLocked() *nonblocking.Connection {
+	if c.attached == nil {
+		c.poller.removeConnection(c.fileDescriptor)
+		// Unlike net.FileConn, this needs no second file descriptor, and so cannot fail.
+		c.attached = nonblocking.NewConnection(fileConnection{os.NewFile(uintptr(c.fileDescriptor), "socket"), c})
+		if c.releaseRunner(); c.isPaused {
+			c.isPaused = false
+			c.poller.start(c.resume)
+		}
+	}
+	return c.attached
+}
+
+// fileConnection is a socket's file as a net.Conn.
+type fileConnection struct {
+	*os.File
+	owner *Connection
+}
+
+func (f fileConnection) LocalAddr() net.Addr  { return f.owner.localAddress }
+func (f fileConnection) RemoteAddr() net.Addr { return f.owner.remoteAddress }
+
+func (c *Connection) Read(buffer []byte) (int, error) {
+	c.mutex.Lock()
+	if c.attached == nil {
+		if count, err := c.readDetached(buffer); c.isAtBoundary || !errors.Is(err, ErrNoInput) {
+			c.mutex.Unlock()
+			return count, err
+		}
+	}
+	attached := c.attachLocked()
+	c.mutex.Unlock()
+	return attached.Read(buffer)
+}
+
+// readDetached makes no system call if the last one has emptied the socket.
+func (c *Connection) readDetached(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	} else if !c.mayHaveInput {
+		return 0, ErrNoInput
+	}
+	count, err := nonblocking.Read(uintptr(c.fileDescriptor), buffer)
+	c.mayHaveInput = count == len(buffer) || count > 0 && c.hasEnded
+	switch {
+	case count > 0:
+		if c.byteCount += count; c.byteCount > maxBytesPerResume {
+			c.releaseRunner()
+		}
+		return count, nil
+	case err == nil:
+		c.mayHaveInput = true
+		return 0, io.EOF
+	case errors.Is(err, unix.EAGAIN):
+		return 0, ErrNoInput
+	default:
+		c.mayHaveInput = true
+		return 0, os.NewSyscallError("read", err)
+	}
+}
+
+// Write must not be called concurrently with itself.
+func (c *Connection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := 0
+	if c.attached == nil {
+		var err error
+		if count, err = nonblocking.Write(uintptr(c.fileDescriptor), data); err != nil && !errors.Is(err, unix.EAGAIN) {
+			return 0, os.NewSyscallError("write", err)
+		} else if count == len(data) {
+			return count, nil
+		}
+	}
+	attached := c.attachLocked()
+	c.writerCount++
+	c.mutex.Unlock()
+	remainingCount, err := attached.Write(data[count:])
+	c.mutex.Lock()
+	c.writerCount--
+	return count + remainingCount, err
+}
+
+// Close resumes a paused reader, whose read then fails.
+func (c *Connection) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.attachLocked().Close()
+}
+
+// SetDeadline implements net.Conn.
+func (c *Connection) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Connection) SetReadDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasReadDeadline = !deadline.IsZero()
+	return c.attachLocked().SetReadDeadline(deadline)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Connection) SetWriteDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasWriteDeadline = !deadline.IsZero()
+	return c.attachLocked().SetWriteDeadline(deadline)
+}
+
+// LocalAddr implements net.Conn.
+func (c *Connection) LocalAddr() net.Addr { return c.localAddress }
+
+// RemoteAddr implements net.Conn.
+func (c *Connection) RemoteAddr() net.Addr { return c.remoteAddress }

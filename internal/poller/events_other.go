@@ -1,0 +1,17 @@
+//go:build !linux
+
+package poller
+
+import "errors"
+
+// eventSet is never created on this system, so every connection stays attached.
+type eventSet struct{}
+
+type eventBuffer struct{}
+
+func newEventSet() (*eventSet, error)                        { return nil, errors.ErrUnsupported }
+func (*eventSet) add(int) error                              { return errors.ErrUnsupported }
+func (*eventSet) remove(int)                                 {}
+func (*eventSet) interrupt()                                 {}
+func (*eventSet) close()                                     {}
+func (*eventSet) collect(*eventBuffer, bool) ([]event, bool) { return nil, true }

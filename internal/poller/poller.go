@@ -1,0 +1,159 @@
+// Package poller reads many connections that each carry few messages, without a goroutine per connection.
+//
+// The runtime's poller wakes a thread for most messages, makes a read that finds nothing after each, and leaves
+// a stack per connection for the garbage collector to scan. Here one goroutine serves the ready connections in
+// batches, and another starts only when a batch is full. journal/many-connections.md has the measurements.
+//
+// A Connection is attached to the runtime's poller, where it behaves like any net.Conn, or detached from it.
+// A detached one attaches itself before any operation waits, so a slow peer never delays the other connections.
+package poller
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// batchSize is the number of ready connections that one runner takes. A larger one saves thread wake-ups,
+	// and a smaller one shortens the queue behind a busy runner.
+	batchSize = 8
+	// minProcessorCount keeps a runner, which holds its processor also while it waits, from delaying other goroutines.
+	minProcessorCount = 3
+)
+
+// Poller serves detached connections. A nil Poller detaches none.
+type Poller struct {
+	// start runs a function on another goroutine.
+	start  func(func())
+	events *eventSet
+	// runnerCount counts the runners. Only the last one waits for an event, and it ends only after Close.
+	runnerCount atomic.Int32
+	// isClosing is set under mutex.
+	isClosing atomic.Bool
+
+	mutex sync.RWMutex
+	// connections holds the detached connections by their file descriptors.
+	connections []*Connection
+}
+
+// New returns nil on a system other than Linux. start must run its argument on another goroutine without blocking.
+func New(start func(func())) (*Poller, error) {
+	events, err := newEventSet()
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("create a poller: %w", err)
+	}
+	p := &Poller{start: start, events: events}
+	p.runnerCount.Store(1)
+	start((&runner{poller: p}).run)
+	return p, nil
+}
+
+// Close attaches every connection, so they remain usable. It may be called more than once.
+func (p *Poller) Close() {
+	if p == nil {
+		return
+	}
+	p.mutex.Lock()
+	connections := append([]*Connection(nil), p.connections...)
+	wasClosing := p.isClosing.Swap(true)
+	p.mutex.Unlock()
+	if wasClosing {
+		return
+	}
+	for _, connection := range connections {
+		if connection != nil {
+			connection.attach()
+		}
+	}
+	p.events.interrupt()
+}
+
+// addConnection reports whether events of fileDescriptor will reach connection.
+func (p *Poller) addConnection(fileDescriptor int, connection *Connection) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosing.Load() || p.events.add(fileDescriptor) != nil {
+		return false
+	}
+	if missingCount := fileDescriptor + 1 - len(p.connections); missingCount > 0 {
+		p.connections = append(p.connections, make([]*Connection, missingCount)...)
+	}
+	p.connections[fileDescriptor] = connection
+	return true
+}
+
+func (p *Poller) removeConnection(fileDescriptor int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.events.remove(fileDescriptor)
+	p.connections[fileDescriptor] = nil
+}
+
+// event says that a socket may have input. One that was collected before its file descriptor was reused
+// reaches the wrong connection, and only causes reads that find nothing.
+type event struct {
+	fileDescriptor int
+	// hasEnded is true if the input ends with an error or end of file, for which no further event follows.
+	hasEnded bool
+}
+
+// runner is a batch of events. One goroutine at a time owns it.
+type runner struct {
+	poller *Poller
+	// current is the connection whose reader the owner is running. Whoever clears it becomes the owner.
+	current atomic.Pointer[Connection]
+	buffer  eventBuffer
+	// unserved is a part of buffer.
+	unserved []event
+}
+
+func (r *runner) run() {
+	for len(r.unserved) > 0 || r.collectEvents() {
+		next := r.unserved[0]
+		r.unserved = r.unserved[1:]
+		r.poller.mutex.RLock()
+		connection := r.poller.connections[next.fileDescriptor]
+		r.poller.mutex.RUnlock()
+		if connection != nil && connection.claimReader(r, next.hasEnded) {
+			connection.resume()
+			if !r.current.CompareAndSwap(connection, nil) {
+				return
+			}
+		}
+	}
+}
+
+// collectEvents returns false if the runner has ended.
+func (r *runner) collectEvents() bool {
+	p := r.poller
+	for mayWait, isInterrupted := false, false; ; mayWait = true {
+		r.unserved, isInterrupted = p.events.collect(&r.buffer, mayWait)
+		if len(r.unserved) == batchSize {
+			p.addRunner()
+		}
+		if len(r.unserved) > 0 {
+			return true
+		}
+		for count := p.runnerCount.Load(); count > 1; count = p.runnerCount.Load() {
+			if p.runnerCount.CompareAndSwap(count, count-1) {
+				return false
+			}
+		}
+		if isInterrupted {
+			p.events.close()
+			return false
+		}
+	}
+}
+
+// addRunner leaves one processor for the runtime's poller, which runs only on a processor that has no other work.
+func (p *Poller) addRunner() {
+	if count := p.runnerCount.Load(); int(count) < runtime.GOMAXPROCS(0)-1 && p.runnerCount.CompareAndSwap(count, count+1) {
+		p.start((&runner{poller: p}).run)
+	}
+}
