@@ -8,19 +8,26 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessaly/registry/internal/nonblocking"
+	"github.com/tessaly/registry/internal/poller"
 )
 
 const (
 	dialTimeout = 30 * time.Second
 	// maxConcurrentDials keeps thousands of handshakes from overflowing the listener's backlog.
 	maxConcurrentDials = 32
-	// writerCount goroutines share the system calls of a checker, which are too slow for a pacing thread.
-	writerCount = 8
+	// maxWriterCount goroutines share the system calls of a checker, which are too slow for a pacing thread.
+	maxWriterCount = 8
+	// checksPerWriter is the queue length per writer at which another starts. Waking a writer for each check
+	// would cost about as much as the write.
+	checksPerWriter = 8
+	// minPolledConnections is the size from which a pool reads through package poller, if each connection has
+	// one request in flight. A session then holds no unread answer between two calls of ReadAnswer.
+	minPolledConnections = 1024
 	// maxQueueTime leaves a check that is sent the rest of RequestTimeout. Without it, overload would fill the
 	// queue until every check is sent just before its deadline, and none would succeed.
 	maxQueueTime = RequestTimeout / 2
@@ -55,7 +62,7 @@ func (o UnaryOptions) DialTLS(ctx context.Context, protocol string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(nonblocking.NewConnection(socket), config)
+	secure := newSecureSocket(socket, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("address=%s: %w", o.Address, err), socket.Close())
 	}
@@ -91,6 +98,9 @@ type UnaryChecker struct {
 	idle        chan *unaryConnection
 	connections []*unaryConnection
 	closed      chan struct{}
+	// poller is nil if each connection has a goroutine.
+	poller      *poller.Poller
+	writerCount atomic.Int32
 	// senders counts the goroutines that may dial, and readers the others.
 	senders, readers sync.WaitGroup
 }
@@ -120,6 +130,12 @@ func OpenUnaryChecker(ctx context.Context, options PoolOptions) (*UnaryChecker, 
 	c := &UnaryChecker{
 		options: options, queue: make(chan *Check, maxInFlightChecks), idle: make(chan *unaryConnection, options.Concurrency), closed: make(chan struct{}),
 	}
+	if options.ConnectionCount >= minPolledConnections && options.Concurrency == options.ConnectionCount && options.BatchSize == 1 {
+		var err error
+		if c.poller, err = poller.New(func(task func()) { go task() }); err != nil {
+			return nil, err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDials)
 	for index := range options.ConnectionCount {
@@ -138,9 +154,8 @@ func OpenUnaryChecker(ctx context.Context, options PoolOptions) (*UnaryChecker, 
 	for index := range options.Concurrency {
 		c.idle <- c.connections[index%options.ConnectionCount]
 	}
-	for range writerCount {
-		c.senders.Go(c.sendQueuedChecks)
-	}
+	c.writerCount.Store(1)
+	c.senders.Go(func() { c.sendQueuedChecks(func() *Check { return <-c.queue }) })
 	c.readers.Go(c.closeOverdueConnections)
 	return c, nil
 }
@@ -149,15 +164,38 @@ func OpenUnaryChecker(ctx context.Context, options PoolOptions) (*UnaryChecker, 
 func (c *UnaryChecker) StartCheck(check *Check) {
 	select {
 	case c.queue <- check:
+		c.adjustWriters()
 	default:
 		check.Complete(Answer{Err: errTooManyChecks})
 	}
 }
 
-func (c *UnaryChecker) sendQueuedChecks() {
+// adjustWriters starts a writer if the queue is long. It ends when the queue is empty.
+func (c *UnaryChecker) adjustWriters() {
+	count := c.writerCount.Load()
+	if count < maxWriterCount && len(c.queue) >= int(count)*checksPerWriter && c.writerCount.CompareAndSwap(count, count+1) {
+		c.senders.Go(func() {
+			defer c.writerCount.Add(-1)
+			c.sendQueuedChecks(c.tryTakeCheck)
+		})
+	}
+}
+
+// tryTakeCheck returns nil if the queue is empty.
+func (c *UnaryChecker) tryTakeCheck() *Check {
+	select {
+	case check := <-c.queue:
+		return check
+	default:
+		return nil
+	}
+}
+
+// sendQueuedChecks returns when takeCheck returns nil.
+func (c *UnaryChecker) sendQueuedChecks(takeCheck func() *Check) {
 	var batch []*Check
 	var buffer []byte
-	for first := range c.queue {
+	for first := takeCheck(); first != nil; first = takeCheck() {
 		connection := <-c.idle
 		if batch = c.fillBatch(batch[:0], first); len(batch) == 0 {
 			c.idle <- connection
@@ -172,16 +210,11 @@ func (c *UnaryChecker) sendQueuedChecks() {
 
 // fillBatch adds next and the checks that are queued already, and fails those that have waited too long.
 func (c *UnaryChecker) fillBatch(batch []*Check, next *Check) []*Check {
-	for earliestDeadline := time.Now().Add(RequestTimeout - maxQueueTime); next != nil; {
+	for earliestDeadline := time.Now().Add(RequestTimeout - maxQueueTime); next != nil; next = c.tryTakeCheck() {
 		if next.Deadline().Before(earliestDeadline) {
 			next.Complete(Answer{Err: errNoIdleConnection})
 		} else if batch = append(batch, next); len(batch) == c.options.BatchSize {
 			break
-		}
-		select {
-		case next = <-c.queue:
-		default:
-			next = nil
 		}
 	}
 	return batch
@@ -213,6 +246,7 @@ func (c *UnaryChecker) Close() error {
 		connection.fail(connection.getSocket(), net.ErrClosed)
 	}
 	c.readers.Wait()
+	c.poller.Close()
 	return nil
 }
 
@@ -244,8 +278,27 @@ func (c *unaryConnection) dial(ctx context.Context, timeout time.Duration) error
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.socket = socket
-	c.checker.readers.Go(func() { c.fail(socket, c.readAnswers(socket, session)) })
+	c.startReader(socket, session)
 	return nil
+}
+
+func (c *unaryConnection) startReader(socket net.Conn, session Session) {
+	pool := c.checker
+	var polled *secureSocket
+	if pool.poller != nil {
+		polled, _ = socket.(*secureSocket)
+	}
+	read := func() {
+		if err := c.readAnswers(socket, polled, session); err != nil {
+			c.fail(socket, err)
+			pool.readers.Done()
+		}
+	}
+	if polled != nil {
+		polled.transport.SetPoller(pool.poller, read)
+	}
+	pool.readers.Add(1)
+	go read()
 }
 
 // sendBatch dials if it must, and returns buffer for reuse.
@@ -277,8 +330,14 @@ func (c *unaryConnection) sendBatch(batch []*Check, buffer []byte) []byte {
 	return buffer
 }
 
-func (c *unaryConnection) readAnswers(socket net.Conn, session Session) error {
+// readAnswers returns nil if the poller will call it again. polled is socket, or nil without a poller.
+func (c *unaryConnection) readAnswers(socket net.Conn, polled *secureSocket, session Session) error {
 	for {
+		if polled != nil {
+			if isPaused, err := polled.waitOrPause(); isPaused || err != nil {
+				return err
+			}
+		}
 		requestIndex, answer, err := session.ReadAnswer()
 		if err != nil {
 			return err
