@@ -40,7 +40,6 @@ func newUnauthenticatedError(format string, args ...any) error {
 	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, format, args...)
 }
 
-// identifyGRPCCaller is small enough to be inlined, so a unary check's caller stays on the stack.
 func (g *Gateway) identifyGRPCCaller(ctx context.Context) (*caller, error) {
 	identified := &caller{gateway: g}
 	return identified, identified.readContext(ctx)

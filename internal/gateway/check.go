@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"unsafe"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -103,12 +104,20 @@ func (c *check) setResult(result tessalyv1.CheckResult, reason tessalyv1.Invalid
 	*c.response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
 }
 
-// allocateCheck makes one allocation for a check, its response and a typical account name.
+// checkResult is one allocation for a response and a typical account name.
+type checkResult struct {
+	response tessalyv1.CheckResponse
+	name     [48]byte
+}
+
+// checkPool holds zero values.
+var checkPool = sync.Pool{New: func() any { return new(check) }}
+
+// allocateCheck makes one allocation for a check and its result.
 func allocateCheck() *check {
 	storage := new(struct {
-		check    check
-		response tessalyv1.CheckResponse
-		name     [48]byte
+		check check
+		checkResult
 	})
 	storage.check.response, storage.check.names = &storage.response, storage.name[:]
 	return &storage.check
@@ -152,8 +161,17 @@ func (g *Gateway) prefetchGrants(arrival freshness.Instant, sendTime int64, toke
 }
 
 // checkToken serves a protocol that has one check per request. The response is valid or invalid.
-// attempt supplies the memory, including a response.
-func (g *Gateway) checkToken(ctx context.Context, attempt *check, caller *caller, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
+// Unless the check had to wait, the response is storage, and its account name uses nameStorage if that is large enough.
+func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64,
+	storage *tessalyv1.CheckResponse, nameStorage []byte,
+) (*tessalyv1.CheckResponse, error) {
+	attempt := checkPool.Get().(*check)
+	attempt.response, attempt.names = storage, nameStorage
+	defer func() {
+		// The response's account name shares attempt.names, which the next check must not overwrite.
+		*attempt = check{}
+		checkPool.Put(attempt)
+	}()
 	sendTime = caller.filterSendTime(sendTime)
 	arrival := g.readClocks()
 	access, isDecided, err := caller.tryAuthorizeChecks(arrival, sendTime)

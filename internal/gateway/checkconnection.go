@@ -2,14 +2,10 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
-
-// checkPool holds zero values.
-var checkPool = sync.Pool{New: func() any { return new(check) }}
 
 // ConnectionChecker serves the checks of one connection. It reads the peer once, and verifies its certificate
 // again only after an expiry or a reload of the CAs or the deny list. It is safe for concurrent use.
@@ -35,11 +31,5 @@ func (c *ConnectionChecker) Check(ctx context.Context, authorization []string, t
 	if err := identified.readAuthorization(authorization); err != nil {
 		return nil, err
 	}
-	attempt := checkPool.Get().(*check)
-	attempt.response = storage
-	response, err := identified.gateway.checkToken(ctx, attempt, &identified, tokenString, sendTime)
-	// The response's account name shares attempt.names, which the next check must not overwrite.
-	*attempt = check{}
-	checkPool.Put(attempt)
-	return response, err
+	return identified.gateway.checkToken(ctx, &identified, tokenString, sendTime, storage, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
 const (
@@ -32,11 +34,24 @@ type checkService struct {
 }
 
 func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
-	caller, err := s.gateway.identifyGRPCCaller(ctx)
-	if err != nil {
-		return nil, err
+	origin := grpcserver.GetDerivedValue(ctx, func() *checkOrigin {
+		origin := new(checkOrigin)
+		origin.caller = caller{gateway: s.gateway, lastAuthorization: &origin.lastAuthorization}
+		origin.err = origin.caller.readContext(ctx)
+		return origin
+	})
+	if origin.err != nil {
+		return nil, origin.err
 	}
-	return s.gateway.checkToken(ctx, allocateCheck(), caller, request.GetToken(), request.GetSendTimeUnixNanos())
+	storage := new(checkResult)
+	return s.gateway.checkToken(ctx, &origin.caller, request.GetToken(), request.GetSendTimeUnixNanos(), &storage.response, storage.name[:])
+}
+
+// checkOrigin is the credential that consecutive unary checks of a connection present. It holds no decision about a token.
+type checkOrigin struct {
+	caller            caller
+	err               error
+	lastAuthorization atomic.Pointer[certificateAuthorization]
 }
 
 func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServer) error {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/transport/codec"
 	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
@@ -27,7 +26,7 @@ const (
 // limiter and inlineMethods are as in grpcserver.Options.
 func NewPublicServer(credentials *pki.Credentials, limiter *connlimit.Limiter, inlineMethods ...string) *grpcserver.Server {
 	return grpcserver.New(grpcserver.Options{
-		Credentials: credentials.TransportCredentials(credentials.PublicServerConfig()), Codec: codec.Codec{}, InlineMethods: inlineMethods,
+		Credentials: credentials.TransportCredentials(credentials.PublicServerConfig()), InlineMethods: inlineMethods,
 		MaxStreams: MaxPublicStreams, MaxHeaderBytes: maxPublicHeaderBytes, MaxRequestBytes: maxPublicRequestBytes,
 		StreamWindow: publicStreamWindow, ConnectionWindow: connectionWindow, Limiter: limiter, MinPolledConnections: minPolledConnections,
 		HandshakeTimeout: handshakeTimeout, KeepaliveTimeout: publicKeepaliveTimeout,

@@ -57,7 +57,7 @@ func serveEmpty(o *options) error {
 		return server.Serve(listener)
 	case "grpcserver":
 		server := grpcserver.New(grpcserver.Options{
-			Credentials: credentials.NewTLS(config), Codec: codec.Codec{}, InlineMethods: []string{tessalyv1.CheckService_Check_FullMethodName},
+			Credentials: credentials.NewTLS(config), InlineMethods: []string{tessalyv1.CheckService_Check_FullMethodName},
 			MaxStreams: 4096, MaxHeaderBytes: bufferBytes, MaxRequestBytes: bufferBytes, StreamWindow: windowBytes, ConnectionWindow: windowBytes,
 			HandshakeTimeout: time.Minute, KeepaliveTimeout: time.Minute,
 		})

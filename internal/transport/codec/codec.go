@@ -67,10 +67,6 @@ func marshalVT(message vtMessage) (mem.BufferSlice, error) {
 
 // Unmarshal resets value and decodes data into it.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	if limited, isLimited := value.(*Limited); isLimited {
-		limited.Err = limited.decode(data)
-		return nil
-	}
 	buffer := data.MaterializeToBuffer(pool)
 	defer buffer.Free()
 	return DecodeMessage(buffer.ReadOnlyData(), value)
@@ -94,6 +90,9 @@ func AppendMessage(data []byte, value any) ([]byte, error) {
 // DecodeMessage resets value and decodes data into it. The result does not refer to data.
 func DecodeMessage(data []byte, value any) error {
 	switch message := value.(type) {
+	case *Limited:
+		message.Err = message.decode(data)
+		return nil
 	case vtMessage:
 		message.Reset()
 		return message.UnmarshalVT(data)

@@ -3,7 +3,6 @@ package codec
 import (
 	"fmt"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -20,22 +19,19 @@ const (
 	minFieldBytes = 2
 )
 
-// Limited is a target of Codec.Unmarshal for untrusted input, where two bytes can decode to a large struct.
+// Limited is a target of DecodeMessage for untrusted input, where two bytes can decode to a large struct.
 // A refusal is stored in Err, because gRPC would report a codec's error as INTERNAL.
 type Limited struct {
 	Message proto.Message
-	// MaxSize bounds the encoded message, in bytes. A larger one is neither copied nor decoded.
+	// MaxSize bounds the encoded message, in bytes. A larger one is not decoded.
 	MaxSize int
 	Err     error
 }
 
-func (l *Limited) decode(encoded mem.BufferSlice) error {
-	if size := encoded.Len(); size > l.MaxSize {
+func (l *Limited) decode(data []byte) error {
+	if size := len(data); size > l.MaxSize {
 		return fmt.Errorf("%s: size=%d bytes, expected at most %d", l.Message.ProtoReflect().Descriptor().Name(), size, l.MaxSize)
 	}
-	buffer := encoded.MaterializeToBuffer(pool)
-	defer buffer.Free()
-	data := buffer.ReadOnlyData()
 	if len(data)/minFieldBytes*messageOverheadBytes > maxDecodingOverheadBytes {
 		if err := checkOverhead(l.Message.ProtoReflect().Descriptor(), data); err != nil {
 			return err

@@ -91,7 +91,7 @@ func (c *connection) handleHeaders(frame *http2.HeadersFrame) error {
 		return nil
 	}
 	call := &stream{
-		connection: c, id: id, method: request.method, parent: request.context, deadline: request.deadline,
+		connection: c, id: id, method: request.method, origin: request.origin, deadline: request.deadline,
 		isRequestEnded: isEnded, receiveWindow: c.server.options.StreamWindow, sendWindow: c.streamSendWindow,
 	}
 	if request.refusal != nil {

@@ -7,8 +7,9 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/transport/codec"
 )
 
 // messagePrefixBytes precede each message: a compression flag and a big-endian length.
@@ -64,7 +65,7 @@ func (s *stream) RecvMsg(message any) error {
 		return err
 	}
 	defer encoded.release()
-	if err := s.connection.server.options.Codec.Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded.unread[messagePrefixBytes:])}, message); err != nil {
+	if err := codec.DecodeMessage(encoded.unread[messagePrefixBytes:], message); err != nil {
 		return status.Errorf(codes.Internal, "decode the request: %v", err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -28,8 +29,7 @@ const (
 // request is what a call's headers say.
 type request struct {
 	method *method
-	// context has the peer and the metadata.
-	context context.Context
+	origin *origin
 	// deadline is zero if the call has none.
 	deadline time.Time
 	// refusal, if not nil, is the call's status, and httpStatus that of its response.
@@ -43,17 +43,40 @@ func (r *request) refuse(httpStatus int, code codes.Code, format string, args ..
 	}
 }
 
+// origin is a peer and its metadata. Most calls repeat the previous call's metadata, and so share it.
+type origin struct {
+	context context.Context
+	// derived holds the result of GetDerivedValue.
+	derived atomic.Value
+}
+
+// GetDerivedValue returns the result of derive, which may depend only on the peer and the metadata in ctx, and must
+// be safe for concurrent use. If ctx is exactly a handler's context, the calls that repeat its metadata on its
+// connection share the result. All callers must use the same Value.
+func GetDerivedValue[Value any](ctx context.Context, derive func() *Value) *Value {
+	call, isCall := ctx.(*callContext)
+	if !isCall {
+		return derive()
+	}
+	value, found := call.origin.derived.Load().(*Value)
+	if !found {
+		value = derive()
+		call.origin.derived.Store(value)
+	}
+	return value
+}
+
 // headerReader is the state that a connection keeps between header blocks.
 type headerReader struct {
 	decoder     hpackDecoder
 	peerContext context.Context
-	// metadataContext holds metadataLines. Most calls repeat the previous call's metadata, and so share it.
-	metadataContext context.Context
-	metadataLines   string
+	// lastOrigin has the metadata of metadataLines.
+	lastOrigin    *origin
+	metadataLines string
 }
 
 func (h *headerReader) initialize(peerContext context.Context) {
-	h.decoder.maxSize, h.peerContext, h.metadataContext = maxTableBytes, peerContext, peerContext
+	h.decoder.maxSize, h.peerContext, h.lastOrigin = maxTableBytes, peerContext, &origin{context: peerContext}
 }
 
 // requestParser collects the fields of one header block.
@@ -87,10 +110,10 @@ func (h *headerReader) parse(block []byte, server *Server) (request, error) {
 	case parser.refusal == nil && string(parser.metadataLines) != h.metadataLines:
 		lines := string(parser.metadataLines)
 		if values := parser.buildMetadata(lines); parser.refusal == nil {
-			h.metadataLines, h.metadataContext = lines, metadata.NewIncomingContext(h.peerContext, values)
+			h.metadataLines, h.lastOrigin = lines, &origin{context: metadata.NewIncomingContext(h.peerContext, values)}
 		}
 	}
-	parser.context = h.metadataContext
+	parser.origin = h.lastOrigin
 	return parser.request, nil
 }
 

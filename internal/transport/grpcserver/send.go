@@ -8,14 +8,21 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/transport/codec"
 )
+
+// maxPooledMessageBytes holds a full message of a check stream.
+const maxPooledMessageBytes = 2 << 20
+
+var messagePool = sync.Pool{New: func() any { return new([]byte) }}
 
 var errHeaderSent = status.Error(codes.Internal, "the response's header has been sent")
 
@@ -134,14 +141,15 @@ func (s *stream) queueHeader() {
 // queueMessage leaves the last frames for the caller to flush.
 func (s *stream) queueMessage(message any) error {
 	c := s.connection
-	buffers, err := c.server.options.Codec.Marshal(message)
+	storage := messagePool.Get().(*[]byte)
+	defer messagePool.Put(storage)
+	payload, err := codec.AppendMessage((*storage)[:0], message)
 	if err != nil {
 		return status.Errorf(codes.Internal, "encode the response: %v", err)
 	}
-	defer buffers.Free()
-	encoded := buffers.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer encoded.Free()
-	payload := encoded.ReadOnlyData()
+	if cap(payload) <= maxPooledMessageBytes {
+		*storage = payload
+	}
 	prefix := binary.BigEndian.AppendUint32(make([]byte, 1, messagePrefixBytes), uint32(len(payload)))
 
 	c.mutex.Lock()

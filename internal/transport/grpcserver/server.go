@@ -21,7 +21,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/encoding"
 
 	"github.com/tessaly/registry/internal/poller"
 	"github.com/tessaly/registry/internal/transport/connlimit"
@@ -33,8 +32,6 @@ const acceptRetryDelay = 50 * time.Millisecond
 // Options configures a Server. Every field but InlineMethods and Limiter is required.
 type Options struct {
 	Credentials credentials.TransportCredentials
-	// Codec must not retain the bytes that it decodes.
-	Codec encoding.CodecV2
 	// InlineMethods lists the full names of the unary methods that run on the connection's goroutine. Such a
 	// method must call its context's Done before it waits, which passes the connection to another goroutine.
 	// A streaming method in the list reads the connection inside RecvMsg, which it should call again promptly.

@@ -25,8 +25,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
-
-	"github.com/tessaly/registry/internal/transport/codec"
 )
 
 const (
@@ -112,7 +110,7 @@ type testServer struct {
 
 func newTestServer(service *echoService, adjust ...func(*Options)) *Server {
 	options := Options{
-		Credentials: bufferingCredentials{insecure.NewCredentials()}, Codec: codec.Codec{},
+		Credentials:   bufferingCredentials{insecure.NewCredentials()},
 		InlineMethods: []string{testpb.TestService_UnaryCall_FullMethodName, testpb.TestService_FullDuplexCall_FullMethodName},
 		MaxStreams:    64, MaxHeaderBytes: 64 << 10, MaxRequestBytes: 3 << 20, StreamWindow: testWindow, ConnectionWindow: testWindow,
 		HandshakeTimeout: testTimeout, KeepaliveTimeout: testTimeout,

@@ -20,7 +20,7 @@ var errStreamClosed = status.Error(codes.Canceled, "the call has ended")
 type stream struct {
 	connection *connection
 	method     *method
-	parent     context.Context
+	origin     *origin
 	deadline   time.Time
 	// cancelable is created under the connection's mutex when it is first needed, so a call that never waits
 	// has no channel and no timer.
@@ -112,7 +112,7 @@ func (c *callContext) Value(key any) any {
 	if cancelable := c.cancelable.Load(); cancelable != nil {
 		return cancelable.Value(key)
 	}
-	return c.parent.Value(key)
+	return c.origin.context.Value(key)
 }
 
 func (c *callContext) getCancelable() *cancelableContext {
@@ -121,9 +121,9 @@ func (c *callContext) getCancelable() *cancelableContext {
 	}
 	created := new(cancelableContext)
 	if c.deadline.IsZero() {
-		created.Context, created.cancel = context.WithCancel(c.parent)
+		created.Context, created.cancel = context.WithCancel(c.origin.context)
 	} else {
-		created.Context, created.cancel = context.WithDeadline(c.parent, c.deadline)
+		created.Context, created.cancel = context.WithDeadline(c.origin.context, c.deadline)
 	}
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
