@@ -54,7 +54,7 @@ func keepHeadroom(ctx context.Context, headroomBytes int) {
 			liveBytes += int(sample.Value.Uint64())
 		}
 		// A change stops the world, so small ones are skipped.
-		if percent := computePercent(headroomBytes, liveBytes); percent*5 < current*4 || percent > 2*current {
+		if percent := computePercent(headroomBytes, liveBytes); percent*5 < current*4 || percent*4 > current*5 {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
