@@ -240,6 +240,30 @@ func TestEachCallHasItsOwnMetadataAndDeadline(t *testing.T) {
 	}
 }
 
+func TestDerivedValueFollowsTheMetadata(t *testing.T) {
+	var deriveCount atomic.Int32
+	getValue := func(ctx context.Context) string {
+		return *GetDerivedValue(ctx, func() *string {
+			deriveCount.Add(1)
+			return new(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ""))
+		})
+	}
+	server := startServer(t, func(ctx context.Context) error {
+		return errors.New(getValue(ctx) + getValue(metadata.NewIncomingContext(ctx, metadata.Pairs("authorization", "!"))))
+	})
+	client, _ := server.dial(t)
+	presented := []string{"a", "a", "b", "", "a"}
+	for _, credential := range presented {
+		ctx := t.Context()
+		if credential != "" {
+			ctx = metadata.AppendToOutgoingContext(ctx, "authorization", credential)
+		}
+		require.Equal(t, credential+"!", status.Convert(callEcho(ctx, client, nil)).Message())
+	}
+	// Only the second call shares a value, and a derived context never does.
+	require.Equal(t, 2*len(presented)-1, int(deriveCount.Load()))
+}
+
 func TestStatusReachesTheClient(t *testing.T) {
 	expected, err := status.New(codes.Aborted, " 100% é\n"+strings.Repeat("x", maxFrameBytes)).WithDetails(&errdetails.ErrorInfo{Reason: "REASON"})
 	require.NoError(t, err)
