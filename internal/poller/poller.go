@@ -131,12 +131,12 @@ func (r *runner) run() {
 // collectEvents returns false if the runner has ended.
 func (r *runner) collectEvents() bool {
 	p := r.poller
-	for mayWait, isInterrupted := false, false; ; mayWait = true {
-		r.unserved, isInterrupted = p.events.collect(&r.buffer, mayWait)
-		if len(r.unserved) == batchSize {
+	for mayWait := false; ; mayWait = true {
+		events, isInterrupted := p.events.collect(&r.buffer, mayWait)
+		if r.unserved = events; len(events) == batchSize {
 			p.addRunner()
 		}
-		if len(r.unserved) > 0 {
+		if len(events) > 0 {
 			return true
 		}
 		for count := p.runnerCount.Load(); count > 1; count = p.runnerCount.Load() {
