@@ -32,6 +32,8 @@ const (
 	// entryCacheDivisor divides CacheSize into the limit of the entries that are also kept decoded. Those
 	// serve the applier without a copy, but the garbage collector has to scan them.
 	entryCacheDivisor = 16
+	// largeEntryBytes is the size from which an entry has so few pointers per byte that the limit is CacheSize itself.
+	largeEntryBytes = 64 << 10
 
 	minSegmentSize = 1 << 10
 	// maxSegmentSize leaves room for one more frame below the limit of a 32-bit offset.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -53,6 +54,24 @@ func requireEntries(t testing.TB, g *Group, first, last uint64) {
 	require.Len(t, entries, int(last+1-first))
 	for i, entry := range entries {
 		require.Equal(t, newEntry(first+uint64(i), 1, 200).Data, entry.Data)
+	}
+}
+
+func TestLargeEntriesStayDecodedUpToTheCacheSize(t *testing.T) {
+	const cacheSize, entryCount = 4 << 20, 100
+	for entrySize, limit := range map[int]int{largeEntryBytes / 2: cacheSize / entryCacheDivisor, 2 * largeEntryBytes: cacheSize} {
+		l, err := Open(Options{FS: vfs.NewMem(), Directory: "log", CacheSize: cacheSize})
+		require.NoError(t, err)
+		g := l.Group(1)
+		for index := range uint64(entryCount) {
+			require.NoError(t, g.Commit(Write{Entries: []*raftpb.Entry{newEntry(index+1, 1, entrySize)}}))
+		}
+		entries, err := g.DeferredEntries(1, entryCount+1, math.MaxUint64)
+		require.NoError(t, err)
+		decodedBytes := len(slices.DeleteFunc(entries, isDeferred)) * entrySize
+		require.LessOrEqual(t, decodedBytes, limit)
+		require.Greater(t, decodedBytes, limit*3/4)
+		require.NoError(t, l.Close())
 	}
 }
 

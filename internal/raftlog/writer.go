@@ -189,10 +189,21 @@ func (w *writer) publishRequest(r *request, records []record) error {
 	g.generation = r.generation
 	g.updateCache(&r.Write)
 	if len(r.Entries) > 0 {
-		w.cachedWrites = append(w.cachedWrites, cachedWrite{group: g, lastIndex: g.state.lastIndex, bytes: r.bytes})
-		w.cachedBytes += r.bytes
+		cached := cachedWrite{group: g, lastIndex: g.state.lastIndex, bytes: computeCacheCost(r)}
+		w.cachedWrites, w.cachedBytes = append(w.cachedWrites, cached), w.cachedBytes+cached.bytes
 	}
 	return nil
+}
+
+// computeCacheCost returns the bytes that a request counts for in the entry cache.
+func computeCacheCost(r *request) int64 {
+	cost := r.bytes
+	for _, entry := range r.Entries {
+		if size := int64(len(entry.GetData())); size >= largeEntryBytes {
+			cost -= size - size/entryCacheDivisor
+		}
+	}
+	return cost
 }
 
 func (w *writer) evictEntries() {
