@@ -4,3 +4,5 @@ package memory
 
 // AdviseHugePages does nothing on this system.
 func AdviseHugePages([]byte) {}
+
+func releaseZeroPages([]byte) {}

@@ -4,10 +4,15 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/memory"
 )
 
 // blockSize is the alignment of the offset, size and memory of every write to a segment.
 const blockSize = 4096
+
+// minHugeBufferSize is the capacity from which a buffer is made of huge pages, from which direct writes are faster.
+const minHugeBufferSize = 256 << 10
 
 // blockWriter writes whole blocks of one segment file.
 type blockWriter interface {
@@ -33,10 +38,13 @@ func roundUpToBlock(size int) int { return (size + blockSize - 1) / blockSize * 
 
 // allocateBlocks returns an empty slice at an aligned address, with at least the given capacity.
 func allocateBlocks(capacity int) []byte {
+	if capacity >= minHugeBufferSize {
+		return memory.AllocateHugePages((capacity + memory.HugePageBytes - 1) / memory.HugePageBytes)[:0]
+	}
 	capacity = roundUpToBlock(capacity)
-	memory := make([]byte, capacity+blockSize)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(memory))) % blockSize) //nolint:gosec // Only the address is read.
-	return memory[start : start : start+capacity]
+	allocation := make([]byte, capacity+blockSize)
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(allocation))) % blockSize) //nolint:gosec // Only the address is read.
+	return allocation[start : start : start+capacity]
 }
 
 // growBlocks is slices.Grow for a slice from allocateBlocks.

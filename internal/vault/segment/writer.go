@@ -8,27 +8,47 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/tink-crypto/tink-go/v2/tink"
 
+	"github.com/tessaly/registry/internal/memory"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// chunkBlockCount is the number of blocks in one write. A chunk fits in a core's cache, unlike a whole frame.
-const chunkBlockCount = 512
+const (
+	// chunkBlockCount is the number of blocks in one write. A chunk fits in a core's cache, unlike a whole frame.
+	chunkBlockCount = 512
+	chunkSize       = chunkBlockCount * BlockSize
+)
 
 // chunkBuffer holds the part of a frame that has not been written yet. It is empty between frames.
 type chunkBuffer struct {
-	// ciphertext comes first, so that it starts at a page boundary, as a direct write requires.
-	ciphertext [chunkBlockCount * BlockSize]byte
-	plaintext  [chunkBlockCount * payloadSize]byte
+	// ciphertext lies within a huge page and starts at a page boundary, for direct writes.
+	ciphertext *[chunkSize]byte
+	plaintext  *[chunkBlockCount * payloadSize]byte
 	nonce      [nonceSize]byte
 	size       int
 }
 
 // chunkBuffers is shared by all writers, so that an idle shard holds no buffer.
-var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
+var chunkBuffers sync.Pool
+
+// takeChunkBuffer refills an empty pool with the buffers of one huge page.
+func takeChunkBuffer() *chunkBuffer {
+	chunk, _ := chunkBuffers.Get().(*chunkBuffer)
+	if chunk != nil {
+		return chunk
+	}
+	for region := range slices.Chunk(memory.AllocateHugePages(1), 2*chunkSize) {
+		if chunk != nil {
+			chunkBuffers.Put(chunk)
+		}
+		chunk = &chunkBuffer{ciphertext: (*[chunkSize]byte)(region), plaintext: (*[chunkBlockCount * payloadSize]byte)(region[chunkSize:])}
+	}
+	return chunk
+}
 
 // Writer appends frames to a new segment. There is no way to reopen a segment for writing, because a block
 // written twice would reuse a nonce.
@@ -76,7 +96,7 @@ func (w *Writer) AppendFrame(receiptTime int64, items [][]byte) (Frame, error) {
 	if w.err != nil || size > MaxFrameSize || w.endOffset > math.MaxUint32-2*MaxFrameSize {
 		return Frame{}, cmp.Or(w.err, fmt.Errorf("append frame: size=%d offset=%d, maximum size %d", size, w.endOffset, MaxFrameSize))
 	}
-	chunk := chunkBuffers.Get().(*chunkBuffer)
+	chunk := takeChunkBuffer()
 	defer chunkBuffers.Put(chunk)
 	frame := Frame{Offset: w.endOffset, EndOffset: w.endOffset + uint32(blockCount*payloadSize), ReceiptTime: receiptTime, Items: make([]Item, len(items))}
 	var header [frameHeaderSize]byte
