@@ -6,10 +6,14 @@ import (
 	"github.com/tessaly/registry/internal/store/pacing"
 )
 
+var (
+	// A restore ends an incident, so it may slow live traffic more than the vault's catch-up may. Its entries share
+	// each fsync with the writes, which therefore slow down long before checks do.
+	restoreSlowdown = pacing.Slowdown{Writes: 4, Scheduler: 1.5}
+	catchUpSlowdown = pacing.Slowdown{Writes: 1.1, Scheduler: 1.1}
+)
+
 const (
-	// A restore ends an incident, so it may slow live traffic more than the vault's catch-up may.
-	restoreSlowdown = 1.5
-	catchUpSlowdown = 1.1
 	// minCatchUpRate is in bytes per second. Under load, minCatchUpSpeed is the higher minimum.
 	minCatchUpRate = 4 << 20
 	// maxSampledWriteBytes excludes the writes whose latency depends on their own size.

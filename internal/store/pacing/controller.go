@@ -42,9 +42,16 @@ func NewController(readClock func() time.Duration) *Controller {
 	return &Controller{readClock: readClock, writes: signal{slack: writeSlack}, scheduler: signal{slack: schedulerSlack}}
 }
 
-// AddPacer returns a pacer that runs at minBytesPerSecond, and faster while each latency stays within
-// toleratedSlowdown times its baseline. It must be called before Run.
-func (c *Controller) AddPacer(minBytesPerSecond int64, toleratedSlowdown float64) *Pacer {
+// Slowdown holds the ratio of each latency to its baseline.
+type Slowdown struct{ Writes, Scheduler float64 }
+
+func (s Slowdown) exceeds(limit Slowdown) bool {
+	return s.Writes > limit.Writes || s.Scheduler > limit.Scheduler
+}
+
+// AddPacer returns a pacer that runs at minBytesPerSecond, and faster while both latencies stay within
+// toleratedSlowdown. It must be called before Run.
+func (c *Controller) AddPacer(minBytesPerSecond int64, toleratedSlowdown Slowdown) *Pacer {
 	rate := float64(minBytesPerSecond)
 	pacer := &Pacer{minRate: rate, rate: rate, toleratedSlowdown: toleratedSlowdown, readClock: c.readClock}
 	c.pacers = append(c.pacers, pacer)
@@ -77,7 +84,7 @@ func (c *Controller) Run(ctx context.Context, isOverloaded func() bool) {
 func (c *Controller) adjustRates(scheduler totals, isOverloaded bool) {
 	isIdle := !slices.ContainsFunc(c.pacers, func(pacer *Pacer) bool { return !pacer.isIdle() })
 	writes := totals{count: c.writeCount.Load(), sum: time.Duration(c.writeNanoseconds.Load())}
-	slowdown := max(c.writes.addSample(writes, isIdle), c.scheduler.addSample(scheduler, isIdle))
+	slowdown := Slowdown{Writes: c.writes.addSample(writes, isIdle), Scheduler: c.scheduler.addSample(scheduler, isIdle)}
 	for _, pacer := range c.pacers {
 		pacer.adjustRate(slowdown, isOverloaded)
 	}

@@ -24,11 +24,13 @@ const (
 // Pacer spaces one class of background work. It is safe for concurrent use.
 type Pacer struct {
 	minRate           float64
-	toleratedSlowdown float64
+	toleratedSlowdown Slowdown
 	readClock         func() time.Duration
 
 	mutex sync.Mutex
 	rate  float64
+	// resumeRate is the rate after the current overload, or zero if there is none.
+	resumeRate float64
 	// nextTime is when the next reservation may start, and idleTime is when the last one stops counting as work.
 	nextTime, idleTime time.Duration
 	// hasDelayed is set if the rate has delayed a caller since the last sample.
@@ -78,18 +80,22 @@ func (p *Pacer) isIdle() bool {
 
 // adjustRate raises the rate only while it is the limit, so that it stays near the actual throughput and a
 // decrease takes effect at once.
-func (p *Pacer) adjustRate(slowdown float64, isOverloaded bool) {
+func (p *Pacer) adjustRate(slowdown Slowdown, isOverloaded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
 	case p.readClock() >= p.idleTime:
-		p.rate = p.minRate
+		p.rate, p.resumeRate = p.minRate, 0
 	case isOverloaded:
 		p.rate = max(p.rate*rateDecrease, p.minRate*overloadRateShare)
+		p.resumeRate = max(p.resumeRate, p.rate)
+	case p.resumeRate > 0:
+		// The later decreases of an overload only drain its queue, and say nothing about the capacity.
+		p.rate, p.resumeRate = p.resumeRate, 0
 	case p.rate < p.minRate:
 		// A jump to the minimum would repeat the overload.
 		p.rate = min(p.rate*rateIncrease, p.minRate)
-	case slowdown > p.toleratedSlowdown:
+	case slowdown.exceeds(p.toleratedSlowdown):
 		p.rate = max(p.rate*rateDecrease, p.minRate)
 	case p.hasDelayed:
 		p.rate = max(min(p.rate*rateIncrease, maxBytesPerSecond), p.minRate)

@@ -28,7 +28,7 @@ type simulation struct {
 func newSimulation() *simulation {
 	s := &simulation{}
 	s.controller = NewController(func() time.Duration { return s.now })
-	s.pacer = s.controller.AddPacer(testMinRate, 1.5)
+	s.pacer = s.controller.AddPacer(testMinRate, Slowdown{Writes: 1.5, Scheduler: 1.5})
 	return s
 }
 
@@ -87,6 +87,36 @@ func TestMinimumRateYieldsToAnOverloadAndReturns(t *testing.T) {
 
 	s.isOverloaded = false
 	s.run(5*time.Second, math.Inf(1), s.observeWrites(1))
+	require.EqualValues(t, testMinRate, s.pacer.GetRate())
+}
+
+func TestRateResumesOneStepBelowTheStartOfAnOverload(t *testing.T) {
+	s, ignoreLatencies := newSimulation(), func(float64) {}
+	s.run(2*time.Second, math.Inf(1), ignoreLatencies)
+	initialRate := s.pacer.GetRate()
+	s.isOverloaded = true
+	s.run(time.Second, math.Inf(1), ignoreLatencies)
+	require.Less(t, s.pacer.GetRate(), float64(testMinRate))
+	s.isOverloaded = false
+	s.run(sampleInterval, math.Inf(1), ignoreLatencies)
+	require.InEpsilon(t, initialRate*rateDecrease, s.pacer.GetRate(), 1e-9)
+}
+
+func TestEachLatencyHasItsOwnTolerance(t *testing.T) {
+	s := newSimulation()
+	s.pacer.toleratedSlowdown = Slowdown{Writes: 4, Scheduler: 1.5}
+	observeSlowdown := func(writeFactor, schedulerFactor int) func(float64) {
+		return func(float64) {
+			for range minEventCount {
+				s.controller.RecordWrite(time.Duration(writeFactor) * baselineLatency)
+				s.scheduler = totals{s.scheduler.count + 1, s.scheduler.sum + time.Duration(schedulerFactor)*time.Millisecond}
+			}
+		}
+	}
+	s.run(time.Second, 0, observeSlowdown(1, 1))
+	s.run(time.Second, math.Inf(1), observeSlowdown(3, 1))
+	require.Greater(t, s.pacer.GetRate(), 2.0*testMinRate)
+	s.run(time.Second, math.Inf(1), observeSlowdown(1, 3))
 	require.EqualValues(t, testMinRate, s.pacer.GetRate())
 }
 
