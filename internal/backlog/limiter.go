@@ -83,6 +83,9 @@ func (l *Limiter) Update(now time.Duration, outstandingCount int64) {
 	l.intervalStart = now
 }
 
+// HasAnswers reports whether the current interval has an answer.
+func (l *Limiter) HasAnswers() bool { return l.answerCount.Load() > 0 }
+
 // HasStandingQueue reports whether no recent answer was prompt, however few requests are unanswered.
 func (l *Limiter) HasStandingQueue() bool { return l.isStanding.Load() }
 

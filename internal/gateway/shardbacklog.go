@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// shardBacklogTimeout limits a shard's standing queue of single writes to 750 ms of its throughput.
-	shardBacklogTimeout = 3 * time.Second
+	// shardBacklogTimeout limits a shard's standing queue of single writes to 500 ms of its throughput.
+	shardBacklogTimeout = 2 * time.Second
 	// minShardBacklog is the number of single writes that may always wait for one shard.
 	minShardBacklog = 32
 )
@@ -63,4 +63,10 @@ func (g *Gateway) addToBacklog(waiting *shardBacklog, share backlogShare, sign i
 	}
 }
 
-func (b *shardBacklog) tick(now time.Duration) { b.singles.Update(now, b.singleCount.Load()) }
+// tick prolongs the limiter's interval until it has an answer. A slow shard commits in bursts, and its throughput
+// would be overestimated without the pauses between them.
+func (b *shardBacklog) tick(now time.Duration) {
+	if count := b.singleCount.Load(); count == 0 || b.singles.HasAnswers() {
+		b.singles.Update(now, count)
+	}
+}

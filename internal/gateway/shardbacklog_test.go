@@ -35,23 +35,24 @@ func TestStalledShardsLeaveMemoryForTheOthers(t *testing.T) {
 }
 
 func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
-	const interval, answerCount = 100 * time.Millisecond, 100
+	const burstInterval, answerCount = 250 * time.Millisecond, 100
 	g, slow, single := new(Gateway), newShard(0), backlogShare{byteCount: 1, isSingle: true}
-	for range 10 * answerCount {
+	for range 4 * answerCount {
 		require.NoError(t, g.enterBacklog(slow, single))
 	}
 	var now time.Duration
 	runInterval := func(latency time.Duration) {
+		slow.backlog.tick(now + burstInterval/2)
 		for range answerCount {
 			g.leaveBacklog(slow, single, true, latency)
 		}
-		now += interval
+		now += burstInterval
 		slow.backlog.tick(now)
 	}
 	for range 3 {
 		runInterval(time.Second)
 	}
-	require.Equal(t, 750-7*answerCount, fillBacklog(t, g, slow, single))
+	require.Equal(t, answerCount, fillBacklog(t, g, slow, single), "two bursts may wait, and one does")
 	require.NoError(t, g.enterBacklog(slow, backlogShare{byteCount: 1}), "a part of a batch")
 	require.NoError(t, g.enterBacklog(newShard(1), single))
 
