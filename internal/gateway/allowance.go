@@ -27,6 +27,8 @@ const (
 type allowances struct {
 	mutex       sync.Mutex
 	byPrincipal map[string]allowance
+	// pendingRefills has a channel for each principal whose reservation is in progress, which is closed at its end.
+	pendingRefills map[string]chan struct{}
 }
 
 type allowance struct {
@@ -36,7 +38,7 @@ type allowance struct {
 }
 
 // take spends count revocations if the principal has that many. needsRefill tells one caller, once the
-// allowance is below reservationSize, to call refill.
+// allowance is below reservationSize, to call refill if its reservation succeeds, and then finishRefill.
 func (a *allowances) take(now time.Duration, principal string, count, reservationSize uint32) (isTaken, needsRefill bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -48,7 +50,13 @@ func (a *allowances) take(now time.Duration, principal string, count, reservatio
 	if isTaken = current.count >= count && now < current.expiry; isTaken {
 		current.count -= count
 	}
-	needsRefill = found && !current.isRefilling && current.count < reservationSize
+	needsRefill = found && !current.isRefilling && current.count < reservationSize && a.pendingRefills[principal] == nil
+	if needsRefill {
+		if a.pendingRefills == nil {
+			a.pendingRefills = make(map[string]chan struct{})
+		}
+		a.pendingRefills[principal] = make(chan struct{})
+	}
 	current.isRefilling = current.isRefilling || needsRefill
 	a.store(principal, current)
 	return isTaken, needsRefill
@@ -58,6 +66,30 @@ func (a *allowances) refill(now time.Duration, principal string, count uint32) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.store(principal, allowance{count: a.byPrincipal[principal].count + count, expiry: now + reservationLifetime})
+}
+
+func (a *allowances) finishRefill(principal string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	close(a.pendingRefills[principal])
+	delete(a.pendingRefills, principal)
+}
+
+// waitForRefill returns true once the principal's reservation in progress has ended. It returns false if there
+// is none, or if ctx ends first.
+func (a *allowances) waitForRefill(ctx context.Context, principal string) bool {
+	a.mutex.Lock()
+	finished := a.pendingRefills[principal]
+	a.mutex.Unlock()
+	if finished == nil {
+		return false
+	}
+	select {
+	case <-finished:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (a *allowances) store(principal string, value allowance) {
@@ -86,19 +118,26 @@ func (g *Gateway) chargeRevocations(ctx context.Context, principal *nodepb.Princ
 		return nil
 	}
 	if reservationSize := principal.GetRevocationsPerMinute() / reservationDivisor; reservationSize > 0 {
-		isTaken, needsRefill := g.allowances.take(g.options.Clock.Monotonic(), principal.GetName(), count, reservationSize)
-		if needsRefill {
-			go g.reserveRevocations(context.WithoutCancel(ctx), principal, reservationSize)
-		}
-		if isTaken {
+		// Waiting for a reservation takes no longer than a call. One call per revocation would overload a slow leader.
+		if g.takeAllowance(ctx, principal, count, reservationSize) ||
+			count <= reservationSize && g.allowances.waitForRefill(ctx, principal.GetName()) && g.takeAllowance(ctx, principal, count, reservationSize) {
 			return nil
 		}
 	}
 	return g.chargeLeader(ctx, principal, count)
 }
 
+func (g *Gateway) takeAllowance(ctx context.Context, principal *nodepb.Principal, count, reservationSize uint32) bool {
+	isTaken, needsRefill := g.allowances.take(g.options.Clock.Monotonic(), principal.GetName(), count, reservationSize)
+	if needsRefill {
+		go g.reserveRevocations(context.WithoutCancel(ctx), principal, reservationSize)
+	}
+	return isTaken
+}
+
 // reserveRevocations leaves the allowance to expire if it fails, which also delays the next attempt.
 func (g *Gateway) reserveRevocations(ctx context.Context, principal *nodepb.Principal, count uint32) {
+	defer g.allowances.finishRefill(principal.GetName())
 	if g.chargeLeader(ctx, principal, count) == nil {
 		g.allowances.refill(g.options.Clock.Monotonic(), principal.GetName(), count)
 	}
