@@ -49,7 +49,8 @@ and the caller had to know to set `StreamsPerGateway`.
 
 A further stream takes checks only once it is connected, and its failure does not mark the gateway unhealthy. So a paused gateway, or one that refuses connections, is treated as before.
 
-All runs used `tessaly bench check --no-vault` on a 32-vCPU machine with a load average of 14 to 35 from builds at idle priority, and alternated. None had a wrong answer.
+All runs used `tessaly bench check --no-vault` on a 32-vCPU machine with a load average of 12 to 36 from builds at idle priority, and alternated. None had a wrong answer.
+The last column also has the [shorter index entry and huge-page advice](validity-index.md#the-whole-process). The cause of its lower p99 in the last row was not isolated.
 
 | Load | One stream | Two streams, fixed | Streams as needed |
 |---|---|---|---|
@@ -60,6 +61,8 @@ All runs used `tessaly bench check --no-vault` on a 32-vCPU machine with a load 
 | Its failed checks | 466,556; 0; 0 | | 0; 0; 0 |
 | Standard load (3), µs per check | 9.9; 10.6; 10.1 | | 10.3; 10.2; 10.5 |
 | Its p50 / p99, ms | 0.51 / 9.7; 0.39 / 7.6; 0.68 / 10.3 | | 1.13 / 12.5; 0.61 / 9.3; 0.50 / 6.0 |
+| The same for 5 s, later: µs per check | 10.6; 10.4; 10.3 | | 10.3; 10.5; 10.6 |
+| Its p50 / p99, ms | 0.46 / 7.8; 0.41 / 7.6; 0.39 / 8.1 | | 0.52 / 3.3; 0.39 / 4.6; 0.41 / 2.7 |
 
 1. `--tokens 600000 --warm-up 1s --duration 4s --rate 0 --write-rate 0 --gateway-cores 2`
 2. `--tokens 150000 --warm-up 1s --duration 2s --zone zone-a --gateway-cores 4 --rate 800000 --write-rate 0`
