@@ -90,8 +90,66 @@ The generator needs 8 to 11 cores, so its default core set is marginal. Without 
 
 A wrong guess was that the memory of 10,000 connections causes the cost: 1,000 connections cost the same, and only the tail differs.
 What matters is that threads sleep between requests. In a closed loop over 192 connections, where they do not, a check cost 20 µs on the
-shared machine. The cause of the tail at 10,000 connections was not isolated; garbage collections in the nodes and in the generator are
-the first suspect.
+shared machine.
 
-Not built: a poller that collects the ready connections every 100 to 200 µs and serves them on one thread. It would approach the closed
-loop's cost, but must take the sockets out of the runtime's poller, and adds its interval to every check.
+## Second round: a poller
+
+All runs are on the shared machine, with `--protocol grpc --connections 10000 --gateway-cores 5 --warm-up 2s --duration 5s`, and with
+`--tokens 200000 --accounts 20000 --write-rate 0` unless writes are named. An instrumented build recorded each check above 2 ms with its
+send time, every process's `gctrace`, and its threads' time in the kernel's run queues. No run gave a wrong answer.
+
+### Where the tail comes from
+
+| Cause | Evidence |
+|---|---|
+| Other programs on the machine | With 4 to 13 cores of other load, the generator's threads waited 5 to 8 s per second in run queues, and p99 was 100 ms or more in both designs. `SCHED_IDLE` does not prevent that, because the kernel's autogroups give each session an equal share. |
+| Too few cores for the generator | It needs 9 to 11. With the default core sets it used 7.1, and its median lag was 2.5 ms. |
+| Collections in the nodes | Each took 16 to 21 ms, and 0.9 to 1.0% of all checks were slow during one. That alone exceeds the percentile. With the poller they take as long, but the share is 0.06 to 0.2%. |
+| Collections in the generator | One of 30 to 40 ms in 5 s slows 0.2 to 0.5% of the checks. |
+| Stalls of single threads, of 2 to 10 ms | They slow 1 to 4% of the checks, outside any collection. Their cause is not isolated; first touches of huge pages and the host are the suspects. |
+| With writes, the cores | A node used 3.5 of its 5 cores, and its threads waited 0.6 to 0.9 s per second; the generator's, beside the vault and the proxy, 3 to 4 s. The host took another 1.3 to 3.5 cores. Collections overlap only a sixth of the slow checks. |
+
+The nodes also collected too often. `heap_headroom` raised `GOGC` only when it had to double, so a live heap of 146 MB had 146 MB of
+headroom instead of 256 MiB. It now follows a change of a quarter; the collections of three nodes in 5 s fell from 6 to 3 or 4.
+
+### Design
+
+[Package `poller`](../internal/poller/poller.go) has its own edge-triggered epoll set. One *runner* takes up to 8 ready connections and
+runs their ordinary readers. Another starts only after a full batch, and ends when it finds nothing. So batches form under load, and no
+interval is added to a check, as the first plan of polling every 100 to 200 µs would have done.
+
+- The reader is unchanged, except that it returns at a frame boundary without input. `crypto/tls` survives a temporary error.
+- Whatever must wait, such as half a frame, a full send buffer or a deadline, moves the socket back to the runtime's poller. So the
+  package implements no waiting and no timers for sockets, and other systems simply never detach.
+- A handler's `Done` passes the rest of the batch to another goroutine, as it already passed the connection.
+- A connection detaches after 8 inline calls with no other call open, and only among 256 connections. A check stream never does. These numbers
+  and the batch size were not tuned.
+
+Rejected without building: nesting the epoll set in the runtime's, or leaving the socket in both, since either wakes a thread per message again.
+
+The generator uses the same package, and starts a further writer only when its queue is long. A unary check now reads its caller from the
+context once per connection and metadata, and the server encodes into pooled memory. Those two were not measured by themselves; runs
+before and after them both gave 38 µs.
+
+### Result
+
+Alternating runs. The middle row has every change but the server's poller. Runs marked * met 2 to 9 cores of other load.
+
+| Variant | Server CPU per check, µs | Generator's cores | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Before | 46.4, 41.1*, 46.7 | 10.8, 7.7*, 10.8 | 0.45, 31*, 0.47 | 5.4, 350*, 7.4 |
+| The generator's poller | 46.5, 47.6, 48.7 | 9.3, 9.3, 9.5 | 0.43, 0.38, 0.37 | 18.9, 8.2, 8.8 |
+| Both pollers | 38.4*, 39.3, 38.2 | 8.9*, 9.3, 9.4 | 0.64*, 0.50, 0.49 | 11.3*, 7.6, 7.7 |
+| TLS echo with a goroutine per connection (one run) | 34.1 | | 0.40 | 2.5 |
+| Standard writes, 600,000 tokens: before | 46.6, 45.6 | 10.3, 9.6 | 2.4, 4.8 | 33, 59 |
+| The same with both pollers | 37.2, 39.8 | 9.4, 9.3 | 1.1, 1.9 | 17, 33 |
+| Barrier path at 60,000/s (one run): before | 132 | 5.6 | 3.8 | 10.5 |
+| The same with both pollers | 133 | 4.1 | 3.4 | 10.3 |
+
+The server's poller saves 9 µs, and the generator's saves the server nothing. A check now costs 1.13 times the echo, and the echo itself misses both
+targets here. With writes, revocation p99 fell from 70 and 157 ms to 39 and 46 ms, but the servers' total only from 11.8 and 12.3 cores to 11.3 and 11.8.
+
+A wrong guess of the first round was that a poller would approach the closed loop's 20 µs. Of 37 µs in a profile, the scheduler is now 0.6. The kernel
+has 16.4: the write 11.2, the read 3.5, epoll 1.2 and the clock 0.6. TLS, frames and the check have the rest, and its samples lie on first accesses to a
+connection's state and to the index, which suggests cache and TLB misses. That would also explain why a check costs 4 µs here and 1.6 in a batch. Allocation is 1.1 µs,
+so the remaining allocations, some of which are in `crypto/tls` and `http2`, were left. Prefetching the state of a batch's connections was not tried.
