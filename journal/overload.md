@@ -115,8 +115,8 @@ gave no wrong answer, no timed-out check and no failed revocation, and a node us
 | 18,500 writes, 2,000 checks | all | 0 | 9,706, 14,217, 12,790 | 60, 14, 28 | 242, 252, 196 |
 
 The second row is less than twice that machine's peak. On the shared machine the peak was 6,171, and 18,500 gave 2,104 writes/s
-with a revocation p99 of 0.55 s and no failed revocation (one run each, the second under more outside load). Why the
-throughput fell that far was not established.
+with a revocation p99 of 0.55 s and no failed revocation (one run each, the second under more outside load). [Two causes](#why-a-flood-cut-the-throughput)
+were found later.
 
 A queue age of 250 ms instead of 500 ms at the gateway was tried and dropped: 1,024 closed-loop writers on one core per
 node then failed 18,301 writes in 4 s. With 500 ms they failed none, but in a faster build on a quieter machine.
@@ -137,6 +137,91 @@ What remains:
   `TestFloodsFailNoRevocationAndEndByThemselves` therefore has 300 callers that do nothing but revoke.
 - Up to 0.8% of the failed writes take over 2 s to fail, since a refused write may wait for a retry and then in the queue again.
 - Callers that do not use the Go client must back off themselves, or refusals use up the CPU as in step 3.
+
+## Why a flood cut the throughput
+
+The figures from here to "Large batches" are from a shared 32-vCPU virtual machine at a load average of 6 to 51. Old is `a057b1b`.
+No answer was wrong.
+
+```sh
+tessaly bench write --no-vault --tokens 100000 --accounts 10000 --warm-up 2s --duration 4s --gateway-cores 1 \
+    --rate RATE [--gateways-per-zone 1]
+```
+
+The guess was that refusals use up the gateway's CPU. Profiles showed the opposite: the CPUs were partly idle, for two reasons.
+
+**The client starved its own sender.** When a stream's 2 MiB buffer was full, every sent message woke every blocked write. Thousands
+then competed for the outbox's mutex and the locks of the channels that they shared, as did the one goroutine that sends. In a collapsed run
+this wait took 30% of the generator's CPU, and the gateways were half idle. Blocked writes now wait in order, and a send wakes only those
+that fit. Writes that wait at a gateway which is replying also no longer probe it; that took 8%, and was not measured by itself.
+
+**The limiter reacted to single samples.** On one CPU, a flush or another process delays a sample by a whole time slice, and each such
+sample cut the limit by a fifth or more. A busy loop on each node's core reproduced "a third" without any flood: the peak fell from
+about 6,000 to 2,030 writes/s, although the node was entitled to half of the core. The limit now follows the least of three samples.
+One run each, before the client's change:
+
+| Samples, lowest limit | Peak | At 30,000/s | Its revocation p50, ms | Peak with busy loops | At 12,000/s with them |
+|---|---|---|---|---|---|
+| 1, 64 (old) | 5,704 | 6,402 | 127 | 2,030 | 2,500 |
+| 3, 64 (chosen) | 7,058 | 8,375 | 164 | 3,102 | 3,111 |
+| 1, 256 | 7,434 | 6,674 | 175 | | |
+| 3, 256 | 7,494 | 8,360 | 184 | | |
+
+Alternating runs, old against `da300ba`. No check and no revocation timed out.
+
+| Nodes | Build | Peak | Writes/s in the flood | Revocation p99, ms | Check p99, ms |
+|---|---|---|---|---|---|
+| Separate gateways, 60,000/s | Old | 24,993 | 15,671; 13,443; 16,415 | 305, 387, 367 | 80, 114, 132 |
+| | New | 22,839 | 25,450; 24,082; 26,982; 27,276 | 130, 163, 146, 137 | 44, 65, 62, 92 |
+| Gateway and store, 27,000/s | Old | 6,402 | 6,017; 5,867; 6,424 | 226, 194, 210 | 57, 60, 67 |
+| | New | 7,496 | 9,900; 9,313; 8,697 | 289, 350, 424 | 70, 93, 116 |
+
+The peaks are single runs. A flood can exceed the closed loop's peak, since it has larger batches and more revocations, which carry no
+document. The longer run queue has a price where gateway and store share one saturated core: revocations and checks take about half as long again.
+
+**A failed step.** The changes of the next section came before the ordered wait, and made separate gateways worse. At 40,000/s they gave
+11,562 writes/s, and 8,611 with the three samples, against 21,931 (one run each). The likely reason is that a new write could overtake the blocked ones, and its prompt answer ended the throttle.
+
+## One slow shard
+
+Three limits were shared by the writes to all shards, so a slow replica set throttled the others:
+
+| Shared limit | Now |
+|---|---|
+| A stream ran at most 4,096 writes, and those to the slow shards filled it | A write leaves that count once it is authenticated |
+| The gateway's 256 MiB for writes | A shard may hold as much as all shards leave free, so k stalled shards leave 1/(k+1) |
+| Any refusal throttled the whole client for 1 s, even that of one shard with a full disk | The error names the shard and starts no throttle. The throttle is per gateway, and a prompt answer to a later write ends it. |
+
+Without the stream's limit, nothing kept a slow shard's queue short. The gateway therefore applies the client's limit on standing queues
+of checks to each shard's single writes. Batches are exempt, because they are slow without any queue.
+
+Twelve stores in four replica sets, 24 shards, no leases, one gateway and one client. The three stores of one set and a busy loop share one core.
+`tessaly bench write --config client.toml --endpoint GATEWAY --state-file dataset.json --check-rate 0 --rate 18000 --warm-up 3s --duration 5s`
+offers 13,500 writes/s to the healthy sets. A write counts if it committed within 2 s.
+
+| Build | Writes/s | Writes that took over 2 s | Revocations among them |
+|---|---|---|---|
+| Old, alternating with the next row | 10,161; 11,393; 8,944 | 4,095; 2,373; 102 | 0, 0, 0 |
+| Queue of 750 ms, rate from the intervals with answers | 16,870; 12,825; 15,099 | 3,120; 17,639; 3,740 | 35; 9,968; 0 |
+| Old, alternating with the next row | 7,278; 7,852; 6,857 | 35; 75; 16 | 0, 0, 0 |
+| Queue of 500 ms, rate across pauses | 16,707; 16,530; 11,129 | 1,327; 102; 28,370 | 0; 0; 25,855 |
+| Revocations wait for a reservation; ten runs, not alternating | 16,319 to 17,760 | 20 to 206 in eight; 1,220; 2,511 | 0 in nine; 46 |
+
+A slow shard commits in bursts, so the intervals with answers overestimate its rate, and the queue grew to seconds. An interval now lasts until it has an answer.
+
+In about one run of four, the revocations of all shards collapsed. The old build probably hid this, because it refused most issues, and the generator revokes only what it has replaced.
+One shard keeps a principal's rate limit, and the generator's principal is random, so in one run of four that shard is slow. A gateway's reservation
+expires after 1 s, and until the next arrived, each revocation made a unary call of its own to that store. They now wait for the one reservation.
+This cause was inferred from the code and the frequency; no collapsed run was profiled. None of the next ten runs collapsed.
+
+What remains:
+
+- A principal's revocations wait for the shard with its rate limit about once per second. That is the likely reason why four of those ten
+  runs had a revocation median of 129 to 251 ms, and the others 26 to 49 ms.
+- Revocations are not limited per shard, and still share their stream's 4,096 slots. If they alone exceed what a replica set can commit, they
+  delay that client's revocations on other shards.
+- A revocation overtakes only the writes that the leader has not yet proposed. On a saturated store most of the queue is behind that point.
+- Each refusal by a shard costs the gateway the document's compression, and the client does not throttle those.
 
 ## Large batches
 

@@ -181,6 +181,12 @@ Small writes meet the goal, and writes with documents miss it. The likely reason
 load, so the slowest of 34 groups of machines sets the rate of a closed loop: the least busy store was 41 to 56% busy, against 65 to
 69% with 12 stores. Placement balances counts, not load.
 
+A local cluster supports that. With one of four replica sets confined to half a core, a closed loop of 1,536 writes fell from 15,245 to 5,933
+per second, with a median of 27 ms and a p99 of 1.7 s: nearly all of the loop's writes were waiting for that set, and some timed out. An open loop on the
+same cluster committed 14,894 per second (one run each, `da300ba`). The [limits that all shards shared](overload.md#one-slow-shard) were a fault of their own,
+but each generator of the large runs had about 1,450 writes in flight, which is below the stream's 4,096 and the gateway's memory budget. Fixing them
+is therefore not expected to change the 67%, and the large run was not repeated. With equal load per shard, only moving shards from slow machines to fast ones would.
+
 ## The first series
 
 | Cluster | Gateway and store | Vault | Generators | Shards |

@@ -114,6 +114,12 @@ A revocation arrives within 2 ms in most intervals, so the second figure matters
 request IDs start with the time, and a request row's key with the ID's first bytes, so these rows are searched and inserted where
 the previous ones were. In `BenchmarkStandardWrites` that saved 2 µs of 15 per commit, which is within the noise, and no compaction.
 
+**Request filter.** Almost every write reads its own request row, which is absent. A filter of all rows was rejected at first, because each new
+leader would scan 30 minutes of them. But generated IDs are ordered by time, so a filter of the range from the current key onward is enough. It has 8 KiB,
+and a scan of at most 512 rows rebuilds it after 2,048 new rows, or after 1,024 reads outside the range. Other IDs are looked up as before.
+These look-ups fell from 6.1% of a profile of peak small writes to 0.8%. The total hardly shows it: 159, 160 and 157 µs against 160, 167 and 163 µs in
+alternating runs of `da300ba` and `a057b1b`, *shared*, with `--tokens 300000 --accounts 30000 --duration 4s`.
+
 **Compression.** The guess was that zstd is slow. It takes 60 µs in a loop, but 220 µs in a server, because its 256 KiB hash
 table has left the cache. Median time and ratio for 12 KB, *shared*; cold means after writing 96 MB of other memory:
 
@@ -155,5 +161,9 @@ with one to four shards per future store.
 
 - A write with documents allocates about 45 KB on all nodes. The largest parts are the decoded document (7 KB), and one copy of
   the entry each in the leader's evaluation, its Raft log and the two followers.
-- Look-ups of request rows are almost all for absent keys. A filter on the leader would save about a twentieth of a write, but
-  each new leader would have to scan up to 30 minutes of rows to build it. It was not built.
+- The profile of peak small writes is flat. Before the request filter: evaluation 23%, of which look-ups 14%; applying 11%; the gateway's
+  goroutine per write 10%; the validity stream on the gateways 8%; the scheduler 8%. System calls (17%) and allocation (8%) overlap those.
+  Reaching 100 µs needs about ten changes of 1 to 3% each. None of these was built: one clock system call per write instead of about eight (3%), a
+  validity stream to the process's own gateway without a socket (estimated 3%), and no second decoding of a leader's own entries (1%).
+- At 6,000 writes/s, system calls take 28% and waking threads 10%, mostly per round. Holding back writes other than revocations for 4 ms would
+  save an estimated 6%, and was rejected on paper because it slows every closed-loop writer.
