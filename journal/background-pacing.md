@@ -15,7 +15,7 @@ read. Check p99 was 29 to 76 ms during a restore and 33 ms during a catch-up. Bo
 
 Every 100 ms a store takes the mean latency of its small writes, and that of the Go scheduler. Each is divided by the lower
 quartile of its samples from before the work. The rate falls by 30% if either ratio is above the tolerance, and rises by 10%
-if it was the limit. A restore tolerates 1.5, and latency never takes it below `vault.minimum_restore_rate`. A catch-up tolerates 1.1,
+if it was the limit. A restore tolerated 1.5 at first, and latency never takes it below `vault.minimum_restore_rate`. A catch-up tolerates 1.1,
 and its minimum is relative: seven seconds of history per second, so ten minutes of backlog take at most 100 s at any write
 rate that the machines can archive that fast.
 
@@ -62,6 +62,21 @@ Single runs of `aebb872` on the busy machine, where check p99 was about 5 ms wit
   and revocation p99 30 ms against 22. The second in which the network healed had 21 and 57 ms. Its cause was not found;
   the bytes that the cut link had withheld arrive then, unpaced.
 
+## Separate tolerances
+
+With one tolerance of 1.5, a restore never left its minimum, because its entries share every fsync and link with the writes. Samples
+of one store, on a busy machine:
+
+| Rate per store | Mean write latency | Mean scheduler latency |
+|---|---|---|
+| No restore | 8 to 10 ms | 20 to 50 µs |
+| 64 MiB/s | 23 to 50 ms | 30 to 190 µs |
+| Unpaced | 35 to 65 ms | 80 to 540 µs |
+
+At 32 MiB/s the median write already took 13 ms. Checks wait for the scheduler and not for the disk, so a restore now tolerates 4 for
+writes and still 1.5 for the scheduler. That is a trade: revocations are about twice as slow during a restore that ends sooner
+([figures](restore-throughput.md#result)). The catch-up keeps 1.1 for both.
+
 ## Overload
 
 At first the minimum rate was absolute. On stores of two cores, 32 MiB/s is about all that they can apply. In a restore of
@@ -76,8 +91,13 @@ At first the minimum rate was absolute. On stores of two cores, 32 MiB/s is abou
 
 A store is overloaded while its apply queue holds 64 of its 256 MiB, or its log's disk has stalled. It says so in the health
 report that it already sends. The rate then falls by 30% per sample, to an eighth of the minimum, so a restore always ends.
-Afterwards it rises by 10% per sample. A store that leads nothing does not report overload. A failed disk makes its store give
+Afterwards it rose by 10% per sample. A store that leads nothing does not report overload. A failed disk makes its store give
 up its leaders, and so cannot slow a restore for long.
 
 In a simulated store that applies half the minimum rate, the queue stays below twice the threshold, and the restore gets the
 store's capacity within 15%. The run on two-core machines was not repeated with this change.
+
+A log of the rate showed what that rule costs. The queue stays above the threshold until a flush of the state database ends, so an
+overload often took the rate to its floor, and the climb back took over 2 s. Only the first decrease says
+anything about the capacity, so the rate now resumes there: at 70% of its value when the overload began. This may be part of why
+the 40 GB restore took 152 s, but that run was not repeated, and the gain was not measured by itself.

@@ -102,6 +102,72 @@ a paced restore, and up to 32 ms at p99. Moving to tmpfs took 13 ms off the medi
 into CPU queues and waiting behind a restore's entry. Neither has a small fix: all groups share one fsync by design, and an entry
 is already only as large as the rate requires. No change was made.
 
+## Second round: the disk's real costs
+
+The conclusion above, that nothing has a small fix, was wrong: it counted the bytes written, but neither the reads nor the cost of a
+request. These runs restored 1 GB beside 300,000 tokens at the standard load, with counters sampled every second. Other programs
+used most of the remaining cores at idle priority, and the host took up to 4 cores. Rows are single runs unless a count is given.
+
+| Finding | Evidence | Change | Effect by itself |
+|---|---|---|---|
+| The plan and the fence each waited for the vault's next flush | Little was written in the first second | A waiting restore requests an append | Plan 0.54 to 0.67 s before, 0.27 to 0.39 s after (4 and 10 runs). The fence was not timed. |
+| Stores read their own log | 30 to 50 MB/s each. The binary search for the archived index read a whole proposal per probe, and the kernel read ahead up to 8 MiB. | An index in memory, 24 bytes per retained proposal | Stores read nothing, and the device's reads fell from 250–310 to 150 MB/s |
+| Comparing heads read whole frames | A burst of about 400 MB every 10 s, and 5% of the vault's CPU in those 2 s | The last 3 s of positions are cached | The burst is gone |
+| Direct writes came from 4 KiB pages | The next table | Frames of the log and the vault's chunks are in huge pages | At 1.55 to 1.6 GB/s a write took 5 to 7 ms before and 2.1 to 2.4 ms after. The later run also had the next row and the new pacing. |
+| Large entries left the decoded cache before they were applied | Five collections in 2 s, each marking for 12 to 19 ms: about 4 bytes allocated per restored byte | They count for a sixteenth of their size | Not isolated |
+| The vault copied each batch twice and cleared a buffer for it | Decoding was 8.7% of its CPU | One copy, which the entries alias | Not isolated |
+
+A program wrote 1 GiB to new files from 8 threads, twice per variant:
+
+| Writes | fsync every | MB/s |
+|---|---|---|
+| Buffered, 1 MiB | 32 MiB | 1,685; 1,755 |
+| Direct, 256 KiB, from 4 KiB pages | 4 MiB | 1,073; 1,114 |
+| Direct, 1 MiB, from 4 KiB pages | 4 MiB | 1,015; 1,031 |
+| Direct, 256 KiB, from huge pages | 4 MiB | 1,646; 1,566 |
+| The same, preallocated | 4 MiB | 1,460; 1,618 |
+| Direct, 1 MiB, from huge pages | 4 MiB | 1,780; 1,753 |
+| The same | 1 MiB | 1,630; 1,575 |
+| The same, overwriting | 1 MiB | 2,660; 2,534 |
+
+The size of a write and the number of fsyncs hardly matter; the physical contiguity of its buffer does. The first row resembles the
+benchmark's own trial, which measured 2.5 to 3.3 GB/s in the minutes around it. That difference was not explained.
+
+### Result
+
+`tessaly bench restore --tokens 300000 --warm-up 2s --bytes 500000000 --overwrite-document-bytes 100`, three alternating pairs on the
+busy machine. The newer build also has [separate tolerances](background-pacing.md#separate-tolerances), and unrelated changes to the
+gateway and the write path. No run had a mismatch or a failed request.
+
+| | `a057b1b` | `b0751b5` |
+|---|---|---|
+| MB/s | 84, 79, 81 | 136, 115, 115 |
+| Ratio to the disk limit | 0.37, 0.31, 0.28 | 0.50, 0.44, 0.46 |
+| That limit, GB/s | 2.0, 2.3, 2.6 | 2.4, 2.4, 2.2 |
+| Check p99, ms | 5.0, 7.7, 3.7 | 9.2, 7.7, 6.4 |
+| The generator's own lag at p99, ms | 0.7, 2.7, 1.1 | 2.7, 1.7, 2.1 |
+| Revocation p99, ms | 33, 44, 33 | 58, 59, 57 |
+
+One run with `--tokens 3000000 --bytes 2000000000` restored 118 MB/s, 0.33 of a limit of 3.2 GB/s, with a check p99 of 8.5 ms and a
+revocation p99 of 111 ms. Both targets are still missed, and the gain in rate costs latency.
+
+- **The rate** is limited by the cores of the vault. At 170 to 190 MB/s, three vault nodes and the link proxy used 5.8 of the 6 cores that
+  they share, while a disk write took under 2 ms. A copy needs about 8 ns per byte, a quarter of it for SHA-256. The device then
+  wrote 1.7 to 1.8 GB/s, which is also all that the program above wrote to new files. In the full-size run the rate fell further
+  for seconds at a time, probably from the slow flushes described below.
+- **Check latency** was not isolated. The generator's lag alone was often above the 2 ms of the target. In a trace of one store before the
+  cache change, all 6 processors were busy for 4.4% of the time and the collector marked for 3.9%; either share exceeds the 1% that a p99
+  allows. A proxy that waits for the vault's cores also delays the checks that meet a pending change.
+
+### Tried and not kept
+
+| Attempt | Result |
+|---|---|
+| Level-0 files of 32 MiB instead of 4, and writeback every 2 MiB instead of 512 KiB | Pebble counts a file's blob references in its size, so a flush of documents writes at least 16 tables and 16 blob files, each with its own fsync. In a trace the flush spent 40% of the time in them, and the apply queue overflowed. At a minimum rate of 96 MiB/s: 98 MB/s, 120 with the larger files, 138 with both. With huge pages and the new pacing: 132 MB/s without them and 127 with them. They also change compactions at the standard load, which was not measured. |
+| Direct writes of blob files, 1 MiB at a time | 111 against 127 MB/s, in a noisier minute. Recent documents would be read from the disk. |
+| Harness: 2 cores for the proxy alone, 6 for the vault, 6 for the generator | 111 against 131 MB/s, and a check p99 of 14 against 10 ms. |
+| Direct streams for the feed | Not built. Both ends must keep reading, whereas the vault stops to apply back pressure. |
+
 ## Not tried
 
 - Reusing the plan's scan for the transfer.
