@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,6 +66,18 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return c.reader.count, nil
+}
+
+// WaitForInput blocks the calling thread, instead of parking its goroutine, until Read would not wait, a signal
+// arrives, or timeout has passed. It ignores the read deadline, and Close waits for it.
+func (c *Connection) WaitForInput(timeout time.Duration) {
+	if c.raw == nil {
+		return
+	}
+	// The next Read reports any failure.
+	_ = c.raw.Control(func(fileDescriptor uintptr) {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fileDescriptor), Events: unix.POLLIN}}, int(timeout.Milliseconds()))
+	})
 }
 
 // newReadError has the form of package net's errors, by which net/http recognizes a lost connection.

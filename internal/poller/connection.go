@@ -192,6 +192,14 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	return attached.Read(buffer)
 }
 
+// WaitForInput attaches the connection, and calls nonblocking.Connection.WaitForInput.
+func (c *Connection) WaitForInput(timeout time.Duration) {
+	c.mutex.Lock()
+	attached := c.attachLocked()
+	c.mutex.Unlock()
+	attached.WaitForInput(timeout)
+}
+
 // readDetached makes no system call if the last one has emptied the socket.
 func (c *Connection) readDetached(buffer []byte) (int, error) {
 	if len(buffer) == 0 {

@@ -48,7 +48,10 @@ func (c *connection) isFlushDeferred() bool {
 func (c *connection) readBorrowedFrame() {
 	c.loan.isReading = true
 	c.mutex.Unlock()
-	complete, isOpen := c.handleRead(c.framer.ReadFrame())
+	c.threadWait.isAllowed = true
+	frame, err := c.framer.ReadFrame()
+	c.threadWait.isAllowed = false
+	complete, isOpen := c.handleRead(frame, err)
 	if complete != nil {
 		complete.start()
 	}

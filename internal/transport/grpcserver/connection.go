@@ -66,6 +66,7 @@ type connection struct {
 	unstarted []*stream
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
+	threadWait          threadWait
 
 	// mutex guards the remaining fields, and the streams' state.
 	mutex sync.Mutex
@@ -93,6 +94,7 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 		return s.Connection.Read(buffer)
 	}
 	s.owner.prepareToBlock()
+	s.owner.waitOnThread()
 	size, err = s.Connection.Read(buffer)
 	s.owner.silentPeriods.Store(0)
 	return size, err

@@ -76,6 +76,8 @@ type Server struct {
 	poller *poller.Poller
 	// connectionCount is len(connections).
 	connectionCount atomic.Int64
+	// waitingThreadCount counts the readers in waitOnThread.
+	waitingThreadCount atomic.Int32
 
 	mutex       sync.Mutex
 	listener    net.Listener
