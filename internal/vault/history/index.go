@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -51,9 +53,12 @@ const (
 	indexKeyContext = "tessaly index 2"
 	indexCacheSize  = 64 << 20
 	memTableSize    = 32 << 20
-	tablePrefixSize = 3
-	stampSize       = 8
-	locationSize    = 12
+	// compactedSublevelCount flushes collect in level 0 for each compaction, because the index is written all the
+	// time and read seldom.
+	compactedSublevelCount = 8
+	tablePrefixSize        = 3
+	stampSize              = 8
+	locationSize           = 12
 )
 
 // dataKeyKey holds the wrapped key of the index's values. No shard has its prefix.
@@ -66,6 +71,8 @@ type index struct {
 	database  *pebble.DB
 	cipher    cipher.AEAD
 	bytesRead atomic.Int64
+	// stopPacing must be called before database is closed.
+	stopPacing func()
 }
 
 // location is a byte of a segment. Each record has its own, which is also its nonce.
@@ -84,11 +91,11 @@ func (s stamp) isImage() bool          { return ^s&1 == 1 }
 
 func openIndex(options Options) (*index, error) {
 	directory := path.Join(options.Directory, indexDirectory)
+	pacer := newCompactionPacer(options.FS)
 	pebbleOptions := &pebble.Options{
-		FS: yieldfs.Wrap(options.FS), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
+		FS: yieldfs.Wrap(pacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger},
-		// The index is written all the time and read seldom, so level 0 collects eight flushes for each compaction.
-		L0CompactionThreshold: 16, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: 2 * compactedSublevelCount, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newSequenceCollector},
 	}
@@ -99,6 +106,7 @@ func openIndex(options Options) (*index, error) {
 	if err == nil {
 		opened := &index{database: database}
 		if opened.cipher, err = loadIndexCipher(database, options); err == nil {
+			opened.startPacing(pacer)
 			return opened, nil
 		}
 		err = errors.Join(err, database.Close())
@@ -128,7 +136,22 @@ func loadIndexCipher(database *pebble.DB, options Options) (cipher.AEAD, error) 
 	return cipher.NewGCM(block)
 }
 
-func (x *index) close() error { return errors.Join(x.database.Flush(), x.database.Close()) }
+func (x *index) startPacing(pacer *compactionPacer) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		pacer.followBacklog(ctx, func() int { return int(x.database.Metrics().Levels[0].Sublevels) })
+	})
+	x.stopPacing = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (x *index) close() error {
+	x.stopPacing()
+	return errors.Join(x.database.Flush(), x.database.Close())
+}
 
 // get returns a copy of the value, or nil.
 func (x *index) get(key []byte) ([]byte, error) {
