@@ -153,3 +153,19 @@ A wrong guess of the first round was that a poller would approach the closed loo
 has 16.4: the write 11.2, the read 3.5, epoll 1.2 and the clock 0.6. TLS, frames and the check have the rest, and its samples lie on first accesses to a
 connection's state and to the index, which suggests cache and TLB misses. That would also explain why a check costs 4 µs here and 1.6 in a batch. Allocation is 1.1 µs,
 so the remaining allocations, some of which are in `crypto/tls` and `http2`, were left. Prefetching the state of a batch's connections was not tried.
+
+### Stalled runners
+
+The pollers did not improve the tail in the table above. The slow checks came in episodes of up to 10 ms in which all answers of one gateway waited: a
+stalled thread now delays every connection of its poller, where it used to delay a few. So a timer starts another runner each millisecond while none waits.
+
+By the time that was measured, the episodes had gone. The likely cause is an unrelated change that halved the heap's range of huge pages, but that was
+not isolated, and the design without a poller was not measured again. Alternating runs without writes:
+
+| Variant | Server CPU per check, µs | p99, ms | p99.9, ms |
+|---|---|---|---|
+| Without the timer | 38.5, 37.5*, 39.1 | 1.81, 91*, 1.69 | 5.4, 129*, 5.4 |
+| With it | 38.5, 39.1, 38.2 | 1.98, 2.22, 1.81 | 5.2, 5.1, 4.4 |
+
+So the timer has no measured gain or cost. It was kept because one blocked handler otherwise stops all polled connections. With the standard
+writes and some other load, one run with it had a p99 of 42 ms.

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -22,6 +23,9 @@ const (
 	batchSize = 8
 	// minProcessorCount keeps a runner, which holds its processor also while it waits, from delaying other goroutines.
 	minProcessorCount = 3
+	// probeInterval is the period at which another runner starts while none waits. It bounds the delay behind
+	// a runner whose thread has stalled, for example in a page fault.
+	probeInterval = time.Millisecond
 )
 
 // Poller serves detached connections. A nil Poller detaches none.
@@ -31,6 +35,9 @@ type Poller struct {
 	events *eventSet
 	// runnerCount counts the runners. Only the last one waits for an event, and it ends only after Close.
 	runnerCount atomic.Int32
+	// isWaiting is true while a runner waits for an event. probeTimer then stops, so an idle poller costs nothing.
+	isWaiting, isProbeScheduled atomic.Bool
+	probeTimer                  *time.Timer
 	// isClosing is set under mutex.
 	isClosing atomic.Bool
 
@@ -48,6 +55,8 @@ func New(start func(func())) (*Poller, error) {
 		return nil, fmt.Errorf("create a poller: %w", err)
 	}
 	p := &Poller{start: start, events: events}
+	p.probeTimer = time.AfterFunc(time.Hour, p.probe)
+	p.probeTimer.Stop()
 	p.runnerCount.Store(1)
 	start((&runner{poller: p}).run)
 	return p, nil
@@ -132,7 +141,14 @@ func (r *runner) run() {
 func (r *runner) collectEvents() bool {
 	p := r.poller
 	for mayWait := false; ; mayWait = true {
+		if mayWait {
+			p.isWaiting.Store(true)
+		}
 		events, isInterrupted := p.events.collect(&r.buffer, mayWait)
+		if mayWait {
+			p.isWaiting.Store(false)
+			p.scheduleProbe()
+		}
 		if r.unserved = events; len(events) == batchSize {
 			p.addRunner()
 		}
@@ -144,16 +160,29 @@ func (r *runner) collectEvents() bool {
 				return false
 			}
 		}
-		if isInterrupted {
+		if isInterrupted && p.runnerCount.CompareAndSwap(1, 0) {
 			p.events.close()
 			return false
 		}
 	}
 }
 
+func (p *Poller) scheduleProbe() {
+	if p.isProbeScheduled.CompareAndSwap(false, true) {
+		p.probeTimer.Reset(probeInterval)
+	}
+}
+
+func (p *Poller) probe() {
+	if p.isProbeScheduled.Store(false); !p.isWaiting.Load() && !p.isClosing.Load() {
+		p.scheduleProbe()
+		p.addRunner()
+	}
+}
+
 // addRunner leaves one processor for the runtime's poller, which runs only on a processor that has no other work.
 func (p *Poller) addRunner() {
-	if count := p.runnerCount.Load(); int(count) < runtime.GOMAXPROCS(0)-1 && p.runnerCount.CompareAndSwap(count, count+1) {
+	if count := p.runnerCount.Load(); count > 0 && int(count) < runtime.GOMAXPROCS(0)-1 && p.runnerCount.CompareAndSwap(count, count+1) {
 		p.start((&runner{poller: p}).run)
 	}
 }

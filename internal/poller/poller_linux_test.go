@@ -27,6 +27,8 @@ const (
 	pollInterval = time.Millisecond
 	// waitingMessage makes the server wait for echoServer.release before it responds.
 	waitingMessage = "wait"
+	// stallingMessage does so too, but keeps the runner.
+	stallingMessage = "stall"
 )
 
 // echoServer returns each message over TLS. A message follows its length in four bytes.
@@ -118,6 +120,8 @@ func (s *echoServer) serveMessages(connection *Connection, input io.Reader, outp
 		}
 		if string(message) == waitingMessage {
 			connection.ReleaseRunner()
+		}
+		if string(message) == waitingMessage || string(message) == stallingMessage {
 			<-s.release
 		}
 		if _, err := output.Write(encodeMessage(message)); err != nil {
@@ -221,15 +225,19 @@ func TestPartialInputDelaysNoOtherConnection(t *testing.T) {
 	require.False(t, isAttached)
 }
 
-func TestBlockedReaderDelaysNoOtherConnection(t *testing.T) {
+func TestBlockedReaderBlocksNoOtherConnection(t *testing.T) {
 	server := startServer(t)
 	waiting, other := server.connect(t), server.connect(t)
-	waiting.send(t, encodeMessage([]byte(waitingMessage)))
-	for range 100 {
-		require.NoError(t, other.exchange(10))
+	for _, message := range []string{waitingMessage, stallingMessage} {
+		waiting.send(t, encodeMessage([]byte(message)))
+		require.Eventually(t, func() bool { _, isPaused := waiting.getState(); return !isPaused }, testTimeout, pollInterval)
+		for range 100 {
+			require.NoError(t, other.exchange(10))
+		}
+		server.release <- struct{}{}
+		require.NoError(t, waiting.receive([]byte(message)))
+		waiting.exchangeUntilPaused(t)
 	}
-	close(server.release)
-	require.NoError(t, waiting.receive([]byte(waitingMessage)))
 }
 
 func TestBlockedWriteAttachesAndLosesNothing(t *testing.T) {
