@@ -10,9 +10,14 @@ import (
 	"github.com/tessaly/registry/internal/logentry"
 )
 
-// recentPositionWindow is the range of commit times that recentPositions keeps. The heads of healthy copies differ
-// by less.
-const recentPositionWindow = 3 * time.Second
+const (
+	// recentPositionWindow is the range of commit times that recentPositions keeps. The heads of healthy copies differ
+	// by less.
+	recentPositionWindow = 3 * time.Second
+	// maxRecentPositionCount bounds the cache while commit times advance by 1 ns per entry, as they do after the
+	// cluster's clocks have stepped back.
+	maxRecentPositionCount = 32 << 10
+)
 
 // recentPositions caches the positions of the newest appended entries. The copies compare their heads regularly, and
 // a position that is not cached costs the read and decryption of a whole frame.
@@ -46,7 +51,7 @@ func (r *recentPositions) addEntries(after *logentry.Position, entries []*logent
 	first := slices.IndexFunc(r.positions, func(position compactPosition) bool {
 		return time.Duration(last.GetCommitTime()-position.commitTime) <= recentPositionWindow
 	})
-	r.positions, r.lastSequence = r.positions[first:], last.GetSequence()
+	r.positions, r.lastSequence = r.positions[max(first, len(r.positions)-maxRecentPositionCount):], last.GetSequence()
 }
 
 // findPosition returns the position at sequence in the chain that ends at last, or nil if it is not cached.
