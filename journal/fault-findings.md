@@ -239,3 +239,8 @@ copy's time hides an early expiry that stays below another shard's. The last com
 **Wrong attempts.** A pause after shard 0 reproduced the failure in only one of two runs, since that shard may have the latest image. A first version of
 the new wait required every shard to start within a day of the target, and timed out twice. One shard's image had a position from two days before the target,
 probably because a day of the test can be shorter than the build of an image.
+
+**Second reading.** A language model that did not write the change found the new test at least as strict, and free of the race. The old wait remains, and
+a copy's oldest time is the latest of its shards', so equal times for every shard imply the old comparison. A shard also cannot expire a second time after the
+wait: `FindOldestNeededImage` selects the newest eligible image in one step, every image of the sixth day is eligible when the hold is released, and the next
+becomes so almost a day later. The test passed three of three runs with `-race`. The temporary changes above were not repeated.

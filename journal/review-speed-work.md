@@ -69,3 +69,47 @@ gateway whose whole machine is frozen for over 10 minutes in the middle of a wri
 | The Raft log's crash and damage tests | The cache is larger and the damage avoids the padding. The assertions are the same. |
 | `TestPendingClaimsAreBoundedAndFailOnClose`, the overload, restore fault and planted-bug tests | As strict or stricter. |
 | The vault's change counts | They expect no principal for a document row, because the index no longer stores one. A plan counts writers from the owner's row. |
+
+## Second review: writes, stores and the vault after a057b1b
+
+Another model that wrote none of it read the attempt times, the request filter, the overload controls, and the caches and buffers of the Raft log and
+the vault. It found no wrong answer and no lost write, and one defect.
+
+### The vault's cache of positions had no bound
+
+It kept 3 s of commit times. After the cluster's clocks step back, commit times advance by 1 ns per entry, so nothing left the cache until the clocks caught
+up. Each entry cost every copy 40 bytes. The cache now also has a limit of 32,768 positions per shard, and an older position is read from its frame.
+The test feeds the cache 200,000 such entries, and failed before the fix.
+
+### Suspicions that were wrong
+
+| Suspicion | Why it does not hold | Evidence |
+|---|---|---|
+| The filter misses a request row after a change of leader, a restart, a snapshot or a recovery | It belongs to one leader's overlay, and starts with a scan. | Read |
+| It misses a row that is in flight during a rebuild, or that a restore writes | The overlay answers first, and every applied mutation passes through the filter. The view is reopened before entries leave the overlay. | Read; the overlay's tests, ten runs with `-race` |
+| A clock step or the reuse of a filter for another bucket hides a row | Its range has the bucket in the key. A key outside the range is read, and an expired row only leaves a false positive. | Read |
+| A write that committed is reported as rejected | The leader's refusal is `UNAVAILABLE`. `ATTEMPT_EXPIRED` is not a recorded rejection, so after an attempt without an answer the outcome stays unknown. | Read |
+| An outage or an idle shard makes arrival times too old | The arrival time is at least the majority's wall time. | Read |
+| A gateway that replays its feed after a pause admits a late attempt | Both checks use one arrival time, so their sum is 2 minutes whatever its value. | Read |
+| A cancelled waiter of an outbox leaks its space or loses a wake-up | It returns a reservation and admits the next waiter under the mutex. | New test, which deadlocks without that |
+| Waiting for a reservation exceeds the rate limit, or never ends | An allowance grows only after the leader's charge. The reservation has the leader timeout, and always closes its channel. | Read |
+| The list of proposals is stale after a truncation or a snapshot | It has only applied proposals, and a snapshot resets it. A compacted one fails the following read, as it did after a concurrent truncation. | Read |
+| A cached position survives a fork, a backfill or an expiry | It is used only if the extent with that sequence ends at the cache's last hash. | Read |
+| The feed's entries alias a pooled buffer | `bytes.Join` copies, also for a single part. | Read |
+| Paced compactions stall ingest or shutdown | The rate doubles every two sublevels, and closing lifts it. | Read |
+
+### Limits that remain
+
+- The backlog limit cannot tell a queue from a long constant latency. In a simulation with unlimited capacity and 1,000 single writes/s offered, it admitted all
+  at a latency of 150 or 300 ms, 644/s at 450 ms, and 363/s at 1 s. The others were refused as overloaded. Revocations and batches are exempt.
+- A gateway has one arrival time for all shards. If only some shards commit during a forward step of the clocks that is then undone, attempts to the others
+  have no bound on their age until the clocks catch up. Every shard commits once a second, so this needs a shorter step or a shard without a leader. Not tested.
+
+### Changed tests
+
+| Test | Finding |
+|---|---|
+| `TestRetentionOverTwentyDaysAndClockJumps` | Stricter; see [the fault findings](fault-findings.md). |
+| `TestStandingQueueOfAShardIsLimitedToItsThroughput` | As strict. It still requires an exact count, and gets 300 instead of 100 if an interval may end without an answer. |
+| `TestEachCheckCompletesOnceUnderFaults` | The same assertions, but the option that forced two streams per gateway is gone. It now has several only when one saturates. |
+| The backlog limiter's, the throttle's, the index's, the pacer's and the guard's tests | Moved, as strict, or stricter. |
