@@ -1,20 +1,26 @@
 package grpcserver
 
 import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
 	"runtime"
-	"strings"
+	"runtime/debug"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
-func hasReaderGoroutine() bool {
-	stacks := make([]byte, 4<<20)
-	return strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "(*connection).readFrames")
-}
+func hasReaderGoroutine() bool { return countGoroutinesIn("(*connection).readFrames") > 0 }
 
 // callUntilPolled returns once no connection of the process has a goroutine.
 func callUntilPolled(t *testing.T, clients ...testpb.TestServiceClient) {
@@ -62,4 +68,62 @@ func TestPolledConnectionServesEveryKindOfCall(t *testing.T) {
 
 	server.GracefulStop()
 	require.Equal(t, codes.Unavailable, status.Code(callEcho(t.Context(), client, nil)))
+}
+
+func countFileDescriptors(t *testing.T) int {
+	entries, err := os.ReadDir("/proc/self/fd")
+	require.NoError(t, err)
+	return len(entries)
+}
+
+// The limiter closes connections while they are detached, attached or between both, and new ones reuse their file descriptors.
+func TestEvictionsMixNoResponsesAndLeakNothing(t *testing.T) {
+	const maxConnections, callerCount, evictionCount = 12, 16, 200
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	// A finalizer would close a leaked file.
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	limiter := connlimit.NewLimiter(maxConnections, 1<<40)
+	server := startServer(t, nil, func(options *Options) { options.Limiter = limiter })
+	// The first call shows that the poller's own file descriptors exist.
+	client, connection := server.dial(t)
+	require.NoError(t, errors.Join(callEcho(t.Context(), client, nil), connection.Close()))
+	server.waitForConnectionCount(t, 0)
+	initialCount := countFileDescriptors(t)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(testTimeout, cancel).Stop()
+	var callers errgroup.Group
+	var answerCount atomic.Int32
+	for range callerCount {
+		callers.Go(func() (err error) {
+			for err == nil && limiter.GetStatistics().ShedCount < evictionCount {
+				client, connection := server.dial(t)
+				for index := 1; err == nil && index < 200; index++ {
+					switch rand.N(100) {
+					case 0:
+						err = exchangeAndCancel(ctx, client)
+					case 1:
+						err = callEcho(ctx, client, buildRandomBytes(1<<rand.N(18)))
+					default:
+						if err = callEcho(ctx, client, buildRandomBytes(16)); err == nil {
+							answerCount.Add(1)
+						}
+					}
+				}
+				if _ = connection.Close(); status.Code(err) == codes.Unavailable {
+					err = nil
+					time.Sleep(rand.N(50 * time.Millisecond))
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(t, callers.Wait())
+	t.Logf("answer_count=%d", answerCount.Load())
+	require.Positive(t, answerCount.Load())
+	server.waitForConnectionCount(t, 0)
+	statistics := limiter.GetStatistics()
+	require.Equal(t, connlimit.Statistics{ShedCount: statistics.ShedCount}, statistics)
+	require.Eventually(t, func() bool { return countFileDescriptors(t) <= initialCount && !hasReaderGoroutine() }, testTimeout, pollInterval)
 }
