@@ -1,25 +1,36 @@
 package tests
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport"
 )
 
-const shedConnectionsMetric = "tessaly_public_shed_connections_total"
+const (
+	shedConnectionsMetric = "tessaly_public_shed_connections_total"
+	anonymousBytesMetric  = "tessaly_public_anonymous_bytes"
+)
 
 // openAuthenticatedConnections opens one connection to a1 for each way to present a credential. The result requires
 // that each of them still answers.
@@ -98,9 +109,72 @@ func TestAnonymousCallsCannotAccumulate(t *testing.T) {
 	}
 	c.waitUntil(func() error {
 		if c.readMetric("a1", shedConnectionsMetric) == 0 {
-			return fmt.Errorf("anonymous_bytes=%.0f, expected a closed connection", c.readMetric("a1", "tessaly_public_anonymous_bytes"))
+			return fmt.Errorf("anonymous_bytes=%.0f, expected a closed connection", c.readMetric("a1", anonymousBytesMetric))
 		}
 		return nil
 	})
 	requireOpen()
+}
+
+// startBlockedCalls makes anonymous HTTP/2 requests with a flow-control window of zero, and returns once each has its
+// response's header. fields alternates names and values.
+func (c *testCluster) startBlockedCalls(address string, callCount int, body []byte, fields ...string) net.Conn {
+	config := c.loadTLSConfig(pki.Files{LiveCAFile: c.Manifest().CAFile}).Clone()
+	config.NextProtos = []string{http2.NextProtoTLS}
+	connection, err := (&tls.Dialer{Config: config}).DialContext(c.ctx, "tcp", address)
+	require.NoError(c.t, err)
+	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
+	var block bytes.Buffer
+	encoder, framer := hpack.NewEncoder(&block), http2.NewFramer(connection, connection)
+	_, err = io.WriteString(connection, http2.ClientPreface)
+	require.NoError(c.t, errors.Join(err, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})))
+	for index := range callCount {
+		block.Reset()
+		for field := range slices.Chunk(append([]string{":scheme", "https", ":authority", address}, fields...), 2) {
+			require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+		}
+		id := uint32(2*index + 1)
+		require.NoError(c.t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: body == nil}))
+		if body != nil {
+			require.NoError(c.t, framer.WriteData(id, true, body))
+		}
+	}
+	for headerCount := 0; headerCount < callCount; {
+		frame, err := framer.ReadFrame()
+		require.NoError(c.t, err)
+		if headers, isHeaders := frame.(*http2.HeadersFrame); isHeaders {
+			require.False(c.t, headers.StreamEnded())
+			headerCount++
+		}
+	}
+	return connection
+}
+
+// A call keeps its goroutine and its headers after its handler has returned, until the response is sent.
+func TestAnonymousCallIsChargedUntilItsResponseIsSent(t *testing.T) {
+	const callCount, callBytes = 100, 64 << 10
+	c := startCluster(t, devcluster.Options{})
+	for name, call := range map[string]struct {
+		address string
+		body    []byte
+		fields  []string
+	}{
+		"gRPC": {c.getNode("a1").GRPCAddress, make([]byte, 5),
+			[]string{":method", "POST", ":path", healthpb.Health_Check_FullMethodName, "content-type", "application/grpc"}},
+		"HTTP": {c.getNode("a1").HTTPAddress, nil, []string{":method", "GET", ":path", "/livez"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := c.withTest(t)
+			connection := c.startBlockedCalls(call.address, callCount, call.body, call.fields...)
+			defer connection.Close()
+			require.GreaterOrEqual(t, c.readMetric("a1", anonymousBytesMetric), 1.0*callCount*callBytes)
+			require.NoError(t, connection.Close())
+			c.waitUntil(func() error {
+				if charge := c.readMetric("a1", anonymousBytesMetric); charge >= callCount*callBytes/10 {
+					return fmt.Errorf("anonymous_bytes=%.0f after the connection has closed", charge)
+				}
+				return nil
+			})
+		})
+	}
 }

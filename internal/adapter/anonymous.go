@@ -18,6 +18,11 @@ func (s *Services) chargeAnonymousRequests(next http.Handler) http.Handler {
 			defer ticket.FinishCall()
 		}
 		next.ServeHTTP(response, request)
+		// The server would otherwise send the body after the charge has ended, and wait there for the caller's
+		// flow control with many requests on one connection.
+		if request.ProtoMajor == 2 && getTicket(request).IsAnonymous() {
+			_ = http.NewResponseController(response).Flush() // It fails only if the caller has left.
+		}
 	})
 }
 

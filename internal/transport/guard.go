@@ -70,7 +70,7 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	for index, method := range description.Methods {
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.MethodName)
 		guarded.Methods[index].Handler = func(service any, ctx context.Context, receive receiveFunc, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			defer g.chargeAnonymousCall(ctx).FinishCall()
+			g.recognizeConnection(ctx)
 			receive, err := g.admitCall(ctx, guarded.ServiceName, limitDecoding(receive, maxSize), maxAnonymousRequestBytes)
 			if err != nil {
 				return nil, err
@@ -81,7 +81,7 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	for index, method := range description.Streams {
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
 		guarded.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
-			defer g.chargeAnonymousCall(stream.Context()).FinishCall()
+			g.recognizeConnection(stream.Context())
 			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize), maxAnonymousUnreadBytes)
 			if err != nil {
 				return err
@@ -92,18 +92,11 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	g.Server.RegisterService(&guarded, implementation)
 }
 
-// chargeAnonymousCall returns the ticket that it has charged for the call, or nil if the connection is recognized.
-func (g Guard) chargeAnonymousCall(ctx context.Context) *connlimit.Ticket {
-	ticket := connlimit.FromContext(ctx)
-	if !ticket.IsAnonymous() {
-		return nil
-	}
-	if g.RecognizeCaller(ctx) {
+// recognizeConnection ends the limits on an anonymous connection if the call has a credential.
+func (g Guard) recognizeConnection(ctx context.Context) {
+	if ticket := connlimit.FromContext(ctx); ticket.IsAnonymous() && g.RecognizeCaller(ctx) {
 		ticket.Recognize()
-		return nil
 	}
-	ticket.StartCall()
-	return ticket
 }
 
 // admitCall returns the function that the call's handler must use instead of receive.

@@ -40,7 +40,7 @@ type Options struct {
 	// move to the poller. Fewer connections are served sooner by their own goroutines.
 	MinPolledConnections int
 
-	// Limiter admits the connections and is told of their input. A handler's context has the connection's ticket.
+	// Limiter admits the connections and is told of their input and calls. A handler's context has the connection's ticket.
 	Limiter *connlimit.Limiter
 	// MaxStreams bounds the calls of one connection. A cancelled call counts until its handler returns.
 	MaxStreams int

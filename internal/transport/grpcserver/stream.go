@@ -164,7 +164,11 @@ func (s *stream) start() {
 	s.connection.server.workers.start(s.runHandler)
 }
 
+// runHandler charges the call until its response is queued, which a client's flow control can delay without a limit.
 func (s *stream) runHandler() {
+	ticket := s.connection.socket.ticket
+	ticket.StartCall()
+	defer ticket.FinishCall()
 	if s.method.handleUnary == nil {
 		s.finish(s.method.handleStream(s.method.service, s))
 		return
