@@ -65,3 +65,34 @@ hand-offs depends on that timer. A first attempt with the race detector exceeded
 the gateway exported it from the start. Its replacement forbade a value that starts with another character than 0. That is as
 strict, since a counter is a whole number. Both would also pass after a rename of the label, so the test now requires the line
 with the value 0.
+
+## Second review: the poller and the listeners' limits
+
+Another language model read what was added after commit a057b1b: the poller, the limits of the public listeners, the thread wait, the
+caller that unary checks share, the client's pool of check streams, the index's shorter keys and the huge pages. It found no wrong
+answer, lost wake-up, leak or data race, and one defect.
+
+**An anonymous call was charged only while its handler ran.** Both servers send a small response after the handler has returned. A
+caller whose flow-control window is zero kept a goroutine and the headers of each call there: up to 4,096 per connection without a time
+limit on the gRPC port, and until the write timeout on the HTTP port. One connection with 100 such health checks was charged under 110 kB
+on either port, instead of 6.5 MB. The gRPC server now charges a call until its response is queued, and the HTTP adapter flushes an
+anonymous HTTP/2 response before the charge ends. The first call of a gRPC connection is therefore charged until its credential has been
+looked up. `TestAnonymousCallIsChargedUntilItsResponseIsSent` failed on both ports before.
+
+| Suspicion without a defect | New test |
+|---|---|
+| The shared caller outlives its credential | `TestRevokedAdminTokenLosesItsUnaryChecks`, `TestExpiredCertificateLosesItsUnaryChecks` |
+| An eviction during a move between the pollers leaks a file descriptor, or a reused one mixes responses | `TestEvictionsMixNoResponsesAndLeakNothing` |
+| A reader that waits on its thread misses a cancellation, a close or a drain | `TestBusyStreamEndsInEveryWay` |
+| More threads wait than the limit allows | `TestWaitingThreadsAreBoundedAndTimeOut` |
+
+The last three passed 125 runs: 45 with the race detector, and 45 on two cores. The existing tests of the poller, the transport, the
+index, the memory package and the client passed with the race detector 3 to 8 times, and 4 times on two cores. Envoy and nginx were not run.
+
+These were found by reading, and left:
+
+- Input is never refunded. Health probes on lasting connections without a credential therefore fill the budget without any flood, and
+  each is then closed after its share of 512 MiB. A refund after each call would leave an incomplete header block uncharged.
+- An idle connection keeps its last call's metadata. HPACK can expand 4 KiB to 64 KiB of that, about three times the connection's charge.
+- The limiter searches for its victim linearly under its mutex, past every older connection with a small charge.
+- A polled check that waits for a shard's mutex keeps its runner. Other runners start each millisecond, up to one less than `GOMAXPROCS`.
