@@ -101,6 +101,29 @@ it ran for 7.9 of 8 s. So on these machines a caller needs a stream for about ev
 CPU; its run with more streams was worse, so that was probably true at its 71 cores. Separate roles cost less than combined ones, probably because every
 write goes to 6 lease holders instead of 15. In the combined run the vault had not yet caught up with the preload, and lagged by up to 49 s.
 
+### With default settings
+
+The client now [adds streams by itself](client-check-path.md), so `--connections` no longer applies to it. Commit c4d9cfb ran the command above without that flag and with
+`--duration 30s`, on new machines: 6 gateways, 6 stores, 3 vault nodes and 6 generators, all of 8 vCPU, with 24 shards and the default configuration.
+**This is one run of 30 s with 3 million tokens.** Three runs with 10 million were planned, but most of the machine time went by idle before the set-up.
+
+| Checks/s | Writes/s | Failed or wrong | Check p50 / p99 / p99.9 / maximum | Revoke p50 / p99 | Vault lag p99 | Gateway and store cores |
+|---|---|---|---|---|---|---|
+| 1,799,814 | 59,999 | 0 | 6.4 / 104 / 256 / 412 | 27 / 173 | 0.63 s | 30 |
+
+The goal is met without an option. A gateway used 2.2 to 3.2 cores, a store 1.9 to 2.6, a vault node 1.2 to 1.4, and a generator 3.0 to 4.1.
+The medians are those of the earlier runs, but both p99s are about three times as high. The tail comes from two of the six pairs of generator and gateway:
+
+| Pair | Check p50 / p99 | Revoke p99 | Generator's scheduling lag p99 | Gateway's machine: idle, steal time |
+|---|---|---|---|---|
+| Four pairs | 4.9 to 5.6 / 17 to 24 | 43 to 66 | 0.6 to 3.9 | 43 to 48%, 1 to 3% |
+| The fifth | 9.8 / 74 | 197 | 28 | 58%, 1% |
+| The sixth | 26 / 224 | 257 | 8.9 | 32%, 13% |
+
+The fifth pair's generator sent late, and the sixth pair's gateway lost time to its host, as did one store (16%). So the machines are the likely cause, but it
+was not isolated: no profile was taken, the bare round trip was not measured, and the old commit did not run on these machines. For the same reason, and with a
+tenth of the tokens, the 30 cores against 34 to 35 are not evidence of a gain. The achieved mix had 7.6% invalid and 2.5% recently written tokens, against the nominal 5% and 1%.
+
 ## Randomized faults
 
 Two clusters received the same faults, each with a recorder on a machine of its own. Odd seeds ran on three nodes of both roles with small log
