@@ -14,6 +14,10 @@ import (
 // ErrCorrupt reports that a file of the database is damaged or missing.
 var ErrCorrupt = errors.New("state database is corrupt")
 
+// unreadableBlobPanic is the value with which Pebble v2.1.7 panics if it cannot open a blob file. It has released
+// its references by then, and fails only to describe the file to the DataCorruption listener.
+const unreadableBlobPanic = "unknown metadata type: <nil>"
+
 // diskErrors do not end without an operator. Pebble would repeat the flush or compaction forever, and block
 // every write once its memtables are full.
 var diskErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EROFS}
@@ -36,10 +40,35 @@ func (db *DB) watchFailures() {
 		if db.Err() == nil {
 			logError(err)
 		}
+		db.failIfCorrupt(err)
 		if slices.ContainsFunc(diskErrors, func(target error) bool { return errors.Is(err, target) }) {
 			db.fail(fmt.Errorf("write state database: %w", err))
 		}
 	}
+}
+
+// failIfCorrupt closes Failed if err reports damage. Pebble calls the DataCorruption listener for table files, but
+// not for the values that a read or a compaction fetches from a blob file.
+func (db *DB) failIfCorrupt(err error) {
+	if pebble.IsCorruptionError(err) {
+		db.fail(fmt.Errorf("%w: %w", ErrCorrupt, err))
+	}
+}
+
+// readValue is iterator.ValueAndErr, but a damaged or missing blob file closes Failed.
+func (db *DB) readValue(iterator *pebble.Iterator) (value []byte, err error) {
+	defer func() {
+		if cause := recover(); cause == unreadableBlobPanic {
+			err = fmt.Errorf("%w: a blob file is missing or has a damaged footer", ErrCorrupt)
+			db.fail(err)
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	if value, err = iterator.ValueAndErr(); err != nil {
+		db.failIfCorrupt(err)
+	}
+	return value, err
 }
 
 // markCorruption adds ErrCorrupt to an error of pebble.Open that no restart can repair.

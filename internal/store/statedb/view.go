@@ -16,6 +16,7 @@ import (
 // It is built on an iterator and not on a pebble.Snapshot, because installing or removing a shard
 // excises rows from open snapshots but not from open iterators.
 type View struct {
+	db       *DB
 	shard    uint32
 	iterator *pebble.Iterator
 	key      []byte
@@ -34,7 +35,7 @@ func (db *DB) openView(shard uint32, options *pebble.IterOptions) (*View, error)
 	if err != nil {
 		return nil, fmt.Errorf("open view: shard=%d: %w", shard, err)
 	}
-	return &View{shard: shard, iterator: iterator}, nil
+	return &View{db: db, shard: shard, iterator: iterator}, nil
 }
 
 // Close releases the view.
@@ -64,7 +65,7 @@ func (v *View) Get(key []byte) (value []byte, found bool, err error) {
 	v.key = appendKey(v.key[:0], v.shard, key)
 	// With Pebble's default comparer a prefix is a whole key, so this matches only the key itself.
 	if found = v.iterator.SeekPrefixGE(v.key); found {
-		value, err = v.iterator.ValueAndErr()
+		value, err = v.db.readValue(v.iterator)
 	} else {
 		err = v.iterator.Error()
 	}
@@ -93,7 +94,7 @@ func (v *View) Scan(start, end []byte, visit func(key, value []byte) (more bool)
 	}
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		var value []byte
-		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[shardPrefixSize:], value) {
+		if value, err = v.db.readValue(iterator); err != nil || !visit(iterator.Key()[shardPrefixSize:], value) {
 			break
 		}
 	}
