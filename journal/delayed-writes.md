@@ -19,7 +19,7 @@ An attempt can be held in two intervals, and each now has a check of its own, wi
 Both checks use the same arrival time, so stopped clocks gain nothing: an arrival time that is old enough to admit a late attempt is refused
 by the leader. The leader compares with the commit time because that is what expires request IDs.
 
-The arrival time is the later of the majority's wall time and the newest commit time that the gateway has seen. The retention rose to 12
+The arrival time is the later of the majority's wall time and a recent commit time of the write's shard. The retention rose to 12
 minutes, since a repetition in the tenth minute can be delayed by two more. The buckets keep their width, so 60% of look-ups read two of them
 instead of 50%.
 
@@ -44,12 +44,27 @@ A caller that still waits for its attempt has almost certainly not been delayed 
 client then logs a warning, repeats the write and omits the attempt time for a minute. A slow clock thus costs one further round trip per minute, and
 the protection of the first interval. A fast clock weakens that protection by its error.
 
-A gateway that starts while commit times are over a minute ahead of the clocks has its writes refused until its first update from any shard.
+A gateway that starts while commit times are over a minute ahead of the clocks has its writes refused until its first update from the write's shard.
+
+## One arrival time per shard
+
+At first a gateway had one arrival time, from the newest commit time of any shard. If only some shards committed during a forward step of the
+clocks that was then undone, that time was too far ahead for the others. Their leaders then accepted attempts of any age, and correct
+callers were told to omit their attempt times, until the clocks caught up.
+
+A write's shards are known only after it has waited for admission, and a commit time that is read then may follow a pause. So the gateway
+keeps an immutable list of all shards' commit times, and a write takes the pointer on arrival. The list is copied when a shard
+has advanced by 5 s. Both checks use the same value for a shard, so that error does not add to their sum.
 
 ## What remains
 
 An attempt without an attempt time that is held *before* the gateway reads it looks like a new request. A caller that itself repeats a write after
-more than 10 minutes, or a forward step of the cluster's clocks between two attempts, can also still apply it twice.
+more than 10 minutes, or a forward step of the cluster's clocks between two attempts, can also still apply it twice. So can an
+attempt that arrives during a forward step which is undone before its shard commits anything, and that its gateway then holds for over 12 minutes.
+
+No default closes the first case. The held attempt has the same bytes as a new request, and a request ID need not contain a time. Requiring an attempt time
+would refuse every caller that only has a generated stub or curl, and a revocation from a machine with a slow clock. Remembering IDs forever
+takes unbounded disk.
 
 ## Tests
 
@@ -58,5 +73,6 @@ more than 10 minutes, or a forward step of the cluster's clocks between two atte
 | `TestAttemptThatOutlastsItsRequestIDHasNoEffect`, on real processes behind a proxy that holds the attempt | The gateway's check: the account is enabled again. |
 | `TestWriteThatItsGatewayHeldTooLongHasNoEffect` | The leader's check |
 | `TestRepeatedWriteKeepsItsArrivalTime` | The arrival time in the forwarded request |
+| `TestArrivalTimeIgnoresTheCommitTimesOfOtherShards` | One arrival time per shard |
 | `TestLatestAcceptedAttemptReturnsTheFirstResults` | The longer retention |
 | `TestCallersWithWrongClocksCanRevoke` | The commit time in the arrival time |

@@ -103,7 +103,8 @@ The test feeds the cache 200,000 such entries, and failed before the fix.
 - The backlog limit cannot tell a queue from a long constant latency. In a simulation with unlimited capacity and 1,000 single writes/s offered, it admitted all
   at a latency of 150 or 300 ms, 644/s at 450 ms, and 363/s at 1 s. The others were refused as overloaded. Revocations and batches are exempt.
 - A gateway has one arrival time for all shards. If only some shards commit during a forward step of the clocks that is then undone, attempts to the others
-  have no bound on their age until the clocks catch up. Every shard commits once a second, so this needs a shorter step or a shard without a leader. Not tested.
+  have no bound on their age until the clocks catch up. Every shard commits once a second, so this needs a shorter step or a shard without a leader.
+  [Fixed since](delayed-writes.md#one-arrival-time-per-shard).
 
 ### Changed tests
 

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -11,28 +13,78 @@ import (
 	"github.com/tessaly/registry/internal/registry"
 )
 
-// stampWrite returns the arrival time of a write, or refuses one that left its caller too long before. It must precede
-// every wait of the write. A zero attemptTime is not checked.
-//
-// The leader compares the result with the commit time. A gateway whose clocks have stopped may therefore accept a late
-// attempt, but then its arrival time is as old, and the leader refuses it. See journal/delayed-writes.md.
-func (g *Gateway) stampWrite(attemptTime int64) (arrivalTime int64, err error) {
-	// Commit times are ahead of the clocks after those have stepped back.
-	arrivalTime = max(g.readExpiryTime().UnixNano(), g.newestCommitTime.Load())
-	if err := registry.CheckWriteDelay(attemptTime, arrivalTime); err != nil {
-		return 0, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED,
-			"the write has attempt_time_unix_nanos=%d and %v; if the caller's clock is slow, repeat the write without an attempt time", attemptTime, err)
+// commitTimeResolution is how far a shard's entry in shardCommitTimes may be behind, which bounds the rate of copies.
+const commitTimeResolution = 5 * time.Second
+
+// shardCommitTimes holds a recent commit time of each shard, however far it is ahead of the clocks. The zero value
+// is ready to use, and it is safe for concurrent use.
+type shardCommitTimes struct {
+	// current is indexed by shard number. The slice is replaced, never modified, so that a write can keep it.
+	current atomic.Pointer[commitTimeList]
+}
+
+type commitTimeList []int64
+
+// getTime returns zero for a shard without a commit time. l may be nil.
+func (l *commitTimeList) getTime(shard uint32) int64 {
+	if l == nil || int(shard) >= len(*l) {
+		return 0
 	}
-	return arrivalTime, nil
+	return (*l)[shard]
+}
+
+func (t *shardCommitTimes) recordTime(shard uint32, commitTime int64) {
+	for previous := t.current.Load(); commitTime-previous.getTime(shard) >= int64(commitTimeResolution); previous = t.current.Load() {
+		var next commitTimeList
+		if previous != nil {
+			next = append(next, *previous...)
+		}
+		next = append(next, make(commitTimeList, max(int(shard)+1-len(next), 0))...)
+		next[shard] = commitTime
+		t.current.CompareAndSwap(previous, &next)
+	}
+}
+
+// writeArrival is what the gateway knew of the time when a write reached it. All times are Unix nanoseconds.
+//
+// A shard's leader compares the arrival time with the commit time. A gateway whose clocks have stopped may therefore
+// accept a late attempt, but then its arrival time is as old, and the leader refuses it. See journal/delayed-writes.md.
+type writeArrival struct {
+	// attemptTime is the caller's, or zero.
+	attemptTime int64
+	clockTime   int64
+	commitTimes *commitTimeList
+}
+
+// stampWrite must precede every wait of the write.
+func (g *Gateway) stampWrite(attemptTime int64) writeArrival {
+	return writeArrival{attemptTime: attemptTime, clockTime: g.readExpiryTime().UnixNano(), commitTimes: g.commitTimes.current.Load()}
 }
 
 // stampUnaryWrite is stampWrite for the attempt time in a call's metadata.
-func (g *Gateway) stampUnaryWrite(ctx context.Context) (arrivalTime int64, err error) {
+func (g *Gateway) stampUnaryWrite(ctx context.Context) (arrival writeArrival, err error) {
 	var attemptTime int64
 	if values := metadata.ValueFromIncomingContext(ctx, tessalyv1.AttemptTimeMetadataKey); len(values) > 0 {
 		if attemptTime, err = strconv.ParseInt(values[0], 10, 64); err != nil || len(values) > 1 {
-			return 0, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%s must be one decimal integer", tessalyv1.AttemptTimeMetadataKey)
+			return writeArrival{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%s must be one decimal integer", tessalyv1.AttemptTimeMetadataKey)
 		}
 	}
-	return g.stampWrite(attemptTime)
+	return g.stampWrite(attemptTime), nil
+}
+
+// computeTime returns the arrival time for one shard. After the clocks have stepped back, the commit times are ahead of
+// them, but only in the shards that committed before the step.
+func (a writeArrival) computeTime(shard uint32) int64 {
+	return max(a.clockTime, a.commitTimes.getTime(shard))
+}
+
+// checkAttemptTime refuses a write that left its caller too long before its arrival time for any of its parts.
+func (a writeArrival) checkAttemptTime(parts []*writePart) error {
+	for _, part := range parts {
+		if err := registry.CheckWriteDelay(a.attemptTime, a.computeTime(part.shard.number)); err != nil {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED,
+				"the write has attempt_time_unix_nanos=%d and %v; if the caller's clock is slow, repeat the write without an attempt time", a.attemptTime, err)
+		}
+	}
+	return nil
 }

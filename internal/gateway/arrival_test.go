@@ -28,34 +28,67 @@ func (s refusingStore) StartWrite(_ context.Context, request *nodepb.WriteReques
 	done(nil, s.refuse(request))
 }
 
-// The gateway is frozen for an hour between two attempts of its own.
-func TestRepeatedWriteKeepsItsArrivalTime(t *testing.T) {
-	g := &Gateway{options: Options{Clock: new(clock.Clock)}, admission: newAdmission()}
+// buildRefusingGateway returns a gateway with one shard, whose leader fails each write with the result of refuse.
+func buildRefusingGateway(refuse func(*nodepb.WriteRequest) error) *Gateway {
+	g := &Gateway{options: Options{Clock: new(clock.Clock), LocalStore: refusingStore{refuse: refuse}}, admission: newAdmission()}
 	g.metrics = newMetrics(g)
-	var forwardedTimes []int64
-	g.options.LocalStore = refusingStore{refuse: func(request *nodepb.WriteRequest) error {
-		if forwardedTimes = append(forwardedTimes, request.GetArrivalTime()); len(forwardedTimes) > 1 {
-			return status.Error(codes.DeadlineExceeded, "the write is too old")
-		}
-		g.observeCommitTime(time.Now().Add(time.Hour).UnixNano(), time.Now().UnixNano())
-		return status.Error(codes.Unavailable, "the leader has changed")
-	}}
 	target := newShard(0)
 	g.shards.Store(&[]*shard{target})
 	target.observeLeadership(newSession(g, 1, "a"), &nodepb.Leadership{Leading: true})
+	return g
+}
+
+// deleteAccount returns the error reason of a write.
+func deleteAccount(t *testing.T, g *Gateway, arrival writeArrival) tessalyv1.ErrorReason {
+	_, err := g.writeOne(t.Context(), &nodepb.Principal{Operator: true}, arrival,
+		&tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: &tessalyv1.DeleteAccountRequest{Name: "payments"}}})
+	return apierror.ReasonOf(err)
+}
+
+// The gateway is frozen for an hour between two attempts of its own.
+func TestRepeatedWriteKeepsItsArrivalTime(t *testing.T) {
+	var g *Gateway
+	var forwardedTimes []int64
+	laterCommitTime := time.Now().Add(time.Hour).UnixNano()
+	g = buildRefusingGateway(func(request *nodepb.WriteRequest) error {
+		if forwardedTimes = append(forwardedTimes, request.GetArrivalTime()); len(forwardedTimes) > 1 {
+			return status.Error(codes.DeadlineExceeded, "the write is too old")
+		}
+		g.observeCommitTime(0, laterCommitTime, time.Now().UnixNano())
+		return status.Error(codes.Unavailable, "the leader has changed")
+	})
 
 	attemptTime := time.Now().UnixNano()
-	arrivalTime, err := g.stampWrite(attemptTime)
-	require.NoError(t, err)
+	arrival := g.stampWrite(attemptTime)
+	arrivalTime := arrival.computeTime(0)
 	require.GreaterOrEqual(t, arrivalTime, attemptTime-int64(registry.MaxWriteDelay))
-	_, err = g.writeOne(t.Context(), &nodepb.Principal{Operator: true}, arrivalTime,
-		&tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: &tessalyv1.DeleteAccountRequest{Name: "payments"}}})
-	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, apierror.ReasonOf(err), "the first attempt may have committed")
+	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, deleteAccount(t, g, arrival), "the first attempt may have committed")
 	require.Equal(t, []int64{arrivalTime, arrivalTime}, forwardedTimes)
+	require.Equal(t, arrivalTime, arrival.computeTime(0))
 
 	// The gateway's clocks have not advanced, but it has seen a later commit time.
-	_, err = g.stampWrite(attemptTime)
-	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED, apierror.ReasonOf(err))
-	_, err = g.stampWrite(0)
-	require.NoError(t, err)
+	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED, deleteAccount(t, g, g.stampWrite(attemptTime)))
+	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, deleteAccount(t, g, g.stampWrite(0)))
+	require.Equal(t, []int64{arrivalTime, arrivalTime, laterCommitTime}, forwardedTimes)
+}
+
+// Only shard 1 has committed while the clocks were an hour ahead. Shard 0 expires its request IDs by the correct time.
+func TestArrivalTimeIgnoresTheCommitTimesOfOtherShards(t *testing.T) {
+	var forwardedTimes []int64
+	g := buildRefusingGateway(func(request *nodepb.WriteRequest) error {
+		forwardedTimes = append(forwardedTimes, request.GetArrivalTime())
+		return status.Error(codes.DeadlineExceeded, "the write is too old")
+	})
+	now, steppedTime := time.Now().UnixNano(), time.Now().Add(time.Hour).UnixNano()
+	g.observeCommitTime(1, steppedTime, steppedTime)
+	g.observeCommitTime(0, now, now)
+
+	for _, attemptTime := range []int64{now, 0} {
+		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, deleteAccount(t, g, g.stampWrite(attemptTime)))
+	}
+	require.Len(t, forwardedTimes, 2)
+	for _, arrivalTime := range forwardedTimes {
+		require.Error(t, registry.CheckWriteDelay(arrivalTime, now+int64(registry.RequestRetention)), "the leader accepts an attempt whose request ID has expired")
+	}
+	require.Equal(t, steppedTime, g.stampWrite(0).computeTime(1))
 }

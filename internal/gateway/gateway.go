@@ -81,8 +81,7 @@ type Gateway struct {
 	majorityClock majorityClock
 	// observedCommitTime is the highest plausible commit time that the gateway has seen.
 	observedCommitTime atomic.Int64
-	// newestCommitTime is the highest one, however far it is ahead of the clocks.
-	newestCommitTime atomic.Int64
+	commitTimes        shardCommitTimes
 
 	snapshotSlots *semaphore.Weighted
 	admission     admission
@@ -263,8 +262,8 @@ func (g *Gateway) readExpiryTime() time.Time {
 
 // observeCommitTime raises the commit times that the gateway passes with writes. observedCommitTime ignores one beyond
 // the allowed skew, which no leader would adopt and which would hide every valid one.
-func (g *Gateway) observeCommitTime(commitTime, now int64) {
-	storeMaximum(&g.newestCommitTime, commitTime)
+func (g *Gateway) observeCommitTime(shard uint32, commitTime, now int64) {
+	g.commitTimes.recordTime(shard, commitTime)
 	if commitTime <= now+2*int64(clock.MaxSkew) {
 		storeMaximum(&g.observedCommitTime, commitTime)
 	}

@@ -15,31 +15,31 @@ type registryService struct {
 }
 
 // beginWrite stamps a unary write before it authenticates the caller, which may wait.
-func (s registryService) beginWrite(ctx context.Context) (principal *nodepb.Principal, arrivalTime int64, err error) {
-	if arrivalTime, err = s.gateway.stampUnaryWrite(ctx); err == nil {
+func (s registryService) beginWrite(ctx context.Context) (principal *nodepb.Principal, arrival writeArrival, err error) {
+	if arrival, err = s.gateway.stampUnaryWrite(ctx); err == nil {
 		principal, err = s.gateway.Authenticate(ctx)
 	}
-	return principal, arrivalTime, err
+	return principal, arrival, err
 }
 
 func (s registryService) BatchWrite(ctx context.Context, request *tessalyv1.BatchWriteRequest) (*tessalyv1.BatchWriteResponse, error) {
-	principal, arrivalTime, err := s.beginWrite(ctx)
+	principal, arrival, err := s.beginWrite(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if err := registry.ValidateBatch(request); err != nil {
 		return nil, err
 	}
-	results, err := s.gateway.write(ctx, principal, arrivalTime, request.GetRequestId(), request.GetOperations())
+	results, err := s.gateway.write(ctx, principal, arrival, request.GetRequestId(), request.GetOperations())
 	return &tessalyv1.BatchWriteResponse{Results: results}, err
 }
 
 func (s registryService) runOperation(ctx context.Context, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
-	principal, arrivalTime, err := s.beginWrite(ctx)
+	principal, arrival, err := s.beginWrite(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return s.gateway.writeOne(ctx, principal, arrivalTime, operation)
+	return s.gateway.writeOne(ctx, principal, arrival, operation)
 }
 
 func (s registryService) CreateAccount(ctx context.Context, request *tessalyv1.CreateAccountRequest) (*tessalyv1.WriteResult, error) {

@@ -162,7 +162,7 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 		}),
 		dispatchByShard(s.gateway, message.GetUpdates(), func(target *shard, update *nodepb.ShardUpdate) error {
 			// This precedes the acknowledgement, so a later write through this gateway gets a later time.
-			s.gateway.observeCommitTime(update.GetCommitTime(), expiryTime)
+			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), expiryTime)
 			return target.receiveUpdate(update, expiryTime)
 		}),
 		dispatchByShard(s.gateway, message.GetGrants(), func(target *shard, grant *nodepb.Grant) error {

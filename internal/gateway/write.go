@@ -14,8 +14,8 @@ import (
 )
 
 // writeOne runs one operation and turns its rejection into an error.
-func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, arrivalTime int64, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
-	results, err := g.write(ctx, principal, arrivalTime, registry.GetRequestID(operation), []*tessalyv1.Operation{operation})
+func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, arrival writeArrival, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
+	results, err := g.write(ctx, principal, arrival, registry.GetRequestID(operation), []*tessalyv1.Operation{operation})
 	if err != nil {
 		return nil, err
 	}
@@ -26,9 +26,9 @@ func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, arr
 }
 
 // write validates the operations, sends each shard its part, and returns one result for each operation.
-// An error means that nothing was sent. arrivalTime is from stampWrite.
+// An error means that nothing was sent.
 func (g *Gateway) write(
-	ctx context.Context, principal *nodepb.Principal, arrivalTime int64, requestID string, operations []*tessalyv1.Operation,
+	ctx context.Context, principal *nodepb.Principal, arrival writeArrival, requestID string, operations []*tessalyv1.Operation,
 ) ([]*tessalyv1.WriteResult, error) {
 	if err := registry.ValidateRequestID(requestID); err != nil {
 		return nil, err
@@ -56,6 +56,9 @@ func (g *Gateway) write(
 	if err != nil {
 		return nil, err
 	}
+	if err := arrival.checkAttemptTime(parts); err != nil {
+		return nil, err
+	}
 	if err := g.chargeRevocations(ctx, principal, operations); err != nil {
 		return nil, err
 	}
@@ -70,7 +73,7 @@ func (g *Gateway) write(
 			RequestId:   requestID,
 			Fingerprint: fingerprint,
 			Operations:  part.operations,
-			ArrivalTime: arrivalTime,
+			ArrivalTime: arrival.computeTime(part.shard.number),
 		})
 	})
 
@@ -180,7 +183,7 @@ func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlog
 	}
 	now := g.readExpiryTime().UnixNano()
 	for _, result := range results {
-		g.observeCommitTime(result.GetCommitTime().AsTime().UnixNano(), now)
+		g.observeCommitTime(target.number, result.GetCommitTime().AsTime().UnixNano(), now)
 	}
 	return results
 }

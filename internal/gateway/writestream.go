@@ -13,7 +13,6 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/callstream"
-	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -86,11 +85,8 @@ func (s *writeStream) serveCall(call *tessalyv1.WriteCall) {
 	ctx, cancel := context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, leaderTimeout))
 	defer cancel()
 	var result *tessalyv1.WriteResult
-	var principal *nodepb.Principal
-	arrivalTime, err := s.caller.gateway.stampWrite(call.GetAttemptTimeUnixNanos())
-	if err == nil {
-		principal, err = s.caller.authenticate(ctx, s.caller.filterSendTime(call.GetSendTimeUnixNanos()))
-	}
+	arrival := s.caller.gateway.stampWrite(call.GetAttemptTimeUnixNanos())
+	principal, err := s.caller.authenticate(ctx, s.caller.filterSendTime(call.GetSendTimeUnixNanos()))
 	if registry.IsRevocation(call.GetOperation()) {
 		// A stream that sends too many revocations is slowed down instead of refused.
 		defer s.slots.Release(1)
@@ -99,7 +95,7 @@ func (s *writeStream) serveCall(call *tessalyv1.WriteCall) {
 		s.slots.Release(1)
 	}
 	if err == nil {
-		result, err = s.caller.gateway.writeOne(ctx, principal, arrivalTime, call.GetOperation())
+		result, err = s.caller.gateway.writeOne(ctx, principal, arrival, call.GetOperation())
 	}
 	if err != nil {
 		result = &tessalyv1.WriteResult{Error: apierror.ToProto(err)}
