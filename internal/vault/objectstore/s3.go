@@ -66,7 +66,7 @@ func (s *S3) ReadAt(ctx context.Context, object Object, buffer []byte, offset in
 		err = s.readRange(ctx, object.Name, options, buffer)
 	}
 	if err != nil {
-		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), mapS3Error(err))
+		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), s.mapVersionError(ctx, object, err))
 	}
 	return nil
 }
@@ -133,7 +133,7 @@ func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Tim
 		})
 	}
 	if err != nil {
-		return fmt.Errorf("extend lock: name=%s: %w", object.Name, mapS3Error(err))
+		return fmt.Errorf("extend lock: name=%s: %w", object.Name, s.mapVersionError(ctx, object, err))
 	}
 	return nil
 }
@@ -142,7 +142,7 @@ func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Tim
 func (s *S3) DeleteExpired(ctx context.Context, object Object) error {
 	object, err := s.resolveVersion(ctx, object)
 	if err == nil {
-		err = mapS3Error(s.client.RemoveObject(ctx, s.bucket, s.prefix+object.Name, minio.RemoveObjectOptions{VersionID: object.Version}))
+		err = s.mapVersionError(ctx, object, s.client.RemoveObject(ctx, s.bucket, s.prefix+object.Name, minio.RemoveObjectOptions{VersionID: object.Version}))
 	}
 	if err == nil || errors.Is(err, ErrNotFound) {
 		return nil
@@ -177,13 +177,21 @@ func (s *S3) listVersions(ctx context.Context, prefix, after string) iter.Seq[mi
 	return s.client.ListObjectsIter(ctx, s.bucket, options)
 }
 
+// mapVersionError is mapS3Error for a request that addresses a version. It returns ErrNotFound only if a listing
+// confirms it, because the client reports any 404 without an XML body, such as a proxy's, as NoSuchKey.
+func (s *S3) mapVersionError(ctx context.Context, object Object, err error) error {
+	if code := minio.ToErrorResponse(err).Code; code != minio.NoSuchKey && code != minio.NoSuchVersion {
+		return mapS3Error(err)
+	}
+	_, _, statErr := s.Stat(ctx, object)
+	return cmp.Or(statErr, fmt.Errorf("version=%s is listed, but the request returned: %w", object.Version, err))
+}
+
 func mapS3Error(err error) error {
-	switch response := minio.ToErrorResponse(err); {
-	case response.Code == "NoSuchKey" || response.Code == "NoSuchVersion":
-		return ErrNotFound
-	case response.StatusCode == http.StatusPreconditionFailed:
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed:
 		return ErrExists
-	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+	case http.StatusRequestedRangeNotSatisfiable:
 		return ErrTruncated
 	default:
 		return err

@@ -3,10 +3,16 @@
 package objectstore_test
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/vault/objectstore"
@@ -25,6 +31,38 @@ func TestS3(t *testing.T) {
 		require.NoError(t, server.Client.MakeBucket(t.Context(), "unlocked", minio.MakeBucketOptions{}))
 		_, err := objectstore.NewS3(t.Context(), server.Client, "unlocked", "")
 		require.ErrorContains(t, err, "Object Lock")
+	})
+
+	t.Run("NotFoundFromAProxyIsNotAMissingObject", func(t *testing.T) {
+		target, err := url.Parse(server.Endpoint)
+		require.NoError(t, err)
+		forwarder := httputil.NewSingleHostReverseProxy(target)
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("versionId") {
+				http.NotFound(writer, request)
+			} else {
+				forwarder.ServeHTTP(writer, request)
+			}
+		}))
+		defer proxy.Close()
+		client, err := minio.New(strings.TrimPrefix(proxy.URL, "http://"), &minio.Options{
+			Creds: credentials.NewFileAWSCredentials(server.CredentialsFile, "default"), Region: objectstoretest.Region,
+		})
+		require.NoError(t, err)
+		store, err := objectstore.NewS3(t.Context(), client, server.CreateBucket(t), "")
+		require.NoError(t, err)
+		object, retainUntil := objectstore.Object{Name: "object"}, time.Now().Add(time.Hour)
+		object.Version, err = store.Create(t.Context(), object.Name, objectstoretest.WriteSource(t, []byte("content")), retainUntil)
+		require.NoError(t, err)
+
+		for operation, err := range map[string]error{
+			"ReadAt":        store.ReadAt(t.Context(), object, make([]byte, 1), 0),
+			"ExtendLock":    store.ExtendLock(t.Context(), object, retainUntil.Add(time.Hour)),
+			"DeleteExpired": store.DeleteExpired(t.Context(), object),
+		} {
+			require.Error(t, err, "operation=%s", operation)
+			require.NotErrorIs(t, err, objectstore.ErrNotFound, "operation=%s", operation)
+		}
 	})
 
 	t.Run("LockBindsRoot", func(t *testing.T) {

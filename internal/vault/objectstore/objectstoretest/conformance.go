@@ -117,5 +117,6 @@ func testDeleteExpired(t *testing.T, store objectstore.Store) {
 	require.Eventually(t, func() bool { return store.DeleteExpired(t.Context(), object) == nil }, time.Minute, 100*time.Millisecond)
 	_, _, err := store.Stat(t.Context(), object)
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
+	require.ErrorIs(t, store.ReadAt(t.Context(), object, make([]byte, 1), 0), objectstore.ErrNotFound)
 	require.NoError(t, store.DeleteExpired(t.Context(), object))
 }
