@@ -98,7 +98,6 @@ func (s *S3Storage) createClient() (*minio.Client, error) {
 			return nil, fmt.Errorf("ca_file=%s: %w", s.CAFile, cmp.Or(err, errors.New("no PEM certificate")))
 		}
 	}
-	return minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewFileAWSCredentials(s.CredentialsFile, "default"), Secure: isSecure, Region: s.Region, Transport: transport,
-	})
+	provider := &redactingProvider{credentials.FileAWSCredentials{Filename: s.CredentialsFile, Profile: "default"}}
+	return minio.New(endpoint.Host, &minio.Options{Creds: credentials.New(provider), Secure: isSecure, Region: s.Region, Transport: transport})
 }

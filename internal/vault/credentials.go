@@ -1,0 +1,24 @@
+package vault
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// redactingProvider keeps the content of an AWS shared credentials file out of logs and alarms.
+type redactingProvider struct{ credentials.FileAWSCredentials }
+
+// RetrieveWithCredContext wraps only file system errors, because the INI parser's errors quote a line of the file.
+func (p *redactingProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+	value, err := p.FileAWSCredentials.RetrieveWithCredContext(credentialContext)
+	if err == nil {
+		return value, nil
+	}
+	if _, isPathError := errors.AsType[*fs.PathError](err); !isPathError {
+		err = fmt.Errorf("expected an INI file whose [%s] profile yields an access key ID and a secret access key", p.Profile)
+	}
+	return credentials.Value{}, fmt.Errorf("load credentials_file=%s: %w", p.Filename, err)
+}
