@@ -3,6 +3,7 @@ package history_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -202,5 +203,32 @@ func TestManifestFromTheFutureDoesNotEndLockExtension(t *testing.T) {
 	}
 	for name, lockTime := range store.locks {
 		require.True(t, lockTime.After(f.clock.Now()), "object=%s is needed, but its lock ended at %s", name, lockTime)
+	}
+}
+
+// observedStore calls afterCreate with the name of each object that it has created.
+type observedStore struct {
+	objectstore.Store
+	afterCreate func(name string)
+}
+
+func (s observedStore) Create(ctx context.Context, name string, source objectstore.Source, retainUntil time.Time) (string, error) {
+	defer s.afterCreate(name)
+	return s.Store.Create(ctx, name, source, retainUntil)
+}
+
+func TestRetentionExtendedDuringAnUploadLocksThatSegment(t *testing.T) {
+	f, store := newLockingFixture(t)
+	f.options.Store = observedStore{Store: store, afterCreate: func(name string) {
+		if strings.Contains(name, "/segments/") {
+			require.NoError(t, f.shard.ExtendRetention(t.Context(), 30*day))
+		}
+	}}
+	f.reopen()
+	f.write(3)
+	require.NoError(t, f.shard.EnforceRetention(t.Context()))
+	require.Len(t, f.listFiles("segments"), 1)
+	for name, lockTime := range store.locks {
+		require.Greater(t, lockTime.Sub(f.clock.Now()), 30*day, "object=%s", name)
 	}
 }

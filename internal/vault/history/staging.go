@@ -148,12 +148,17 @@ func (g *stagedSegment) isFull() bool { return g.descriptor.GetEndOffset() >= se
 // seal stores the segment, commits its manifest and removes the file. It may be repeated after an error.
 func (g *stagedSegment) seal(ctx context.Context) error {
 	if g.closeFile(); g.descriptor.GetEndOffset() > 0 {
-		if err := g.upload(ctx); err != nil {
+		uploadRetention := g.shard.GetState().GetRetention()
+		if err := g.upload(ctx, g.computeLockTime(uploadRetention)); err != nil {
 			return fmt.Errorf("seal segment: %w", err)
 		}
 		err := g.shard.commit(ctx, proto.CloneOf(g.descriptor), func(state *vaultpb.ShardState) error {
 			if g.descriptor.GetImageId() == 0 {
 				mergeEntries(state, g.describeEntries())
+			}
+			// The manifest gets the longer lock, so extendLocks would never visit this segment.
+			if state.GetRetention() > uploadRetention {
+				return g.shard.options.Store.ExtendLock(ctx, locateSegmentObject(g.descriptor), g.computeLockTime(state.GetRetention()))
 			}
 			return nil
 		})
@@ -175,15 +180,18 @@ func (g *stagedSegment) computeHash() (size int64, sum []byte, err error) {
 	return int64(len(content)), contentSum[:], err
 }
 
-func (g *stagedSegment) upload(ctx context.Context) error {
+// computeLockTime returns a time that is not before the lock time of the manifest, which is written a little later.
+func (g *stagedSegment) computeLockTime(retentionNanoseconds int64) time.Time {
+	now, _ := g.shard.guard.Observe()
+	return retention.ComputeLockTime(now, now, time.Duration(retentionNanoseconds)).Add(time.Hour)
+}
+
+func (g *stagedSegment) upload(ctx context.Context, retainUntil time.Time) error {
 	options := g.shard.options
 	size, sum, err := g.computeHash()
 	if err != nil {
 		return err
 	}
-	// The lock must not end before that of the manifest, which is written a little later.
-	now, _ := g.shard.guard.Observe()
-	retainUntil := retention.ComputeLockTime(now, now, time.Duration(g.shard.GetState().GetRetention())).Add(time.Hour)
 	object := locateSegmentObject(g.descriptor)
 	object.Version, err = options.Store.Create(ctx, object.Name, objectstore.Source{FS: options.FS, Path: g.path, Size: size}, retainUntil)
 	g.descriptor.Size, g.descriptor.Sha256 = size, sum
