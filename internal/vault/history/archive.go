@@ -93,6 +93,9 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 
 func (a *Archive) openShards(ctx context.Context) error {
 	numbers, err := listShards(ctx, a.options)
+	if err == nil && len(numbers) > 0 {
+		err = a.checkStoreIsPopulated(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,8 @@ const (
 )
 
 const (
-	shardNameFormat = "shard-%04d"
+	shardNamePrefix = "shard-"
+	shardNameFormat = shardNamePrefix + "%04d"
 	// manifestNameFormat follows formatManifestPrefix, and is followed by a hyphen and a keyed tag.
 	manifestNameFormat = "%012x/%016x"
 	// The shifts keep a directory near 5,000 files.
@@ -76,7 +77,7 @@ func listShards(ctx context.Context, options Options) ([]uint32, error) {
 	}
 	for after, found := "", true; found; {
 		found = false
-		err := options.Store.List(ctx, "shard-", after, func(name string) bool {
+		err := options.Store.List(ctx, shardNamePrefix, after, func(name string) bool {
 			directory, _, _ := strings.Cut(name, "/")
 			names, after, found = append(names, directory), max(name, directory+"/~"), true
 			return false

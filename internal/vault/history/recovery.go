@@ -15,6 +15,21 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+// checkStoreIsPopulated fails if the object store has no object of any shard. An unmounted volume or a mistyped prefix
+// looks like that, and opening a shard from its checkpoint would irreversibly sign its intact history as lost.
+func (a *Archive) checkStoreIsPopulated(ctx context.Context) error {
+	isPopulated := false
+	err := a.options.Store.List(ctx, shardNamePrefix, "", func(string) bool {
+		isPopulated = true
+		return false
+	})
+	if err != nil || isPopulated {
+		return err
+	}
+	return fmt.Errorf("open archive: the object store is empty, but data_directory=%s has checkpoints; "+
+		"check the storage configuration and mounts, or empty that directory if the objects are lost", a.options.Directory)
+}
+
 func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) {
 	tail, err := a.options.findChainTail(ctx, number)
 	if err != nil {
@@ -105,6 +120,10 @@ func (g *stagedSegment) recoverFrames(ctx context.Context) error {
 		return err
 	}
 	header, err := segment.ParseHeader(content)
+	// The entries may have been acknowledged, and are intact for the keyring that wrote them.
+	if options.Keys.NamesUnknownKey(header.GetWrappedKey()) {
+		return fmt.Errorf("recover segment: path=%s names an encryption key that the keyring lacks", g.path)
+	}
 	state, next := g.shard.GetState(), header.GetAfter().GetSequence()+1
 	if err == nil && next > getHead(state).GetSequence() {
 		g.descriptor = &vaultpb.Segment{Header: header, Last: header.GetAfter()}

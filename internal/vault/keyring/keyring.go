@@ -67,11 +67,12 @@ func (k *Keyring) GetPrimaryKeyIDs() (encryption, signing uint32) {
 	return k.encryption.KeysetInfo().GetPrimaryKeyId(), k.signing.KeysetInfo().GetPrimaryKeyId()
 }
 
-// NamesUnknownKey reports whether a signature has Tink's format and names a key that k lacks.
-func (k *Keyring) NamesUnknownKey(signed []byte) bool {
-	return len(signed) > cryptofmt.TinkPrefixSize && signed[0] == cryptofmt.TinkStartByte &&
-		!slices.ContainsFunc(k.signing.KeysetInfo().GetKeyInfo(), func(key *tinkpb.KeysetInfo_KeyInfo) bool {
-			return key.GetKeyId() == binary.BigEndian.Uint32(signed[1:])
+// NamesUnknownKey reports whether a signature or ciphertext has Tink's format and names a key that k lacks.
+func (k *Keyring) NamesUnknownKey(output []byte) bool {
+	keys := slices.Concat(k.signing.KeysetInfo().GetKeyInfo(), k.encryption.KeysetInfo().GetKeyInfo())
+	return len(output) > cryptofmt.TinkPrefixSize && output[0] == cryptofmt.TinkStartByte &&
+		!slices.ContainsFunc(keys, func(key *tinkpb.KeysetInfo_KeyInfo) bool {
+			return key.GetKeyId() == binary.BigEndian.Uint32(output[1:])
 		})
 }
 

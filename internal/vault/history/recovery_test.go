@@ -1,0 +1,52 @@
+package history_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/objectstore"
+)
+
+// tryOpen returns the error of opening the closed archive with other options, and closes it again.
+func (f *fixture) tryOpen(options history.Options) error {
+	archive, err := history.Open(f.Context(), options)
+	if err == nil {
+		require.NoError(f, archive.Close())
+	}
+	return err
+}
+
+// An unmounted volume and a mistyped prefix both look like an empty object store.
+func TestEmptyObjectStoreIsNotSignedAsLostHistory(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	f.close()
+	misconfigured := f.options
+	misconfigured.Store = objectstore.NewDirectory(f.options.FS, "/unmounted")
+	err := f.tryOpen(misconfigured)
+
+	f.open()
+	require.Empty(t, listGapBounds(f.shard.ListGaps()))
+	f.requireState(10)
+	require.ErrorContains(t, err, "the object store is empty")
+}
+
+func TestOutdatedKeyringDoesNotDiscardTheOpenSegment(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	outdated := f.options
+	var err error
+	f.options.Keys, err = f.options.Keys.Rotate()
+	require.NoError(t, err)
+	f.reopen()
+	require.NoError(t, f.shard.Append(t.Context(), f.generate(10)))
+	f.close()
+	err = f.tryOpen(outdated)
+
+	f.open()
+	require.EqualValues(t, 20, f.shard.GetHead().GetSequence())
+	f.requireState(20)
+	require.ErrorContains(t, err, "key that the keyring lacks")
+}
