@@ -1,0 +1,50 @@
+# Final review of the vault
+
+A language model read the object stores, the keyring, segments, the history package, ingest's follower and repair, and restore
+planning and transfer against the source of minio-go 7.4.1, Pebble 2.1.7 and Tink 2.9.0. It did not read the gRPC services,
+status or timeline. S3 behavior was tested on MinIO only; statements about AWS come from its documentation.
+
+## Defects
+
+Each has a test that failed before its fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One start with an unmounted volume or a mistyped prefix signed the whole intact history as lost, and the gap stayed after the correction. | The checkpoint proved that manifests existed, and the empty store that they were gone. | A node with checkpoints refuses an object store that has no shard's object. |
+| A segment was locked for 17 days under a retention of 30, and its lock was never extended. | Retention grew between its upload and its manifest. Lock extension reads only the manifest's lock time, which was sufficient. | The commit extends the segment's lock if retention has grown since the upload began. |
+| A start with an outdated keyring deleted the open segment, whose entries may have been acknowledged. | A data key that could not be unwrapped counted as a torn write. Only manifests were checked for unknown keys. | The node refuses to start. |
+| A proxy's 404 counted as a missing object, which verification signs as lost and lock extension skips. | minio-go reports a 404 without an XML body as `NoSuchKey` (`httpRespToErrorResponse`). | A listing must confirm the absence. |
+| A malformed credentials file put the secret access key into errors, which are logged and shown in alarms. | The INI parser quotes the offending line (`error.go` of ini.v1 1.67.3), and minio-go returns that error. | Only file system errors are passed on. |
+
+## Assumptions that hold
+
+| Assumption | Source |
+|---|---|
+| `If-None-Match: *` fails with 412, or with 409 in a race. A 409 is an ordinary error here, and the seal is repeated. A repeated upload that finds its own object compares the content. | AWS SDK reference, `ifNoneMatch`; `upload` and `storeManifest` |
+| A delete marker frees a name for a conditional write, so `Create` lists versions first. COMPLIANCE mode binds root, and a lock can be extended behind a marker. | `TestS3/LockBindsRoot` |
+| A locked upload carries `Content-MD5`, and is a single request. | The options in `S3.Create` |
+| Version listings follow both markers across pages, and use `StartAfter` as the key marker. A cancelled one ends without an error, which `Stat` and `List` check. | minio-go, `listObjectVersions` |
+| With a file name and a profile, the environment selects no credentials. The file is read again for each request. | minio-go, `file_aws_credentials.go` and `Expiry.IsExpired` |
+| A seek clears a Pebble iterator's error. The cursor seeks only from a valid position, so no read error becomes an absent row. | Pebble, `iterator.go` |
+| Without a write-ahead log, a crash loses a suffix of the index's batches. Pebble's own comment calls `DisableWAL` untested, so this rests on the project's tests. | Pebble, `options.go`; `history/crash_test.go` |
+| Segment nonces are unique: each segment has a random key, the nonce is the block index, and a writer is never reopened. | `segment/writer.go` |
+| Index nonces are unique: each is a distinct byte of an immutable segment, under a random key for each index. Deriving a record again gives the same plaintext. | `history/indexer.go`, `history/revocations.go` |
+| Rotation starts from the old keyset's entries, and wrapped keys carry their key ID. | Tink, `NewManagerFromHandle` and `AES256GCMKeyTemplate` |
+
+The duplicate search found only generated code, import blocks and boilerplate. The dead code search found only test support packages.
+
+## Left as it is
+
+These come from reading, and were not reproduced.
+
+- **A plan does not count revocations inside a gap.** They are enforced, and the plan is flagged. A token's revocation names
+  no account, so without its entry it cannot be assigned to a range from that row alone.
+- **A hold sets no S3 legal hold.** The node renews COMPLIANCE locks three days ahead, so they end one to three days after it
+  stops. A principal with the permission can clear a legal hold, and a longer lock would outlast the hold's release.
+- **One object with a foreign lock or legal hold stops the deletion of all later ones.** That costs only space.
+- **A status 200 whose body is well-formed XML but no listing decodes as an empty listing**, because minio-go ignores the root
+  element. The iterator does not expose the difference.
+- **A response body has no timeout.** A server that stalls in the middle of one holds that read until the connection ends.
+- **Segment IDs follow the system clock across a restart.** After a backward step, rows of an aborted image could count for a
+  later image of the same sequence. A fix needs a durable ID counter.
+- **The check for an empty object store runs only at the start.** A volume that disappears under a running node still counts as damage.
