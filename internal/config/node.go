@@ -225,6 +225,7 @@ func (n *Node) validateAddresses() error {
 	return err
 }
 
+// validateLimits gives every size a lower bound, because a number without a unit counts bytes.
 func (n *Node) validateLimits() error {
 	switch {
 	case n.HeapHeadroom < 4*MiB || n.HeapHeadroom > 4*GiB:
@@ -233,10 +234,14 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("max_connections=%d, expected at least 1", n.MaxConnections)
 	case n.Raft.ElectionTimeout.Duration < minElectionTimeout:
 		return fmt.Errorf("raft.election_timeout=%s, expected at least %s", n.Raft.ElectionTimeout, minElectionTimeout)
-	case n.Raft.RetainedLogSize <= 0:
-		return fmt.Errorf("raft.retained_log_size=%s, expected a positive size", n.Raft.RetainedLogSize)
+	case n.Raft.RetainedLogSize < 64*KiB:
+		return fmt.Errorf("raft.retained_log_size=%s, expected at least 64KiB", n.Raft.RetainedLogSize)
 	case n.Raft.SegmentSize < 64*KiB || n.Raft.SegmentSize > GiB:
 		return fmt.Errorf("raft.segment_size=%s, expected 64KiB to 1GiB", n.Raft.SegmentSize)
+	case n.Vault.BacklogBudget < MiB:
+		return fmt.Errorf("vault.backlog_budget=%s, expected at least 1MiB", n.Vault.BacklogBudget)
+	case n.Store.MinimumFreeSpace != 0 && n.Store.MinimumFreeSpace < MiB:
+		return fmt.Errorf("store.minimum_free_space=%s, expected 0 or at least 1MiB", n.Store.MinimumFreeSpace)
 	case n.Vault.MinimumRestoreRate < 16*MiB:
 		return fmt.Errorf("vault.minimum_restore_rate=%s, expected at least 16MiB", n.Vault.MinimumRestoreRate)
 	case n.Raft.SnapshotRate < 64*KiB:
