@@ -2,8 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -92,20 +95,48 @@ func runIssueCertificate(command *cobra.Command, app *application, directory pro
 		Role: string(request.Identity.Role), Name: request.Identity.Name, CertificateFile: outputPrefix + ".crt", KeyFile: outputPrefix + ".key",
 		ExpireTime: timestamp(pair.Certificate.NotAfter), DenyListEntry: pki.FormatSerial(pair.Certificate),
 	}
-	if _, err := pki.LoadAuthority(result.CertificateFile, result.KeyFile); err == nil {
-		return newUsageError("%s is the key of a CA; choose another --output", result.KeyFile)
-	}
-	_, certificateErr := os.Lstat(result.CertificateFile)
-	if _, keyErr := os.Lstat(result.KeyFile); certificateErr == nil || keyErr == nil {
-		if err := app.confirm(command.Context(), "Replace %s and %s?", result.CertificateFile, result.KeyFile); err != nil {
-			return err
-		}
-	}
-	if err := pair.WriteFiles(result.CertificateFile, result.KeyFile); err != nil {
+	if err := app.writeKeyPair(command.Context(), pair, result.CertificateFile, result.KeyFile, directory); err != nil {
 		return err
 	}
 	return app.printResult(result, func(output io.Writer) {
 		printFields(output, field{"certificate", result.CertificateFile}, field{"key", result.KeyFile},
 			field{"expires", result.ExpireTime.String()}, field{"deny list entry", result.DenyListEntry})
 	})
+}
+
+// authorityDirectory is the directory of the live CA or of the vault CA.
+type authorityDirectory interface {
+	CAFile() string
+	CAKeyFile() string
+}
+
+// writeKeyPair replaces an existing file only after a confirmation, and never the files of a CA.
+func (app *application) writeKeyPair(ctx context.Context, pair *pki.KeyPair, certificateFile, keyFile string, issuer authorityDirectory) error {
+	if filepath.Clean(certificateFile) == filepath.Clean(keyFile) {
+		return newUsageError("the certificate and the key both have path=%s, expected two files", keyFile)
+	}
+	if _, err := pki.LoadAuthority(certificateFile, keyFile); err == nil {
+		return newUsageError("%s is the key of a CA; choose another output path", keyFile)
+	}
+	var existingPaths []string
+	for _, path := range []string{certificateFile, keyFile} {
+		if isSameFile(path, issuer.CAFile()) || isSameFile(path, issuer.CAKeyFile()) {
+			return newUsageError("%s is a file of the CA; choose another output path", path)
+		}
+		if _, err := os.Lstat(path); err == nil {
+			existingPaths = append(existingPaths, path)
+		}
+	}
+	if len(existingPaths) > 0 {
+		if err := app.confirm(ctx, "Replace %s?", strings.Join(existingPaths, " and ")); err != nil {
+			return err
+		}
+	}
+	return pair.WriteFiles(certificateFile, keyFile)
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }

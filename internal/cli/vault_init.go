@@ -139,7 +139,7 @@ func newVaultCertificateCommand(app *application) *cobra.Command {
 		Example: `  tessaly vault certificate issue second-operator --dir vault --certificate-file second.crt --key-file second.key
   tessaly vault certificate issue vault-a --copy a --host 10.0.1.9 --dir vault --certificate-file node.crt --key-file node.key`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
 			authority, err := pki.LoadAuthority(vault.Directory(directory).CAFile(), vault.Directory(directory).CAKeyFile())
 			if err != nil {
 				return err
@@ -151,7 +151,7 @@ func newVaultCertificateCommand(app *application) *cobra.Command {
 			if err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			if err := pair.WriteFiles(certificateFile, keyFile); err != nil {
+			if err := app.writeKeyPair(command.Context(), pair, certificateFile, keyFile, vault.Directory(directory)); err != nil {
 				return err
 			}
 			serial, expiry := pki.FormatSerial(pair.Certificate), timestamp(pair.Certificate.NotAfter)

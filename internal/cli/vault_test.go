@@ -118,12 +118,27 @@ func TestVaultStatusAndPolicyCommands(t *testing.T) {
 
 	profile, err := config.LoadProfile(f.directory.ProfileFile())
 	require.NoError(t, err)
-	f.run(exitSuccess, "certificate issue second --dir %s --certificate-file %s --key-file %s", f.directory, profile.CertificateFile, profile.KeyFile)
+	f.run(exitSuccess, "certificate issue second --yes --dir %s --certificate-file %s --key-file %s", f.directory, profile.CertificateFile, profile.KeyFile)
 	f.run(exitSuccess, "status")
 	files := f.certificates.IssueFiles(t, pki.Identity{Role: pki.RoleOperator, Name: "live"})
 	profile.CertificateFile, profile.KeyFile = files.CertificateFile, files.KeyFile
 	require.NoError(t, config.Write(f.directory.ProfileFile(), profile))
 	f.run(exitDenied, "status")
+}
+
+func TestVaultCertificateIssueKeepsExistingKeys(t *testing.T) {
+	f := newVaultFixture(t)
+	const commandLine = "certificate issue second --dir %s --certificate-file %s --key-file %s"
+	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	require.NoError(t, err)
+	newFile := filepath.Join(t.TempDir(), "second")
+	f.run(exitUsage, commandLine, f.directory, newFile, node.KeysFile)
+	f.run(exitUsage, commandLine+" --yes", f.directory, newFile, f.directory.CAKeyFile())
+	f.run(exitUsage, commandLine+" --yes", f.directory, f.directory.CAKeyFile(), newFile)
+	f.run(exitUsage, commandLine+" --yes", f.directory, f.directory.CAFile(), newFile)
+	f.run(exitUsage, commandLine+" --yes", f.directory, newFile, newFile)
+	f.run(exitSuccess, commandLine, f.directory, newFile+".crt", newFile+".key")
+	f.run(exitSuccess, "key export %s", newFile+".json")
 }
 
 func TestVaultVerifyAndKeyCommands(t *testing.T) {
