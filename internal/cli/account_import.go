@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -127,6 +129,10 @@ func parseAccountLine(line []byte) (client.CreateAccount, int, error) {
 	}
 	if offset := decoder.InputOffset(); offset != int64(len(line)) {
 		return client.CreateAccount{}, 0, fmt.Errorf("data follows the JSON object at offset=%d, expected one object per line", offset)
+	}
+	// encoding/json keeps the last of two equal keys, and replaces an unpaired surrogate with U+FFFD.
+	if err := protojson.Unmarshal(line, new(structpb.Struct)); err != nil {
+		return client.CreateAccount{}, 0, fmt.Errorf("expected an object without a repeated key or an unpaired surrogate: %w", err)
 	}
 	document, err := account.decode()
 	if err != nil {

@@ -177,6 +177,25 @@ func TestUsageErrors(t *testing.T) {
 	mock.runLocked(func() { require.Nil(t, mock.lastWrite) })
 }
 
+// An unset shell variable must not select a flag's default: another cluster, no filter or an empty document.
+func TestEmptyFlagValueIsRejected(t *testing.T) {
+	mock := startMockRegistry(t)
+	t.Setenv(profileVariable, mock.profilePath)
+	_, tokenID := client.GenerateToken("a", time.Now())
+	for flagName, commandLine := range map[string]string{
+		"document-file": "token update " + tokenID,
+		"config":        "account delete a --yes",
+		"request-id":    "account create a",
+		"changed-by":    "restore open --prefix a/ --to 1mago --yes",
+	} {
+		_, stderr := mock.runCommand(t, exitUsage, "", commandLine+" --"+flagName+"=")
+		require.Contains(t, stderr, "--"+flagName+" is empty")
+	}
+	mock.runLocked(func() { require.Nil(t, mock.lastWrite) })
+	mock.runCommand(t, exitSuccess, "", "account list --prefix=")
+	mock.runCommand(t, exitSuccess, "", "account list --start= --end=")
+}
+
 func TestWriteCommandsSendRequests(t *testing.T) {
 	mock := startMockRegistry(t)
 	secret, id := client.GenerateToken("a", time.Now())
@@ -278,6 +297,7 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 	for _, line := range []string{
 		`{"name":"a"}`, `{"name":""}`, `{"name":"b"`, `{"name":"b"} {}`, `{"nam":"b"}`, `{"name":"b","document":{}}`,
 		`{"name":"b","document_base64":"?"}`, "{\"name\":\"b\",\"document\":\"\xff\"}", strings.Repeat("x", maxImportLineSize+1),
+		`{"name":"c","disabled":true,"disabled":false}`, `{"name":"d","document":"\udc80"}`,
 	} {
 		_, stderr := mock.runCommand(t, exitFailure, "{\"name\":\"a\"}\n\n"+line+"\n", "account import -")
 		require.Contains(t, stderr, "line 3: ")

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // Main runs the command line of the process and returns its exit code. The first SIGINT or SIGTERM
@@ -90,6 +91,9 @@ func prepareCommands(app *application, command *cobra.Command) {
 			if app.timeout <= 0 {
 				return newUsageError("--timeout=%s, expected a positive duration", app.timeout)
 			}
+			if err := rejectEmptyValues(command.Flags()); err != nil {
+				return err
+			}
 			app.hasStarted = true
 			return run(command, args)
 		}
@@ -101,6 +105,17 @@ func prepareCommands(app *application, command *cobra.Command) {
 	for _, child := range command.Commands() {
 		prepareCommands(app, child)
 	}
+}
+
+// rejectEmptyValues keeps an unset shell variable from selecting a flag's default, such as the profile of
+// another cluster or a restore without its filter. The empty name is a valid bound of a range.
+func rejectEmptyValues(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "string" && flag.Value.String() == "" && !slices.Contains([]string{"prefix", "start", "end"}, flag.Name) {
+			err = newUsageError("--%s is empty, expected a value", flag.Name)
+		}
+	})
+	return err
 }
 
 func runGroup(app *application, group *cobra.Command, args []string) error {
