@@ -25,6 +25,13 @@ content is compared by restores.
 **Restored accounts are replayed, not searched.** A restore is not atomic, so one sequential client owns each range. This
 gives an exact expected state. The cost: writes that race with the job's batches are tested only for revocations.
 
+**An answer without a reason is its own state.** `/v1/auth`, introspection and TokenReview say only that a token is invalid.
+The model accepts that in every state but valid, so these checks join the same search as the others.
+
+**Admin tokens stay out of the model.** Their use reveals neither a reason nor a UID, and each has one writer, so
+`admin_revocation` compares each use with the one revocation. The streams are opened before it, because a gateway that
+authenticated only when a stream opens would otherwise pass.
+
 **No fault outside the documented assumptions.** An episode changes at most one disk or membership, and starts from a
 healthy cluster. Transient faults combine freely, and then only safety is expected.
 

@@ -3,6 +3,7 @@ package tests
 import (
 	"context"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -133,6 +134,13 @@ func TestVerifyDetectsPlantedDataBugs(t *testing.T) {
 				response.Result = tessalyv1.CheckResult_CHECK_RESULT_VALID
 			}
 		})},
+		"does not authenticate admin tokens": {checker: checker.AdminRevocation, proxy: faultyProxy{droppedMetadataKey: authorizationKey}},
+		"ignores attempt times":              {checker: checker.AttemptExpiry, proxy: faultyProxy{droppedMetadataKey: attemptTimeKey}},
+		"truncates the token of a proxy's check": {checker: checker.FalseInvalid, proxy: faultyProxy{rewriteHTTPRequest: func(request *http.Request) {
+			if authorization := request.Header.Get("Authorization"); authorization != "" {
+				request.Header.Set("Authorization", authorization[:len(authorization)-1])
+			}
+		}}},
 		"forgets request IDs": {checker: checker.Idempotence, proxy: plantRequestChange(func(request *tessalyv1.BatchWriteRequest) {
 			request.RequestId = ""
 		})},

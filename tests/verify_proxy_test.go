@@ -4,6 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -19,6 +24,12 @@ import (
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/verify"
 	"github.com/tessaly/registry/internal/verify/workload"
+)
+
+// The metadata that a faultyProxy forwards.
+const (
+	authorizationKey = "authorization"
+	attemptTimeKey   = "tessaly-attempt-time-unix-nanos"
 )
 
 // proxiedCall is a unary call that passes through a faultyProxy. A bug may change request before it forwards it.
@@ -41,6 +52,10 @@ type faultyProxy struct {
 	handleCall func(*proxiedCall) error
 	// skipsVaultAuthentication lets any caller act as the vault operator.
 	skipsVaultAuthentication bool
+	// droppedMetadataKey is not forwarded. Without authorizationKey, a call has the proxy's operator certificate.
+	droppedMetadataKey string
+	// rewriteHTTPRequest, unless nil, edits each HTTP request to a gateway.
+	rewriteHTTPRequest func(*http.Request)
 }
 
 // start returns the target whose endpoints are the proxy's.
@@ -59,8 +74,26 @@ func (p faultyProxy) start(t *testing.T, cluster *devcluster.Cluster) workload.T
 		}
 		index := slices.IndexFunc(endpoints, func(endpoint workload.Endpoint) bool { return endpoint.Address == node.GRPCAddress })
 		endpoints[index].Address = p.serve(t, serverTLS, clientTLS, node.GRPCAddress)
+		if p.rewriteHTTPRequest != nil && node.HasRole(devcluster.RoleGateway) {
+			endpoints[index].HTTPAddress = p.serveHTTP(t, serverTLS, clientTLS, node.HTTPAddress)
+		}
 	}
 	return target
+}
+
+func (p faultyProxy) serveHTTP(t *testing.T, serverTLS, clientTLS *tls.Config, upstreamAddress string) (address string) {
+	transport := &http.Transport{TLSClientConfig: clientTLS.Clone()}
+	server := httptest.NewUnstartedServer(&httputil.ReverseProxy{Transport: transport, Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(&url.URL{Scheme: "https", Host: upstreamAddress})
+		p.rewriteHTTPRequest(request.Out)
+	}})
+	server.TLS = serverTLS
+	server.StartTLS()
+	t.Cleanup(func() {
+		server.Close()
+		transport.CloseIdleConnections()
+	})
+	return server.Listener.Addr().String()
 }
 
 func (p faultyProxy) serve(t *testing.T, serverTLS, clientTLS *tls.Config, upstreamAddress string) (address string) {
@@ -85,15 +118,21 @@ func (p faultyProxy) handleStream(upstream *grpc.ClientConn, stream grpc.ServerS
 		return err
 	}
 	descriptor := found.(protoreflect.MethodDescriptor)
+	ctx := stream.Context()
+	for _, key := range []string{authorizationKey, attemptTimeKey} {
+		if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 && key != p.droppedMetadataKey {
+			ctx = metadata.AppendToOutgoingContext(ctx, key, values[0])
+		}
+	}
 	if descriptor.IsStreamingClient() {
-		forwarded, err := upstream.NewStream(stream.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+		forwarded, err := upstream.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 		if err != nil {
 			return err
 		}
 		go func() { _ = copyMessages(forwarded.SendMsg, stream.RecvMsg, descriptor.Input()) }()
 		return copyMessages(stream.SendMsg, forwarded.RecvMsg, descriptor.Output())
 	}
-	call := &proxiedCall{stream.Context(), upstream, method, newMessage(descriptor.Input()), newMessage(descriptor.Output())}
+	call := &proxiedCall{ctx, upstream, method, newMessage(descriptor.Input()), newMessage(descriptor.Output())}
 	if err := stream.RecvMsg(call.request); err != nil {
 		return err
 	}

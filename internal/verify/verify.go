@@ -61,6 +61,9 @@ func Record(ctx context.Context, options Options) (recorded *history.History, er
 	if err := load.WaitUntilServing(connectCtx, nil); err != nil {
 		return nil, fmt.Errorf("the cluster does not serve: %w", err)
 	}
+	if err := load.DiscoverHTTPAddresses(connectCtx); err != nil {
+		return nil, fmt.Errorf("list the gateways' HTTP addresses: %w", err)
+	}
 	current := &run{Options: options, recorder: recorder, load: load, injector: fault.NewInjector(fault.Options{
 		Cluster: options.Cluster, Recorder: recorder, Seed: options.Seed, Names: options.Faults,
 		WaitUntilServing: load.WaitUntilServing, WaitTimeout: options.WaitTimeout, Progress: options.Progress,

@@ -16,9 +16,11 @@ const (
 	Durability        = "durability"
 	Linearizability   = "linearizability"
 	Revocation        = "revocation"
+	AdminRevocation   = "admin_revocation"
 	FalseInvalid      = "false_invalid"
 	Expiry            = "expiry"
 	Idempotence       = "idempotence"
+	AttemptExpiry     = "attempt_expiry"
 	Staleness         = "staleness"
 	MinorityRefusal   = "minority_refusal"
 	VaultCompleteness = "vault_completeness"
@@ -77,9 +79,11 @@ func CheckHistory(recorded *history.History) []Result {
 		{Durability, checkDurability},
 		{Linearizability, checkLinearizability},
 		{Revocation, checkRevocation},
+		{AdminRevocation, checkAdminRevocation},
 		{FalseInvalid, checkFalseInvalid},
 		{Expiry, checkExpiry},
 		{Idempotence, checkIdempotence},
+		{AttemptExpiry, checkAttemptExpiry},
 		{Staleness, checkStaleness},
 		{MinorityRefusal, checkMinorityRefusal},
 		{VaultCompleteness, checkVaultCompleteness},

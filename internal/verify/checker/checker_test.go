@@ -277,3 +277,43 @@ func TestExcerptIsMinimal(t *testing.T) {
 	require.Len(t, excerpt, 4, "expected the creation, the issue, the revocation and one check")
 	require.Equal(t, []string{revocation.String(), staleCheck.String()}, excerpt[2:])
 }
+
+func TestAnswerWithoutReason(t *testing.T) {
+	runScripts(t, map[string]scriptCase{
+		"follows a deletion": {build: func(s *script) {
+			s.add(30, 31, history.DeleteToken, tokenRequest)
+			s.addCheck(40, 41, history.StateInvalid)
+		}},
+		"denies a valid token": {func(s *script) { s.addCheck(40, 41, history.StateInvalid) }, []string{FalseInvalid, Linearizability}},
+	})
+}
+
+func TestAdminRevocation(t *testing.T) {
+	useAroundRevocation := func(start int, outcome history.Outcome) func(*script) {
+		return func(s *script) {
+			s.add(30, 40, history.RevokeToken, tokenRequest)
+			s.add(start, start+1, history.UseAdminToken, history.Request{Account: testAccount, TokenID: "t"}).Outcome = outcome
+		}
+	}
+	runScripts(t, map[string]scriptCase{
+		"refused before":  {useAroundRevocation(28, history.Rejected), []string{AdminRevocation}},
+		"refused during":  {build: useAroundRevocation(29, history.Rejected)},
+		"accepted during": {build: useAroundRevocation(40, history.OK)},
+		"accepted after":  {useAroundRevocation(41, history.OK), []string{AdminRevocation}},
+		"refused after":   {build: useAroundRevocation(41, history.Rejected)},
+	})
+}
+
+func TestAttemptExpiry(t *testing.T) {
+	commitWithAge := func(age int, clockOffset time.Duration) func(*script) {
+		return func(s *script) {
+			s.addFault(50, 100_000, history.Fault{ClockOffset: clockOffset})
+			s.add(100+age, 101+age, history.RevokeToken, tokenRequest).Request.AttemptTime = convertMilliseconds(100)
+		}
+	}
+	runScripts(t, map[string]scriptCase{
+		"commits within the bound":    {build: commitWithAge(60_100, 0)},
+		"commits beyond the bound":    {commitWithAge(60_101, 0), []string{AttemptExpiry}},
+		"commits during a clock step": {build: commitWithAge(61_000, -time.Second)},
+	})
+}

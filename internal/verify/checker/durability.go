@@ -7,8 +7,12 @@ import (
 	"github.com/tessaly/registry/internal/verify/history"
 )
 
-// staleReadBound is the documented age of a read with allow_stale.
-const staleReadBound = 2 * time.Second
+const (
+	// staleReadBound is the documented age of a read with allow_stale.
+	staleReadBound = 2 * time.Second
+	// attemptAgeBound is the documented age of an attempt time beyond which a gateway refuses the attempt.
+	attemptAgeBound = time.Minute
+)
 
 // checkDurability requires that no record read returns a version that an acknowledged write had replaced.
 // The workload ends with a read of every record, so a lost write is found.
@@ -89,6 +93,18 @@ func checkIdempotence(x *index, result *Result) {
 			first, repeat := decided[0], decided[position]
 			result.expect(first.Outcome == repeat.Outcome && first.Result == repeat.Result,
 				"a repeated request ID returned a different result", first, repeat)
+		}
+	}
+}
+
+// checkAttemptExpiry requires that no attempt is evaluated whose attempt time was too old when it was sent.
+// checkLinearizability requires that the refused attempt has no effect.
+func checkAttemptExpiry(x *index, result *Result) {
+	for _, attempt := range x.Events {
+		attemptTime := attempt.Request.AttemptTime
+		if attemptTime != 0 && attempt.Outcome != history.Unknown &&
+			attemptTime.Add(attemptAgeBound+clockSkewBound+x.sumClockSteps(attempt)) < attempt.Start {
+			result.expect(!isDecided(attempt), "an attempt was evaluated after its attempt time had expired", attempt)
 		}
 	}
 }

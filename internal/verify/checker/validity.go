@@ -68,6 +68,23 @@ func findIssues(account *partition) map[string]*history.Event {
 	return issues
 }
 
+// checkAdminRevocation requires that an admin token authenticates requests until its revocation is sent, and
+// none after that is acknowledged.
+func checkAdminRevocation(x *index, result *Result) {
+	for _, use := range filterEvents(x.byKind[history.UseAdminToken], isDecided) {
+		var writes []*history.Event
+		for _, account := range x.selectPartitions(use.Request) {
+			writes = append(writes, account.writes...)
+		}
+		switch position := slices.IndexFunc(writes, func(write *history.Event) bool { return write.Kind.IsRevocation() }); {
+		case position < 0 || use.End < writes[position].Start:
+			result.expect(use.Outcome == history.OK, "an admin token was refused before its revocation", use)
+		case writes[position].Outcome == history.OK && writes[position].End < use.Start:
+			result.expect(use.Outcome != history.OK, "an admin token was accepted after its revocation", writes[position], use)
+		}
+	}
+}
+
 // checkFalseInvalid requires that an issued token is valid until a request that could invalidate it is sent.
 func checkFalseInvalid(x *index, result *Result) {
 	for _, account := range x.partitions {

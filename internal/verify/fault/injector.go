@@ -20,8 +20,8 @@ const (
 
 	minimumHold = 200 * time.Millisecond
 	maximumHold = 4 * time.Second
-	// maximumRest is the longest time without a fault between two episodes.
-	maximumRest = 2 * time.Second
+	// maximumIdleTime is the longest time without a fault between two episodes.
+	maximumIdleTime = 2 * time.Second
 	// combinedPercent of the episodes have a second fault, and half of those a third.
 	combinedPercent = 40
 	// overlapPercent of the episodes that change no disk and no membership end without a wait for recovery,
@@ -92,7 +92,7 @@ func (i *Injector) Run(ctx context.Context, duration time.Duration) error {
 		i.episodeCount++
 		i.random = rand.New(rand.NewPCG(^i.Seed, i.episodeCount))
 		if i.isRecovered {
-			sleep(ctx, i.pickDuration(minimumHold, maximumRest))
+			sleep(ctx, i.pickDuration(minimumHold, maximumIdleTime))
 		}
 		if err := i.runEpisode(ctx); errors.Is(err, errStalled) {
 			return nil

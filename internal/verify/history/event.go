@@ -34,10 +34,13 @@ const (
 	ListTokens Kind = "list_tokens"
 )
 
-// Expiry, restores, calls to the vault, and observations of the harness.
+// Expiry, admin tokens, restores, calls to the vault, and observations of the harness.
 const (
 	// CheckExpiry is a check of a token that is issued, is never changed, and expires at ExpireTime.
 	CheckExpiry Kind = "check_expiry"
+	// UseAdminToken is a request whose only credential is the admin token TokenID, which is issued and is changed
+	// only by its revocation. OK means that the gateway accepted the token, and Rejected that it did not.
+	UseAdminToken Kind = "use_admin_token"
 	// OpenRestore spans all attempts to open the job for Prefix and TargetTime.
 	OpenRestore Kind = "open_restore"
 	// ApplyRestore spans from the job's first approval to the status that reports it finished.
@@ -104,6 +107,8 @@ const (
 	StateRevoked        State = "revoked"
 	StateExpired        State = "expired"
 	StateAccountDeleted State = "account_deleted"
+	// StateInvalid is the answer of a protocol that omits the reason. It matches every state but StateActive.
+	StateInvalid State = "invalid"
 )
 
 // Time is nanoseconds since the Unix epoch.
@@ -154,6 +159,7 @@ type Request struct {
 	AllowStale       bool   `json:"allow_stale,omitzero"`
 	TargetTime       Time   `json:"target_time,omitzero"`
 	ExpireTime       Time   `json:"expire_time,omitzero"`
+	AttemptTime      Time   `json:"attempt_time,omitzero"`
 	RangeEnd         string `json:"range_end,omitzero"`
 }
 

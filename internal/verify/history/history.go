@@ -137,7 +137,7 @@ func Merge(histories []*History, clockError time.Duration) (*History, error) {
 			merged.Recorders = append(merged.Recorders, recorder)
 		}
 		merged.Seed, merged.Duration = cmp.Or(merged.Seed, part.Seed), max(merged.Duration, part.Duration)
-		merged.Gateways, merged.VaultCopies = unite(merged.Gateways, part.Gateways), unite(merged.VaultCopies, part.VaultCopies)
+		merged.Gateways, merged.VaultCopies = mergeNames(merged.Gateways, part.Gateways), mergeNames(merged.VaultCopies, part.VaultCopies)
 		for _, original := range part.Events {
 			event := *original
 			if event.Kind == InjectFault && len(event.Fault.Minority) > 0 {
@@ -153,6 +153,6 @@ func Merge(histories []*History, clockError time.Duration) (*History, error) {
 	return merged, nil
 }
 
-func unite(a, b []string) []string {
+func mergeNames(a, b []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

@@ -245,6 +245,9 @@ func (s State) Predict(kind history.Kind, tokenID string) history.Result {
 // read compares a read with its prediction, and learns the UID and the revision if they were unknown.
 func (s State) read(event *history.Event) (State, bool) {
 	actual := event.Result
+	if event.Kind == history.Check && actual.State == history.StateInvalid {
+		return s, s.GetTokenState(event.Request.TokenID) != history.StateActive
+	}
 	if s.account.incarnation != 0 {
 		s.account.uid = cmp.Or(s.account.uid, actual.AccountUID)
 		if s.account.revision == 0 && actual.Revision != 0 && actual.Revision >= s.highestRevision {

@@ -17,7 +17,7 @@ const (
 // watchExpiry issues a short-lived token on a new account, and checks it until after its expiry.
 // The account stays out of the pool, because the model has no clock.
 func (w *worker) watchExpiry(ctx context.Context) {
-	w.home = pick(w, w.gateways)
+	w.primary = pick(w, w.gateways)
 	account := w.buildPrivatePrefix("expiry") + w.generateValue()
 	w.write(ctx, history.CreateAccount, w.buildRequest(history.CreateAccount, account), 0)
 	expireTime := time.Now().Add(shortLifetime).Truncate(time.Second)

@@ -31,7 +31,7 @@ func (w *Workload) WaitUntilServing(ctx context.Context, excluded []string) erro
 		if !slices.Contains(excluded, probed.name) {
 			sender := w.newWorker(probed)
 			probes.Go(func() error {
-				if err := sender.probeHome(ctx); err != nil {
+				if err := sender.probeGateway(ctx); err != nil {
 					return fmt.Errorf("gateway=%s: %w", probed.name, err)
 				}
 				return nil
@@ -41,17 +41,17 @@ func (w *Workload) WaitUntilServing(ctx context.Context, excluded []string) erro
 	return probes.Wait()
 }
 
-// probeHome uses a prefix that has no accounts. Its revocation is the one write that reaches every shard.
-func (w *worker) probeHome(ctx context.Context) error {
+// probeGateway uses a prefix that has no accounts. Its revocation is the one write that reaches every shard.
+func (w *worker) probeGateway(ctx context.Context) error {
 	prefix := w.options.Prefix + "probe/"
 	err := w.retry(ctx, probeTimeout, func(ctx context.Context) error {
-		_, err := w.home.registry.RevokePrefix(ctx, &tessalyv1.RevokePrefixRequest{Prefix: prefix})
+		_, err := w.primary.registry.RevokePrefix(ctx, &tessalyv1.RevokePrefixRequest{Prefix: prefix})
 		return err
 	})
 	for index := 0; err == nil && index < probeCheckCount; index++ {
 		secret, _ := client.GenerateToken(fmt.Sprint(prefix, index), time.Now().Add(tokenLifetime))
 		err = w.retry(ctx, probeTimeout, func(ctx context.Context) error {
-			_, err := w.home.checkWithGRPC(ctx, secret, history.Request{HasSendTime: true})
+			_, err := w.primary.checkWithGRPC(ctx, secret, history.Request{HasSendTime: true})
 			return err
 		})
 	}

@@ -34,12 +34,17 @@ func (w *worker) read(ctx context.Context, destination *gateway, q query) *histo
 	}
 	if q.kind == history.Check {
 		event.Protocol, event.Request.HasSendTime = pick(w, []string{protocolGRPC, protocolClient}), w.hasChance(70)
+		if destination.httpAddress != "" && w.hasChance(httpPercent) {
+			event.Protocol = pick(w, httpProtocols)
+		}
 	}
 	event.Start = w.recorder.Now()
 	var err error
 	switch {
 	case event.Protocol == protocolClient:
 		event.Result, err = destination.checkWithClient(ctx, q.secret, event.Request)
+	case slices.Contains(httpProtocols, event.Protocol):
+		event.Result, err = destination.checkWithHTTP(ctx, event.Protocol, q.secret, event.Request)
 	case q.kind == history.Check:
 		event.Result, err = destination.checkWithGRPC(ctx, q.secret, event.Request)
 	default:
@@ -111,7 +116,10 @@ func (g *gateway) checkWithGRPC(ctx context.Context, secret string, request hist
 	if request.HasSendTime {
 		message.SendTimeUnixNanos = time.Now().UnixNano()
 	}
-	answer, err := g.checks.Check(ctx, message)
+	return convertCheckResponse(g.checks.Check(ctx, message))
+}
+
+func convertCheckResponse(answer *tessalyv1.CheckResponse, err error) (history.Result, error) {
 	switch {
 	case err != nil:
 		return history.Result{}, err

@@ -37,7 +37,7 @@ type restoreRound struct {
 // runRestoreRound restores a range to a time in the middle of its writes. Half of the rounds then undo
 // the restore with another, which needs the history that the first one followed.
 func (w *worker) runRestoreRound(ctx context.Context) {
-	w.home = pick(w, w.gateways)
+	w.primary = pick(w, w.gateways)
 	parent := w.buildPrivatePrefix("restore") + w.generateValue()
 	round := &restoreRound{worker: w, prefix: parent + "/range/"}
 	for index := range restoredAccountCount {
@@ -58,7 +58,7 @@ func (w *worker) runRestoreRound(ctx context.Context) {
 // send moves to the gateway that decided the write, so that a failed gateway delays the round only once.
 func (r *restoreRound) send(ctx context.Context, kind history.Kind, account string) *history.Event {
 	event := r.write(ctx, kind, r.buildRequest(kind, account), 0)
-	r.home = r.gateways[slices.IndexFunc(r.gateways, func(candidate *gateway) bool { return candidate.name == event.Node })]
+	r.primary = r.gateways[slices.IndexFunc(r.gateways, func(candidate *gateway) bool { return candidate.name == event.Node })]
 	return event
 }
 
@@ -131,7 +131,7 @@ func (r *restoreRound) applyJob(ctx context.Context, approval *vaultv1.ApproveRe
 			r.send(ctx, pick(r.worker, kinds), pick(r.worker, r.names))
 		}
 		for _, account := range r.names {
-			r.readWithTimeout(ctx, r.home, query{kind: history.Check, credential: r.pickToken(account)}, shortTimeout)
+			r.readWithTimeout(ctx, r.primary, query{kind: history.Check, credential: r.pickToken(account)}, shortTimeout)
 		}
 		statusCtx, cancel := context.WithTimeout(ctx, longTimeout)
 		defer cancel()

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -23,7 +24,11 @@ import (
 const maxReconnectDelay = 100 * time.Millisecond
 
 // Endpoint is one gateway or vault copy.
-type Endpoint struct{ Name, Address string }
+type Endpoint struct {
+	Name, Address string
+	// HTTPAddress is a gateway's HTTPS listener. If it is empty, DiscoverHTTPAddresses looks it up.
+	HTTPAddress string
+}
 
 // Target is the public side of a cluster.
 type Target struct {
@@ -95,10 +100,14 @@ func ListNames(endpoints []Endpoint) (names []string) {
 
 // gateway holds the connections to one gateway. None of them fails over or hedges to another.
 type gateway struct {
-	name     string
-	registry tessalyv1.RegistryServiceClient
-	checks   tessalyv1.CheckServiceClient
-	restores tessalyv1.RestoreServiceClient
+	name, address string
+	// httpAddress is empty if it is unknown. The gateway then gets no HTTP request.
+	httpAddress string
+	httpClient  *http.Client
+	cluster     tessalyv1.ClusterServiceClient
+	registry    tessalyv1.RegistryServiceClient
+	checks      tessalyv1.CheckServiceClient
+	restores    tessalyv1.RestoreServiceClient
 	// leaseClient sends its time with each check, and barrierClient does not.
 	leaseClient, barrierClient *client.Client
 }
@@ -123,7 +132,9 @@ func (w *Workload) connectGateway(endpoint Endpoint) error {
 	}
 	w.closers = append(w.closers, connection)
 	connected := &gateway{
-		name: endpoint.Name, registry: tessalyv1.NewRegistryServiceClient(connection),
+		name: endpoint.Name, address: endpoint.Address, httpAddress: endpoint.HTTPAddress,
+		httpClient: &http.Client{Transport: &http.Transport{TLSClientConfig: w.target.TLS.Clone(), MaxIdleConnsPerHost: finalReaderCount}},
+		cluster:    tessalyv1.NewClusterServiceClient(connection), registry: tessalyv1.NewRegistryServiceClient(connection),
 		checks: tessalyv1.NewCheckServiceClient(connection), restores: tessalyv1.NewRestoreServiceClient(connection),
 	}
 	for omitSendTime, destination := range map[bool]**client.Client{false: &connected.leaseClient, true: &connected.barrierClient} {
@@ -151,6 +162,9 @@ func (w *Workload) connectCopy(endpoint Endpoint) error {
 
 // Close closes every connection.
 func (w *Workload) Close() (err error) {
+	for _, connected := range w.gateways {
+		connected.httpClient.CloseIdleConnections()
+	}
 	for _, closer := range w.closers {
 		err = errors.Join(err, closer.Close())
 	}

@@ -25,8 +25,8 @@ const (
 	abandonPercent = 10
 
 	// sentinelCount tokens wait for their revocation, so each is older than a typical fault.
-	sentinelCount = 150
-	suspectCount  = 8
+	sentinelCount         = 150
+	recentRevocationCount = 8
 )
 
 // writeMix lists the kinds of random writes with their weights.
@@ -105,7 +105,7 @@ func (w *worker) writeHotAccount(ctx context.Context) {
 	}
 	request := w.buildRequest(kind, account)
 	if (kind == history.UpdateAccount || kind == history.DeleteAccount) && w.hasChance(25) {
-		current := w.readWithTimeout(ctx, w.home, query{kind: history.GetAccount, credential: credential{account: account}}, shortTimeout)
+		current := w.readWithTimeout(ctx, w.primary, query{kind: history.GetAccount, credential: credential{account: account}}, shortTimeout)
 		request.ExpectedRevision = current.Result.Revision
 	}
 	w.write(ctx, kind, request, abandonPercent)
@@ -126,7 +126,7 @@ func (w *worker) advanceSentinels(ctx context.Context) {
 	}
 }
 
-// exchangeSentinel queues a token. If the queue is full or isEarly is set, the oldest one becomes a suspect.
+// exchangeSentinel queues a token. If the queue is full or isEarly is set, the oldest one moves to recentlyRevoked.
 func (p *accountPool) exchangeSentinel(token credential, isEarly bool) (oldest credential, isDue bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -134,7 +134,7 @@ func (p *accountPool) exchangeSentinel(token credential, isEarly bool) (oldest c
 		return credential{}, false
 	}
 	oldest, p.sentinels = p.sentinels[0], p.sentinels[1:]
-	p.suspects = append(p.suspects[max(0, len(p.suspects)-suspectCount+1):], oldest)
+	p.recentlyRevoked = append(p.recentlyRevoked[max(0, len(p.recentlyRevoked)-recentRevocationCount+1):], oldest)
 	return oldest, true
 }
 
@@ -145,11 +145,11 @@ func (w *worker) readAnyRecord(ctx context.Context) {
 		timeout = longTimeout
 	}
 	if account := w.pickAccountToRead(); account != "" {
-		w.readWithTimeout(ctx, w.home, w.buildQuery(account), timeout)
+		w.readWithTimeout(ctx, w.primary, w.buildQuery(account), timeout)
 	}
 }
 
-// pickAccountToRead returns a hot account, a suspect's or an earlier one, or "" if nothing was sent to it yet.
+// pickAccountToRead returns a hot account, a recently revoked token's or an earlier one, or "" if there is none yet.
 func (w *worker) pickAccountToRead() string {
 	hotAccount, percentile := w.pickHotAccount(), w.random.IntN(100)
 	w.accounts.mutex.Lock()
@@ -157,8 +157,8 @@ func (w *worker) pickAccountToRead() string {
 	switch _, isKnown := w.accounts.tokens[hotAccount]; {
 	case percentile < 50 && isKnown:
 		return hotAccount
-	case percentile < 85 && len(w.accounts.suspects) > 0:
-		return pick(w, w.accounts.suspects).account
+	case percentile < 85 && len(w.accounts.recentlyRevoked) > 0:
+		return pick(w, w.accounts.recentlyRevoked).account
 	case len(w.accounts.shared) > 0:
 		return pick(w, w.accounts.shared)
 	default:

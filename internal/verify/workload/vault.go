@@ -39,7 +39,7 @@ func (w *Workload) buildLedgerName(index int) string {
 }
 
 func (w *worker) appendLedgerEntry(ctx context.Context) {
-	w.home = pick(w, w.gateways)
+	w.primary = pick(w, w.gateways)
 	account := w.buildLedgerName(len(w.ledger.listCommitTimes()))
 	w.accounts.addAccount(account, false)
 	if event := w.write(ctx, history.CreateAccount, w.buildRequest(history.CreateAccount, account), 0); event.Outcome == history.OK {

@@ -76,20 +76,20 @@ func New(options Options, recorder *history.Recorder) (*Workload, error) {
 type worker struct {
 	*Workload
 	random *rand.Rand
-	// home receives the first attempt of each request.
-	home *gateway
+	// primary receives the first attempt of each request.
+	primary *gateway
 }
 
-func (w *Workload) newWorker(home *gateway) *worker {
-	return &worker{Workload: w, random: rand.New(rand.NewPCG(w.options.Seed, w.workerCount.Add(1))), home: home}
+func (w *Workload) newWorker(primary *gateway) *worker {
+	return &worker{Workload: w, random: rand.New(rand.NewPCG(w.options.Seed, w.workerCount.Add(1))), primary: primary}
 }
 
 // Run sends load until stop is closed. Writes and restores in progress then continue until they are
 // decided or ctx ends.
 func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 	var workers sync.WaitGroup
-	repeat := func(home *gateway, meanInterval time.Duration, step func(*worker, context.Context)) {
-		sender := w.newWorker(home)
+	repeat := func(primary *gateway, meanInterval time.Duration, step func(*worker, context.Context)) {
+		sender := w.newWorker(primary)
 		workers.Go(func() {
 			for isRunning := true; isRunning; {
 				step(sender, ctx)
@@ -102,14 +102,14 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 			}
 		})
 	}
-	for _, home := range w.gateways {
+	for _, primary := range w.gateways {
 		for range readersPerGateway {
-			repeat(home, readInterval, (*worker).readAnyRecord)
+			repeat(primary, readInterval, (*worker).readAnyRecord)
 		}
 		for range writersPerGateway {
-			repeat(home, writeInterval, (*worker).writeHotAccount)
+			repeat(primary, writeInterval, (*worker).writeHotAccount)
 		}
-		repeat(home, sentinelInterval, (*worker).advanceSentinels)
+		repeat(primary, sentinelInterval, (*worker).advanceSentinels)
 	}
 	repeat(w.gateways[0], retryInterval, (*worker).watchExpiry)
 	for _, observed := range w.copies {
@@ -119,6 +119,8 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 		repeat(w.gateways[0], ledgerInterval, (*worker).appendLedgerEntry)
 		repeat(w.gateways[0], restoreInterval, (*worker).runRestoreRound)
 	}
+	repeat(nil, expiredAttemptInterval, (*worker).sendExpiredAttempt)
+	repeat(nil, retryInterval, (*worker).runAdminRound)
 	workers.Wait()
 }
 
@@ -176,8 +178,8 @@ type accountPool struct {
 	tokens map[string][]credential
 	// shared lists the accounts that any reader may choose.
 	shared []string
-	// sentinels are valid tokens that await their revocation, and suspects the ones whose revocation was sent last.
-	sentinels, suspects []credential
+	// sentinels are valid tokens that await their revocation, and recentlyRevoked the ones whose revocation was sent last.
+	sentinels, recentlyRevoked []credential
 }
 
 // addAccount reports whether the account is new.

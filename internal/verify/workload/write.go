@@ -2,9 +2,11 @@ package workload
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -22,6 +24,11 @@ const (
 	writeTimeout = 1500 * time.Millisecond
 	// repeatPercent of the decided writes are sent again, to test their request ID.
 	repeatPercent = 5
+
+	attemptTimeKey = "tessaly-attempt-time-unix-nanos"
+	// expiredAttemptAge is just above the documented limit of one minute.
+	expiredAttemptAge      = 61 * time.Second
+	expiredAttemptInterval = 500 * time.Millisecond
 )
 
 // write repeats a write under one request ID until it is decided or ctx ends, and returns the last attempt.
@@ -32,7 +39,7 @@ func (w *worker) write(ctx context.Context, kind history.Kind, request history.R
 	if kind == history.RevokePrefix && protocol == protocolBatch {
 		protocol = protocolGRPC
 	}
-	for destination := w.home; ; destination = pick(w, w.gateways) {
+	for destination := w.primary; ; destination = pick(w, w.gateways) {
 		attempt := w.attemptWrite(ctx, destination, protocol, kind, request)
 		if attempt.Outcome == history.OK || attempt.Outcome == history.Rejected {
 			if w.hasChance(repeatPercent) {
@@ -44,6 +51,15 @@ func (w *worker) write(ctx context.Context, kind history.Kind, request history.R
 			return attempt
 		}
 	}
+}
+
+// sendExpiredAttempt sends a creation as a network path that had delayed it would. ReadAllRecords reads its account.
+func (w *worker) sendExpiredAttempt(ctx context.Context) {
+	account := w.buildPrivatePrefix("delayed") + w.generateValue()
+	w.accounts.addAccount(account, false)
+	request := w.buildRequest(history.CreateAccount, account)
+	request.ID, request.AttemptTime = w.generateValue(), w.recorder.Now().Add(-expiredAttemptAge)
+	w.attemptWrite(ctx, pick(w, w.gateways), pick(w, []string{protocolGRPC, protocolBatch}), history.CreateAccount, request)
 }
 
 func (w *Workload) attemptWrite(ctx context.Context, destination *gateway, protocol string, kind history.Kind, request history.Request) *history.Event {
@@ -58,6 +74,9 @@ func (w *Workload) attemptWrite(ctx context.Context, destination *gateway, proto
 			event.Result = history.Result{CommitTime: history.Time(result.CommitTime.UnixNano()), Revision: result.Revision, AccountUID: result.AccountUID}
 		}
 	} else {
+		if request.AttemptTime != 0 {
+			ctx = metadata.AppendToOutgoingContext(ctx, attemptTimeKey, strconv.FormatInt(int64(request.AttemptTime), 10))
+		}
 		var result *tessalyv1.WriteResult
 		result, err = sendWrite(ctx, destination.registry, protocol, kind, request)
 		if event.Outcome = classifyStatus(err); result.GetError() != nil {
