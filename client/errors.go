@@ -126,7 +126,7 @@ func convertError(err error) *Error {
 		failure.Reason = ReasonUnauthenticated
 	case isMessageTooLarge(callStatus):
 		failure.Reason = ReasonInvalidArgument
-	case failure.Reason == reasonUnspecified:
+	case failure.Reason == reasonUnspecified, isExhaustedWithoutReason(callStatus):
 		failure.Reason = ReasonUnavailable
 	}
 	return failure
@@ -139,11 +139,15 @@ func isCertificateRejected(callStatus *status.Status) bool {
 	return callStatus.Code() == codes.Unavailable && len(callStatus.Details()) == 0 && isAlert && strings.Contains(alert, "certificate")
 }
 
-// isMessageTooLarge reports whether gRPC refused a message for its size. The status has the same code
-// as overload, but a retry cannot succeed.
+// isExhaustedWithoutReason reports whether a status has the code of overload, but is not a gateway's refusal. gRPC
+// gives that code to some resets of a stream, which may follow the commit of a write.
+func isExhaustedWithoutReason(callStatus *status.Status) bool {
+	return callStatus.Code() == codes.ResourceExhausted && len(callStatus.Details()) == 0
+}
+
+// isMessageTooLarge reports whether gRPC refused a message for its size, so that a retry cannot succeed.
 func isMessageTooLarge(callStatus *status.Status) bool {
-	return callStatus.Code() == codes.ResourceExhausted && len(callStatus.Details()) == 0 &&
-		strings.Contains(callStatus.Message(), "message larger than max")
+	return isExhaustedWithoutReason(callStatus) && strings.Contains(callStatus.Message(), "message larger than max")
 }
 
 // isRecorded reports whether a rejection comes from a shard, which stores it under the request ID.

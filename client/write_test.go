@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -63,6 +65,15 @@ func TestWriteOutcomes(t *testing.T) {
 			require.Equal(t, tokenID, result.TokenID)
 		})
 	}
+}
+
+// grpc-go reports a reset with ENHANCE_YOUR_CALM or FLOW_CONTROL_ERROR in this way, and a proxy may send one at any time.
+func TestResourceExhaustedWithoutAReasonLeavesTheOutcomeUnknown(t *testing.T) {
+	cluster := startMockCluster(t, "a", "b")
+	cluster.setReplies(status.Error(codes.ResourceExhausted, "stream terminated by RST_STREAM with error code: ENHANCE_YOUR_CALM"), errDenied)
+	results, err := cluster.openClient(t).WriteBatch(t.Context(), []client.Operation{client.IssueToken{Account: "payments/ledger"}})
+	require.Equal(t, client.OutcomeUnknown, client.OutcomeOf(err), "%v", err)
+	require.NotEmpty(t, results[0].TokenID)
 }
 
 func TestRefusedConnectionDoesNotObscureRejection(t *testing.T) {
