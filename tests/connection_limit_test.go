@@ -12,6 +12,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -177,4 +178,17 @@ func TestAnonymousCallIsChargedUntilItsResponseIsSent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHealthProbesDoNotAccumulateACharge(t *testing.T) {
+	const probeCount, paddingBytes = 500, 8 << 10
+	c := startCluster(t, devcluster.Options{})
+	prober, padding := c.openTokenCaller("a1", ""), strings.Repeat("~", paddingBytes)
+	for range probeCount {
+		_, err := healthpb.NewHealthClient(prober.connection).Check(metadata.AppendToOutgoingContext(c.ctx, "padding", padding), &healthpb.HealthCheckRequest{})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, prober.sendUntilAnswered(http.MethodGet, "/livez", "", "Padding", padding).statusCode)
+	}
+	require.Less(t, c.readMetric("a1", anonymousBytesMetric), probeCount*paddingBytes/2.0)
+	require.Zero(t, c.readMetric("a1", shedConnectionsMetric))
 }

@@ -11,8 +11,7 @@ import (
 	"sync/atomic"
 )
 
-// An anonymous connection is charged these estimates, and every byte that it has ever sent. That bounds what TLS and
-// HTTP have buffered of its input, without knowledge of either.
+// An anonymous connection is charged these estimates and its inputPeak.
 const (
 	connectionBytes = 16 << 10
 	// callBytes covers the goroutine and the decompressed headers of a running call.
@@ -60,6 +59,7 @@ type Ticket struct {
 	element    *list.Element
 	byteCount  int64
 	isReleased bool
+	input      inputPeak
 }
 
 // Admit returns false if the connection must be refused, because all others are recognized. A nil Limiter admits all.
@@ -102,18 +102,24 @@ func (l *Limiter) selectVictim() *Ticket {
 func (t *Ticket) IsAnonymous() bool { return t != nil && !t.isRecognized.Load() }
 
 // AddInput charges an anonymous connection for bytes that were read from it.
-func (t *Ticket) AddInput(byteCount int) { t.charge(int64(byteCount)) }
-
-// StartCall charges an anonymous connection for a call, until FinishCall.
-func (t *Ticket) StartCall() { t.charge(callBytes) }
-
-// FinishCall follows StartCall.
-func (t *Ticket) FinishCall() { t.charge(-callBytes) }
-
-func (t *Ticket) charge(byteCount int64) {
+func (t *Ticket) AddInput(byteCount int) {
 	if t.IsAnonymous() {
 		t.limiter.mutex.Lock()
-		t.chargeAndUnlock(byteCount)
+		t.chargeAndUnlock(t.input.addBytes(int64(byteCount)))
+	}
+}
+
+// StartCall charges an anonymous connection for a call, until FinishCall.
+func (t *Ticket) StartCall() { t.addCalls(1) }
+
+// FinishCall follows StartCall.
+func (t *Ticket) FinishCall() { t.addCalls(-1) }
+
+func (t *Ticket) addCalls(callCount int64) {
+	if t.IsAnonymous() {
+		t.limiter.mutex.Lock()
+		t.input.addCalls(callCount)
+		t.chargeAndUnlock(callCount * callBytes)
 	}
 }
 

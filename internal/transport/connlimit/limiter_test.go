@@ -73,3 +73,44 @@ func TestNewConnectionOutlastsOlderOnesThatAreSlightlySmaller(t *testing.T) {
 	caller.AddInput(1 << 30)
 	require.Equal(t, Statistics{ConnectionCount: 99, AnonymousBytes: 98 * connectionBytes, ShedCount: 2}, f.GetStatistics())
 }
+
+func TestSuccessiveCallsDoNotAccumulateInput(t *testing.T) {
+	const requestBytes = 100
+	f := &fixture{Limiter: NewLimiter(1000, 100*connectionBytes), t: t}
+	prober := f.admit()
+	for range 100_000 {
+		prober.AddInput(requestBytes)
+		prober.StartCall()
+		prober.FinishCall()
+	}
+	require.Empty(t, f.closedNumbers)
+	require.EqualValues(t, connectionBytes+2*requestBytes, f.GetStatistics().AnonymousBytes)
+}
+
+func TestInputThatMayBeBufferedStaysCharged(t *testing.T) {
+	const partBytes = 1000
+	f := &fixture{Limiter: NewLimiter(1000, 1<<30), t: t}
+	caller := f.admit()
+	runCall := func() {
+		caller.StartCall()
+		caller.AddInput(partBytes)
+		caller.FinishCall()
+	}
+	runCall()
+	caller.AddInput(partBytes)
+	require.EqualValues(t, connectionBytes+2*partBytes, f.GetStatistics().AnonymousBytes, "a header block that began during a call")
+
+	caller.StartCall()
+	for range 8 {
+		runCall()
+	}
+	caller.FinishCall()
+	require.EqualValues(t, connectionBytes+10*partBytes, f.GetStatistics().AnonymousBytes, "input during a long call")
+
+	caller.StartCall()
+	caller.FinishCall()
+	for range 8 {
+		runCall()
+	}
+	require.EqualValues(t, connectionBytes+10*partBytes, f.GetStatistics().AnonymousBytes, "buffers keep their capacity")
+}
