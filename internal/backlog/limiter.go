@@ -5,6 +5,7 @@
 package backlog
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -30,14 +31,18 @@ type Limiter struct {
 	Timeout time.Duration
 	// MinLimit is the number of unanswered requests that is always allowed.
 	MinLimit int64
+	// A latency below MaxSteadyLatency starts no limit until it has grown by the time of a prompt answer. Callers
+	// that exceed the server's capacity make it grow, and a slow disk or link does not. Zero exempts no latency.
+	MaxSteadyLatency time.Duration
 
 	isStanding atomic.Bool
 	// limit is zero unless the standing queue is long.
 	limit atomic.Int64
 
 	// These describe the current interval.
-	answerCount     atomic.Int64
-	hasPromptAnswer atomic.Bool
+	answerCount atomic.Int64
+	// minLatencyComplement is math.MaxInt64 minus the lowest latency, so that zero means no answer.
+	minLatencyComplement atomic.Int64
 
 	// Only Update uses the remaining fields.
 	intervalStart     time.Duration
@@ -45,14 +50,19 @@ type Limiter struct {
 	// longIntervalCount counts the slow intervals since the backlog was last short.
 	longIntervalCount int
 	answersPerSecond  float64
+	// baseLatency is the lowest latency of those intervals. isSteady stays true while MaxSteadyLatency exempts each.
+	baseLatency time.Duration
+	isSteady    bool
 }
 
 // ObserveAnswers records count answers, the newest of which took latency.
 func (l *Limiter) ObserveAnswers(count int64, latency time.Duration) {
-	l.answerCount.Add(count)
-	if latency < l.Timeout/promptDivisor && !l.hasPromptAnswer.Load() {
-		l.hasPromptAnswer.Store(true)
+	for complement := math.MaxInt64 - int64(max(latency, 0)); ; {
+		if highest := l.minLatencyComplement.Load(); complement <= highest || l.minLatencyComplement.CompareAndSwap(highest, complement) {
+			break
+		}
 	}
+	l.answerCount.Add(count)
 }
 
 // Update ends the current interval if it is over. An interval without answers shows a failure rather than
@@ -63,9 +73,11 @@ func (l *Limiter) Update(now time.Duration, outstandingCount int64) {
 		return
 	}
 	answerCount := l.answerCount.Load()
-	if l.hasPromptAnswer.Swap(false) {
+	minLatency := time.Duration(math.MaxInt64 - l.minLatencyComplement.Swap(0))
+	if minLatency < l.Timeout/promptDivisor {
 		l.slowIntervalCount, l.longIntervalCount = 0, 0
 	} else if answerCount > 0 {
+		l.trackLatency(minLatency)
 		l.slowIntervalCount = min(l.slowIntervalCount+1, standingIntervalCount)
 		l.longIntervalCount = min(l.longIntervalCount+1, standingIntervalCount)
 		l.answersPerSecond += (float64(answerCount)/duration.Seconds() - l.answersPerSecond) / float64(l.longIntervalCount)
@@ -74,13 +86,23 @@ func (l *Limiter) Update(now time.Duration, outstandingCount int64) {
 		l.longIntervalCount = 0
 	}
 	var limit int64
-	if l.longIntervalCount == standingIntervalCount {
+	if l.longIntervalCount == standingIntervalCount && !l.isSteady {
 		limit = max(int64(l.answersPerSecond*l.Timeout.Seconds()/limitDivisor), l.MinLimit)
 	}
 	l.limit.Store(limit)
 	l.isStanding.Store(l.slowIntervalCount == standingIntervalCount)
 	l.answerCount.Add(-answerCount)
 	l.intervalStart = now
+}
+
+// trackLatency takes the lowest latency of a slow interval. A limit makes the latency of a queue steady too, so only
+// a prompt answer or a short backlog restores isSteady.
+func (l *Limiter) trackLatency(minLatency time.Duration) {
+	if l.longIntervalCount == 0 {
+		l.baseLatency, l.isSteady = minLatency, true
+	}
+	l.baseLatency = min(l.baseLatency, minLatency)
+	l.isSteady = l.isSteady && minLatency < l.MaxSteadyLatency && minLatency-l.baseLatency < l.Timeout/promptDivisor
 }
 
 // HasAnswers reports whether the current interval has an answer.

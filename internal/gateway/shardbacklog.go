@@ -11,6 +11,8 @@ import (
 const (
 	// shardBacklogTimeout limits a shard's standing queue of single writes to 500 ms of its throughput.
 	shardBacklogTimeout = 2 * time.Second
+	// maxSteadyShardLatency is half of the time after which the Go client tries another gateway.
+	maxSteadyShardLatency = time.Second
 	// minShardBacklog is the number of single writes that may always wait for one shard.
 	minShardBacklog = 32
 )
@@ -25,7 +27,7 @@ type shardBacklog struct {
 }
 
 func newShardBacklog() *shardBacklog {
-	return &shardBacklog{singles: backlog.Limiter{Timeout: shardBacklogTimeout, MinLimit: minShardBacklog}}
+	return &shardBacklog{singles: backlog.Limiter{Timeout: shardBacklogTimeout, MinLimit: minShardBacklog, MaxSteadyLatency: maxSteadyShardLatency}}
 }
 
 // backlogShare is the part of a request that one shardBacklog counts. The zero value counts nothing and is never refused.

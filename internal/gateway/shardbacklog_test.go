@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/apierror"
@@ -59,5 +60,60 @@ func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
 	runInterval(time.Millisecond)
 	for range 10 * answerCount {
 		require.NoError(t, g.enterBacklog(slow, single))
+	}
+}
+
+// simulateWrites offers two single writes per millisecond for 30 s. computeAnswerTime gives the time at which an accepted
+// write is answered, in order. maxLatency covers the last 10 s.
+func simulateWrites(computeAnswerTime func(now time.Duration) time.Duration) (refusedCount int, maxLatency time.Duration) {
+	const duration, settleTime = 30 * time.Second, 20 * time.Second
+	type write struct{ sendTime, answerTime time.Duration }
+	g, target, single := new(Gateway), newShard(0), backlogShare{byteCount: 1, isSingle: true}
+	var waiting []write
+	for now := time.Duration(0); now < duration; now += time.Millisecond / 2 {
+		if now == settleTime {
+			maxLatency = 0
+		}
+		for ; len(waiting) > 0 && waiting[0].answerTime <= now; waiting = waiting[1:] {
+			maxLatency = max(maxLatency, now-waiting[0].sendTime)
+			g.leaveBacklog(target, single, true, now-waiting[0].sendTime)
+		}
+		target.backlog.tick(now)
+		if g.enterBacklog(target, single) == nil {
+			waiting = append(waiting, write{now, computeAnswerTime(now)})
+		} else {
+			refusedCount++
+		}
+	}
+	return refusedCount, maxLatency
+}
+
+func TestLongLatencyWithoutAQueueRefusesNoWrite(t *testing.T) {
+	for _, latency := range []time.Duration{450 * time.Millisecond, 600 * time.Millisecond, 950 * time.Millisecond} {
+		// A disk that commits in groups makes a write wait for the running group, and then for its own.
+		for _, groupInterval := range []time.Duration{time.Microsecond, latency} {
+			for _, onsetTime := range []time.Duration{0, 2 * latency} {
+				refusedCount, _ := simulateWrites(func(now time.Duration) time.Duration {
+					if now < onsetTime {
+						return now + time.Millisecond
+					}
+					return (now + groupInterval + latency).Truncate(groupInterval)
+				})
+				assert.Zero(t, refusedCount, "latency=%s group_interval=%s onset_time=%s", latency, groupInterval, onsetTime)
+			}
+		}
+	}
+}
+
+func TestQueueOfASaturatedShardStaysShort(t *testing.T) {
+	for _, serviceTime := range []time.Duration{520 * time.Microsecond, time.Millisecond, 2 * time.Millisecond} {
+		for _, stallTime := range []time.Duration{0, 700 * time.Millisecond, 2 * time.Second} {
+			idleTime := stallTime
+			_, maxLatency := simulateWrites(func(now time.Duration) time.Duration {
+				idleTime = max(idleTime, now) + serviceTime
+				return idleTime
+			})
+			assert.LessOrEqual(t, maxLatency, 510*time.Millisecond, "service_time=%s stall_time=%s", serviceTime, stallTime)
+		}
 	}
 }
