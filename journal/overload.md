@@ -193,7 +193,7 @@ Three limits were shared by the writes to all shards, so a slow replica set thro
 | Any refusal throttled the whole client for 1 s, even that of one shard with a full disk | The error names the shard and starts no throttle. The throttle is per gateway, and a prompt answer to a later write ends it. |
 
 Without the stream's limit, nothing kept a slow shard's queue short. The gateway therefore applies the client's limit on standing queues
-of checks to each shard's single writes. Batches are exempt, because they are slow without any queue.
+of checks to each shard's single writes. Batches are exempt, because they are slow without any queue, and so is [a steady latency below 1 s](review-final-edge.md#a-long-latency-counted-as-a-queue).
 
 Twelve stores in four replica sets, 24 shards, no leases, one gateway and one client. The three stores of one set and a busy loop share one core.
 `tessaly bench write --config client.toml --endpoint GATEWAY --state-file dataset.json --check-rate 0 --rate 18000 --warm-up 3s --duration 5s`
