@@ -129,7 +129,43 @@ which was not confirmed with a kernel trace.
 
 With 30 million tokens, a run that started right after the preload had a check p99 of 2.9 ms and a revocation p99 of 185 ms. Compactions took 38% of a node's CPU, and three stores and three vault copies
 shared one disk. After 23 s the check p99 of each second fell to 1.0–2.4 ms. The benchmark now waits for those compactions, since a preload writes at 20 times the standard rate. A real bulk import would have the same
-effect on revocations. Limiting the compactions' write rate was not tried.
+effect on revocations. Those compactions were later found to be the vault's, and are now [paced](vault-ingest.md#pacing-the-indexs-compactions).
+
+## A thread for a busy stream
+
+The guess above, that woken threads queue behind running ones, was right. `/proc/PID/task/*/schedstat` showed the three servers' threads waiting in run queues for 1.6 to 2.0 s per
+second while they ran for 7 s, on 18 cores. The kernel's command line (`sched_vcpu_pack`) suggests that it packs threads onto few vCPUs on purpose, and its default time slice is 2.8 ms. The earlier trial of
+a 100 µs slice gave it to every thread. A waking thread preempts only one with a *longer* slice, so that trial could not have worked.
+
+A check stream's reader can instead call `poll` itself, on a locked thread that alone has the short slice. Check p99 in milliseconds, three alternating runs of 6 s with 300,000 tokens and the vault:
+
+| Blocking reader in | Short slice for | Socket left in the runtime's poller | First machine | Second machine |
+|---|---|---|---|---|
+| Neither side (before) | Nothing | | 1.74; 1.38; 1.41 | 2.70; 1.18; 1.50 |
+| Neither side | The generator's pacing threads | | 1.51; 1.16; 1.48 | |
+| The client | It and the pacing threads | No | 2.21; 1.21; 1.22 | |
+| Both sides | Nothing | No | 1.25; 1.01; 1.18 | |
+| Both sides | Both and the pacing threads | No | 1.06; 1.06; 1.20 | |
+| The gateway | It and the pacing threads | No | 0.93; 1.03; 1.03 | |
+| The gateway, never yielding its processor | It and the pacing threads | No | 1.03; 1.04; 0.96 | |
+| The gateway | It | No | | 2.38; 1.17; 1.25 |
+| The gateway | It | Yes | | 1.96; 1.02; 1.25 |
+| The gateway | Nothing | Yes | | 1.22; 1.06; 2.91 |
+
+So the gateway's side gains, the client's hardly does, and the socket can stay in the runtime's poller. The second machine was too noisy to show what the slice adds, and the first version
+(`7bcc98d`) left out both the slice and the lock as needless. **That was wrong.** Separate runs differ by more than the effect, so the next experiment switched between three variants every 2 s
+within one run of 150 s, with 30 million tokens. These are the quartiles of each second's p99, 50 seconds per variant:
+
+| Variant | Lower quartile | Median | Upper quartile |
+|---|---|---|---|
+| The runtime's poller | 1.14 | 1.25 | 1.49 |
+| `poll` on any thread | 1.13 | 1.30 | 1.52 |
+| `poll` on a locked thread with a 100 µs slice (chosen) | 0.85 | 0.98 | 1.30 |
+
+The same experiment on gateways of three cores without a store, beside a saturated disk, showed no clear difference.
+
+The gain has limits. It needs Linux 6.12, and applies only to streams with over 1,000 messages per second, and to one of them for every three processors, because a thread in a system call keeps its
+processor until the runtime takes it back. A gateway whose checks come from thousands of slow callers does not use it.
 
 ## Not tried
 

@@ -43,3 +43,34 @@ The vault's CPU per write over all three copies, in alternating runs of `tessaly
 --warm-up 1s --duration 6s`: 207, 206, 206 µs at `b0b76ff`, and 123, 120 µs at `aebb872`. The limit above is 30 µs. The
 runs are too short to include a compaction of the index, and the gain includes that of the link proxy. Lag p99 rose from 0.58
 to 0.64 s. The third run of `aebb872` gave no result within the time limit of the series.
+
+## Pacing the index's compactions
+
+With 30 million tokens on one machine, revocation p99 was 18 to 185 ms, against 12 ms in small runs. The guess was the stores' compactions. Sampling each process's writes every second, for 144 s
+from the end of a preload, showed otherwise: the three stores wrote 50 to 360 MB/s together, and the three vault nodes 170 to 750 MB/s for the first 95 s, and up to 550 MB/s in bursts afterwards. Their segments account for 47 MB/s.
+The rest was the index's compactions, three at a time per node at full speed. Revocation p99 was 20 to 50 ms while the disk kept up, and 80 to 340 ms in the periods when its throughput fell to about 400 MB/s.
+
+A program timed 16 KiB synchronous writes, like the Raft log's, beside bulk writers. Two runs of 2 s each:
+
+| Beside the log | Bulk MB/s | Log write p99, ms |
+|---|---|---|
+| Nothing | | 0.6; 0.5 |
+| One writer that starts writeback every 512 KiB, as Pebble does | 1,383; 1,671 | 1.2; 1.0 |
+| Six such writers | 1,593; 2,479 | 6.9; 5.2 |
+| Six that wait for each 128 KiB | 902; 1,005 | 1.7; 1.6 |
+| Six with direct writes of 128 KiB | 1,919; 956 | 1.8; 8.9 |
+| Six like Pebble's, at 40 MB/s each | 231; 231 | 9.7; 6.9 |
+| Deleting files, on a file system that discards | | 5.8; 4.7 |
+
+| Option | Outcome |
+|---|---|
+| Wait for each 128 KiB of every flush and compaction | Switched on and off every 6 s in that run. The median of the seconds' revocation p99 was 43 against 48 ms, 32 against 62, and 21 against 18 in the run's thirds. Not kept: it bounds the queue, but not the sustained rate, which was the larger problem. |
+| One compaction at a time | Not built. One can still write several hundred MB/s, and a bulk import needs three. |
+| A fixed rate | Not built. Too low a rate stops ingest. |
+| 16 MiB/s, doubled for every two sublevels of level 0 beyond ten | Chosen. The backlog settles at the depth whose rate suffices, far below the 48 sublevels that stop writes. |
+
+With the pacer, the three nodes wrote 80 to 90 MB/s for the first 45 s of a run of 150 s, and 230 MB/s by its end as level 0 deepened. Revocation p99 was 14.0 ms over the run, and 20 ms in the worst of the 96 seconds that were listed. Three runs
+of 60 s on a noisier host gave 26, 14.5 and 16 ms, where the two runs before the change had 68 and 18 ms. Old and new did not alternate, since each needs a preload of five minutes.
+
+The price is a deeper level 0, which an index look-up reads; its effect on a restore was not measured by itself. The pacer only spreads the work. At this size each compaction of level 0 still rewrites a
+large part of the level below, because names are written in random order, and the rate at which a long run settles was not measured.

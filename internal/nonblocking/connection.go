@@ -68,16 +68,17 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	return c.reader.count, nil
 }
 
-// WaitForInput blocks the calling thread, instead of parking its goroutine, until Read would not wait, a signal
-// arrives, or timeout has passed. It ignores the read deadline, and Close waits for it.
-func (c *Connection) WaitForInput(timeout time.Duration) {
-	if c.raw == nil {
-		return
+// WaitForInput blocks the calling thread, instead of parking its goroutine, until Read would not wait. It returns false
+// if a signal or timeout came first. It ignores the read deadline, and Close waits for it.
+func (c *Connection) WaitForInput(timeout time.Duration) bool {
+	readyCount := 0
+	if c.raw != nil {
+		// The next Read reports any failure.
+		_ = c.raw.Control(func(fileDescriptor uintptr) {
+			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(fileDescriptor), Events: unix.POLLIN}}, int(timeout.Milliseconds()))
+		})
 	}
-	// The next Read reports any failure.
-	_ = c.raw.Control(func(fileDescriptor uintptr) {
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fileDescriptor), Events: unix.POLLIN}}, int(timeout.Milliseconds()))
-	})
+	return readyCount > 0
 }
 
 // newReadError has the form of package net's errors, by which net/http recognizes a lost connection.

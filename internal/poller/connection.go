@@ -193,11 +193,11 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 }
 
 // WaitForInput attaches the connection, and calls nonblocking.Connection.WaitForInput.
-func (c *Connection) WaitForInput(timeout time.Duration) {
+func (c *Connection) WaitForInput(timeout time.Duration) bool {
 	c.mutex.Lock()
 	attached := c.attachLocked()
 	c.mutex.Unlock()
-	attached.WaitForInput(timeout)
+	return attached.WaitForInput(timeout)
 }
 
 // readDetached makes no system call if the last one has emptied the socket.

@@ -45,12 +45,12 @@ func (c *connection) isFlushDeferred() bool {
 }
 
 // readBorrowedFrame releases the mutex while the borrower reads and handles one frame.
-func (c *connection) readBorrowedFrame() {
+func (c *connection) readBorrowedFrame(thread *readerThread) {
 	c.loan.isReading = true
 	c.mutex.Unlock()
-	c.threadWait.isAllowed = true
+	c.borrowerThread = thread
 	frame, err := c.framer.ReadFrame()
-	c.threadWait.isAllowed = false
+	c.borrowerThread = nil
 	complete, isOpen := c.handleRead(frame, err)
 	if complete != nil {
 		complete.start()

@@ -66,7 +66,8 @@ type connection struct {
 	unstarted []*stream
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
-	threadWait          threadWait
+	// borrowerThread is set while a borrower reads.
+	borrowerThread *readerThread
 
 	// mutex guards the remaining fields, and the streams' state.
 	mutex sync.Mutex
@@ -94,7 +95,9 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 		return s.Connection.Read(buffer)
 	}
 	s.owner.prepareToBlock()
-	s.owner.waitOnThread()
+	if thread := s.owner.borrowerThread; thread != nil {
+		thread.waitForInput(s.owner)
+	}
 	size, err = s.Connection.Read(buffer)
 	s.owner.silentPeriods.Store(0)
 	return size, err

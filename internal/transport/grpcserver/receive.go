@@ -62,6 +62,7 @@ func (b *receiveBuffer) release() {
 func (s *stream) RecvMsg(message any) error {
 	encoded, err := s.takeMessage()
 	if err != nil {
+		s.readerThread.unbind()
 		return err
 	}
 	defer encoded.release()
@@ -90,9 +91,10 @@ func (s *stream) takeMessage() (receiveBuffer, error) {
 			return receiveBuffer{}, status.Errorf(codes.Internal, "the request ends after %d bytes of a message, expected %d", available, size)
 		}
 		if s.extendWindow(size); s.connection.loan.borrower == s {
-			s.connection.readBorrowedFrame()
+			s.connection.readBorrowedFrame(&s.readerThread)
 			continue
 		}
+		s.readerThread.unbind()
 		s.isAwaitingData = true
 		err = s.waitFor(&s.receiveSignal)
 		if s.isAwaitingData = false; err != nil {

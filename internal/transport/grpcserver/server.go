@@ -34,7 +34,8 @@ type Options struct {
 	Credentials credentials.TransportCredentials
 	// InlineMethods lists the full names of the unary methods that run on the connection's goroutine. Such a
 	// method must call its context's Done before it waits, which passes the connection to another goroutine.
-	// A streaming method in the list reads the connection inside RecvMsg, which it should call again promptly.
+	// A streaming method in the list reads the connection inside RecvMsg, which it should call again promptly, and
+	// always from one goroutine.
 	InlineMethods []string
 	// MinPolledConnections is the number of open connections from which those with only inline unary calls
 	// move to the poller. Fewer connections are served sooner by their own goroutines.
@@ -76,7 +77,7 @@ type Server struct {
 	poller *poller.Poller
 	// connectionCount is len(connections).
 	connectionCount atomic.Int64
-	// waitingThreadCount counts the readers in waitOnThread.
+	// waitingThreadCount counts the readers in readerThread.waitForInput.
 	waitingThreadCount atomic.Int32
 
 	mutex       sync.Mutex

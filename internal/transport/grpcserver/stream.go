@@ -31,6 +31,7 @@ type stream struct {
 	// isStarted belongs to the reader. completeRequestBytes is set before the handler starts.
 	isStarted            bool
 	completeRequestBytes int
+	readerThread         readerThread
 
 	// The connection's mutex guards the remaining fields.
 	received      receiveBuffer

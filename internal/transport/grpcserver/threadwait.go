@@ -11,29 +11,52 @@ const (
 	threadWaitTimeout = 2 * time.Millisecond
 	// processorsPerWaitingThread bounds the waiting threads, because each keeps its processor for a while.
 	processorsPerWaitingThread = 3
+	// readerTimeSlice is the shortest that Linux accepts.
+	readerTimeSlice = 100 * time.Microsecond
 )
 
-// threadWait is the state of waitOnThread. Only the reader uses it.
-type threadWait struct {
-	// isAllowed is set while a borrower reads.
-	isAllowed    bool
+// readerThread lets the reader of a busy stream wait for input in the kernel, on a thread of its own whose time slice is
+// short. Input then wakes that very thread, and it preempts the compaction or collection that holds its core. The
+// runtime's poller would first need an idle thread, which may queue for a whole time slice. See journal/check-latency.md.
+//
+// Only the goroutine in the stream's RecvMsg uses it. If that goroutine ends while it is bound, so does the thread.
+type readerThread struct {
+	isBound      bool
 	lastReadTime time.Time
 }
 
-// waitOnThread lets the reader of a busy stream wait for input in the kernel, which then wakes this very thread.
-// The runtime's poller notices input only on a thread that has no other work, and that thread must often be woken
-// first. See journal/check-latency.md.
-func (c *connection) waitOnThread() {
-	if !c.threadWait.isAllowed {
-		return
-	}
-	previousReadTime := c.threadWait.lastReadTime
-	c.threadWait.lastReadTime = time.Now()
-	if c.threadWait.lastReadTime.Sub(previousReadTime) > busyReadInterval {
+// waitForInput may return before there is any. The goroutine is then not bound, since the runtime would wake two
+// threads to resume it.
+func (t *readerThread) waitForInput(c *connection) {
+	previousReadTime := t.lastReadTime
+	t.lastReadTime = time.Now()
+	if t.lastReadTime.Sub(previousReadTime) > busyReadInterval {
+		t.unbind()
 		return
 	}
 	defer c.server.waitingThreadCount.Add(-1)
-	if int(c.server.waitingThreadCount.Add(1)) <= runtime.GOMAXPROCS(0)/processorsPerWaitingThread {
-		c.socket.WaitForInput(threadWaitTimeout)
+	if int(c.server.waitingThreadCount.Add(1)) > runtime.GOMAXPROCS(0)/processorsPerWaitingThread {
+		t.unbind()
+		return
+	}
+	t.bind()
+	if !c.socket.WaitForInput(threadWaitTimeout) {
+		t.unbind()
+	}
+}
+
+func (t *readerThread) bind() {
+	if !t.isBound {
+		t.isBound = true
+		runtime.LockOSThread()
+		setTimeSlice(readerTimeSlice)
+	}
+}
+
+func (t *readerThread) unbind() {
+	if t.isBound {
+		t.isBound = false
+		setTimeSlice(0)
+		runtime.UnlockOSThread()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
@@ -112,8 +113,9 @@ func TestWaitingThreadsAreBoundedAndTimeOut(t *testing.T) {
 		reader := newConnection(server, accepted)
 		readers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(threadWaitTimeout / 10) {
-				reader.threadWait = threadWait{isAllowed: true, lastReadTime: time.Now().Add(time.Hour)}
-				reader.waitOnThread()
+				thread := readerThread{lastReadTime: time.Now().Add(time.Hour)}
+				thread.waitForInput(reader)
+				assert.False(t, thread.isBound, "after a wait without input")
 			}
 		})
 	}
