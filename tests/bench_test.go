@@ -3,14 +3,18 @@ package tests
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/loadgen"
 	"github.com/tessaly/registry/internal/loadgen/benchmark"
 )
 
@@ -51,6 +55,41 @@ func TestBenchReusesDatasetsAndMergesWorkers(t *testing.T) {
 	runner.decodeJSON(&merged, exitSuccess, mergeArgs...)
 	require.Equal(t, expectedCheckCount, merged.CheckCount)
 	require.Equal(t, 3000, merged.TokenCount)
+}
+
+func TestBenchTokensInAnExistingClusterDoNotFollowFromPublicValues(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	profile, err := client.LoadProfile(c.ClientConfigFile())
+	require.NoError(t, err)
+	profile.RequestTimeout = client.MaxRequestTimeout
+	target, err := benchmark.OpenTarget(c.ctx, profile)
+	require.NoError(t, err)
+	defer target.Close()
+	options := benchmark.StandardOptions()
+	options.Dataset.AccountCount, options.Dataset.TokenCount, options.WorkerCount, options.Progress = 1, 10, 1, io.Discard
+	model, err := target.Preload(c.ctx, &options)
+	require.NoError(t, err)
+
+	loaded := model.Dataset()
+	public := loadgen.Dataset{Prefix: loaded.Prefix, Seed: loaded.Seed, AccountCount: loaded.AccountCount, TokenCount: loaded.TokenCount, Expiry: loaded.Expiry}
+	var derivedIDs sync.Map
+	_, err = loadgen.Preload(c.ctx, public, loadgen.PreloadOptions{Writers: []loadgen.BatchWriteFunc{func(_ context.Context, operations []client.Operation) error {
+		for _, operation := range operations {
+			if issue, isIssue := operation.(client.IssueToken); isIssue {
+				derivedIDs.Store(issue.TokenID, true)
+			}
+		}
+		return nil
+	}}})
+	require.NoError(t, err)
+	var tokenCount int
+	for record, err := range c.operator.ListTokens(c.ctx, loaded.AccountName(0)) {
+		require.NoError(t, err)
+		_, isDerived := derivedIDs.Load(record.ID)
+		require.False(t, isDerived, "token_id=%s", record.ID)
+		tokenCount++
+	}
+	require.GreaterOrEqual(t, tokenCount, loaded.TokenCount)
 }
 
 func TestBenchVerifiesAnswersWhileAZoneIsIsolated(t *testing.T) {

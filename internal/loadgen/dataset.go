@@ -47,6 +47,9 @@ type Dataset struct {
 	TokenCount int `json:"token_count"`
 	// Expiry is that of every token outside the expired pool.
 	Expiry token.Expiry `json:"expiry"`
+	// SecretSalt keeps the tokens from following from the other fields, which account names and reports reveal.
+	// It must be zero in a model that is saved.
+	SecretSalt uint64 `json:"-"`
 }
 
 // Validate reports the first field that is out of range.
@@ -112,8 +115,8 @@ func (k tokenKey) scopes() []string {
 	return nil
 }
 
-// deriveSecret is injective in the key for one salt. The result is predictable, which is acceptable
-// only because the scopes of a dataset grant nothing.
+// deriveSecret is injective in the key for one salt. It is no cryptographic function: one token
+// reveals the salt, and so all others.
 func deriveSecret(salt uint64, key tokenKey) (secret [token.SecretSize]byte) {
 	binary.LittleEndian.PutUint64(secret[0:], hashPair(salt, uint64(key.class)))
 	binary.LittleEndian.PutUint64(secret[8:], hashPair(salt, uint64(key.position)))
@@ -121,7 +124,9 @@ func deriveSecret(salt uint64, key tokenKey) (secret [token.SecretSize]byte) {
 	return secret
 }
 
-func (d Dataset) computeSalt() uint64 { return hashPair(d.Seed, xxhash.Sum64String(d.Prefix)) }
+func (d Dataset) computeSalt() uint64 {
+	return hashPair(d.Seed, xxhash.Sum64String(d.Prefix)) ^ d.SecretSalt
+}
 
 // hashPair is the SplitMix64 output function. It is a bijection in either argument.
 func hashPair(first, second uint64) uint64 {
