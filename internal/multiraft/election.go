@@ -21,8 +21,9 @@ const (
 	// maxLeaderlessTicks without a leader let an unfit store campaign: its log may be the only one
 	// that can win. It hands over once another voter has caught up.
 	maxLeaderlessTicks = 6 * electionTicks
-	// electionSyncCount is the number of consecutive fsyncs that an election may have to wait for.
-	electionSyncCount = 3
+	// electionSyncCount is the number of consecutive fsyncs that an election may have to wait for: on the
+	// candidate and then on a voter, the one in progress and that of the vote.
+	electionSyncCount = 4
 )
 
 // electionState is what the host adds to Raft's elections. Times are in ticks of the replica.

@@ -168,6 +168,33 @@ func (m *simulation) forgetNextEntry(stalled *simulatedStore) {
 	m.setDelayed(true, 1, 2)
 }
 
+// repeatUnsyncedTerm kills store 2 after a campaign in which it syncs nothing, and lets it campaign again. If it leads
+// that term twice, stores 1 and 3 end with the same last index and term, after different entries.
+func (m *simulation) repeatUnsyncedTerm() {
+	first, candidate, third := m.stores[0], m.stores[1], m.stores[2]
+	m.runStore(first)
+	m.setDelayed(true, 1, 3)
+	m.advanceStore(first, true)
+	m.settle(candidate)
+	m.advanceStore(candidate, true)
+	for !candidate.isLeading() && m.deliverPacket(0) {
+		for _, s := range []*simulatedStore{first, third} {
+			for len(s.unsynced) > 0 {
+				m.syncWrite(s)
+			}
+		}
+	}
+	m.setDelayed(true, 2, 3)
+	m.settle(candidate)
+	m.killProcess(candidate)
+	m.packets = nil
+	clear(m.leaders) // The violation to find is the divergence that follows from the second leadership.
+	clear(m.isDelayed)
+	m.setDelayed(true, 2, 1)
+	m.runStore(candidate)
+	m.runStore(third)
+}
+
 // Random schedules rarely reach these cases. Each must be safe with all rules, and unsafe without one.
 func TestScriptedSchedulesNeedEachRule(t *testing.T) {
 	t.Parallel()
@@ -220,6 +247,7 @@ func TestScriptedSchedulesNeedEachRule(t *testing.T) {
 			m.runStore(voter)
 			m.runStore(m.stores[2])
 		}},
+		{"a candidate with a stalled disk leads one term twice", 3, omitDurableTerm, (*simulation).repeatUnsyncedTerm},
 	} {
 		require.NoError(t, newSimulation(0, scenario.voterCount, omitNothing).findViolation(scenario.schedule), scenario.name)
 		err := newSimulation(0, scenario.voterCount, scenario.omitted).findViolation(scenario.schedule)

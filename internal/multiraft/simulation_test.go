@@ -31,6 +31,7 @@ const (
 	omitTermRestart    omission = "term restart"
 	omitSecondRound    omission = "second round"
 	omitLastVoter      omission = "last voter"
+	omitDurableTerm    omission = "durable term"
 )
 
 type simulatedDisk struct {
@@ -264,6 +265,9 @@ func (m *simulation) flush(s *simulatedStore) {
 				panic(fmt.Sprintf("term=%d has the leaders %v and %v", term, previous, leader))
 			}
 			m.leaders[term] = leader
+		}
+		if m.omitted != omitDurableTerm {
+			ready.Messages = holdVoteRequests(ready.Messages)
 		}
 		for _, message := range ready.Messages {
 			switch message.GetTo() {

@@ -76,7 +76,7 @@ func (r *Replica) stageOutput() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		r.mirrorState(&ready)
-		for _, message := range ready.Messages {
+		for _, message := range holdVoteRequests(ready.Messages) {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
 				r.handleStorageAppend(message, ready.MustSync)
@@ -88,6 +88,25 @@ func (r *Replica) stageOutput() {
 		}
 		r.publishCommittedEntries()
 	}
+}
+
+// holdVoteRequests moves the vote requests of one Ready to the responses of its log write, which follows them and
+// holds the candidate's term. Raft would send them at once, and the other voters alone can elect a candidate. After a
+// crash it could then lead the same term again with a shorter log, and one index and term would name two entries.
+func holdVoteRequests(messages []*raftpb.Message) []*raftpb.Message {
+	var requests []*raftpb.Message
+	remaining := messages[:0]
+	for _, message := range messages {
+		if message.GetType() == raftpb.MsgVote {
+			requests = append(requests, message)
+			continue
+		}
+		if message.GetTo() == raft.LocalAppendThread {
+			message.Responses = append(message.Responses, requests...)
+		}
+		remaining = append(remaining, message)
+	}
+	return remaining
 }
 
 func (r *Replica) mirrorState(ready *raft.Ready) {

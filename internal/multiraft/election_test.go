@@ -1,0 +1,31 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A candidate that is killed before its term is durable can campaign in that term again, with a shorter log. If the
+// other voters had already elected it, one index and term could then name two different entries.
+func TestCandidateRequestsVotesOnlyOnceItsTermIsDurable(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, term := c.pinLeader()
+	candidate := c.stores[leader.id%3+1]
+	replica := candidate.getReplica()
+
+	candidate.host.SetSyncDelay(500 * time.Millisecond)
+	replica.mutex.Lock()
+	replica.stepMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &leader.id, Term: &term})
+	replica.flush()
+	replica.mutex.Unlock()
+
+	waitUntil(t, "the vote request has reached the leader", func() bool { return leader.getReplica().Status().Term > term })
+	durable := replica.log.HardState()
+	require.Equal(t, term+1, durable.Term)
+	require.Equal(t, candidate.id, durable.Vote)
+	waitUntil(t, "the candidate leads", func() bool { return replica.isLeading(term + 1) })
+}
