@@ -142,7 +142,11 @@ func (a *segmentAllocator) createSegment(number uint32) (*segment, error) {
 		err = syncDirectory(fs, a.options.Directory)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create segment=%d: %w", number, err), s.close())
+		err = errors.Join(fmt.Errorf("create segment=%d: %w", number, err), s.close())
+		// A failed preallocation keeps all the space that the disk had left, which the active segment and the
+		// state database still need. The next Open deletes a file that remains.
+		_ = fs.Remove(path)
+		return nil, err
 	}
 	return s, nil
 }

@@ -328,6 +328,23 @@ func TestFailedWriteIsNeverVisibleAndEndsTheLog(t *testing.T) {
 	}
 }
 
+// A preallocation that fails keeps the blocks that it has found, which are all that the disk had left.
+func TestFailedPreallocationLeavesNoFile(t *testing.T) {
+	fs := vfs.NewMem()
+	l, err := Open(getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFilePreallocate {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))))
+	require.NoError(t, err)
+	require.ErrorIs(t, l.Probe(), syscall.ENOSPC)
+	require.NoError(t, l.Close())
+	names, err := fs.List("log")
+	require.NoError(t, err)
+	require.Equal(t, []string{lockFileName}, names)
+}
+
 func TestInvalidUseIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	_, err := Open(Options{FS: fs, Directory: "log", SegmentSize: 1})
