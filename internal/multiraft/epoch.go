@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"maps"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raftlog"
@@ -94,9 +93,7 @@ func (h *Host) ReplaceState(retired *Replica, install func() error) error {
 			return nil
 		}
 		retired.tasks.Wait()
-		replicas := maps.Clone(h.getReplicaMap())
-		delete(replicas, retired.group)
-		h.replicas.Store(&replicas)
+		h.unregisterReplica(retired.group)
 		if err := retired.machine.Close(); err != nil {
 			return err
 		}

@@ -221,11 +221,16 @@ func (h *Host) RemoveReplica(group uint32) error {
 		if err := commitRecord(log, record, raftlog.Write{HardState: &hardState, Reset: &raftlog.Position{}}); err != nil {
 			return err
 		}
-		replicas := maps.Clone(h.getReplicaMap())
-		delete(replicas, group)
-		h.replicas.Store(&replicas)
+		h.unregisterReplica(group)
 		return r.finishRemoval(record)
 	})
+}
+
+// unregisterReplica requires h.lifecycleMutex.
+func (h *Host) unregisterReplica(group uint32) {
+	replicas := maps.Clone(h.getReplicaMap())
+	delete(replicas, group)
+	h.replicas.Store(&replicas)
 }
 
 func (r *Replica) finishRemoval(record *nodepb.ReplicaRecord) error {
