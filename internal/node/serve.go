@@ -84,6 +84,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	storage.tasks.Go(func() { n.monitor.Run(storage.ctx) })
 	if n.store != nil {
 		storage.start("store", n.runStore)
+		storage.start("store", func(context.Context) error { return addDiskAdvice(n.store.WaitForStop()) })
 	}
 	front.start("placement", n.placement.Run)
 	front.tasks.Go(func() { n.recovery.Run(front.ctx) })

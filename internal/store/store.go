@@ -195,8 +195,21 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
 	group.Go(func() { s.rounds.run(s.running, s.host) })
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded) })
-	s.stop(s.runMaintenance())
+	group.Go(func() { s.stop(s.runMaintenance()) })
+	// Maintenance cannot watch the database, because its flush can block behind a stalled write.
+	select {
+	case <-s.db.Failed():
+		s.stop(s.db.Err())
+	case <-s.running.Done():
+	}
 	group.Wait()
+	return s.WaitForStop()
+}
+
+// WaitForStop returns the result of Run as soon as the store begins to stop. Run itself waits for the writes to the
+// state database, which Pebble blocks for as long as it cannot flush.
+func (s *Store) WaitForStop() error {
+	<-s.running.Done()
 	if cause := context.Cause(s.running); !errors.Is(cause, errStopped) {
 		return cause
 	}
@@ -211,8 +224,6 @@ func (s *Store) runMaintenance() error {
 		select {
 		case <-s.running.Done():
 			return errStopped
-		case <-s.db.Failed():
-			return s.db.Err()
 		case <-ticker.C:
 		}
 		now := s.options.Clock.Monotonic()
