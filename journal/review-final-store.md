@@ -2,7 +2,7 @@
 
 The reviewer is a language model that wrote none of this code. It read `internal/store` and its state database, the evaluation, sweep and
 document code of `internal/registry`, and most of `internal/recovery`, against the source of Pebble v2.1.7 and klauspost/compress v1.20.5.
-It did not read `store/follow`, `store/pacing`, the registry's restore files or `logentry/keys.go`.
+A [second reader](#second-reader) covered `store/follow`, `store/pacing`, the registry's restore files and `logentry/keys.go`.
 
 ## Defects
 
@@ -36,3 +36,28 @@ It did not read `store/follow`, `store/pacing`, the registry's restore files or 
   The process exits and gives no wrong answer, but its message has no advice. The runbook names it. The fix belongs in Pebble.
 - Nothing reads cold documents in the background, so their damage is found only by a read, a snapshot or a compaction.
 - A write without an attempt time that is held before its gateway reads it can apply twice. [No default closes that](delayed-writes.md#what-remains).
+
+## Second reader
+
+Another language model read the remaining files, and the three fixes above (`e2d42e4`, `93a1f85`, `5fe520d`). It found no wrong answer,
+data loss or leak, and changed no product code. Its verdicts come from reading and from the existing tests under `-race`, with no new fault runs.
+
+The manual promised that a conflict leaves the whole account. A client's write between two batches of one account leaves it without the tokens
+that the first batch removed. That follows from removing tokens first, and grants no access. The manual now says so, and
+`TestConflictBetweenBatchesKeepsEarlierTokenRemovals` pins it.
+
+| Suspicion | Why it does not apply |
+|---|---|
+| `Publisher.Commit` advances only one waiter. | `Apply` and `Publish` call it once per Raft entry, and each proposal has one `Watch`. |
+| A grant overtakes the updates that it covers. | `buildResponse` takes the grants first. An update can still follow later, but the protocol makes a gateway wait for the grant's sequence. |
+| A delayed lease return ends a later lease of the same holder. | A return is final: `Leader.Grant` gives that holder no further lease. |
+| A subscriber's acknowledgement beyond the publisher's commit releases too much. | `Leader.Release` starts from the committed sequence. |
+| A notification is lost while another goroutine sends. | The flags are cleared before the state is read, and a failed `TryLock` wakes the handler. |
+| A range bound that ends in a zero byte separates an account from its tokens' keys. | `ResolveKeyRange` refuses a zero byte. |
+| A write after the fence is not recorded. | Each account write, issuance, rotation and token deletion records it; a token's document shows in its revision. |
+| The sweep removes rows that a job's differences rely on. | It postpones deleted accounts inside a fence, and no token at or below the watermark is recreated. |
+| `WaitForStop` blocks a normal shutdown, or a second failure blocks its sender. | Cancelling `Run` ends it, and `stage.start` drops later failures. |
+| A read of a row bypasses `readValue`. | `View.Get` and `View.Scan` both use it. The only other read is the format version, at open. |
+
+A pacer without a baseline, as when background work starts with the process, sees no slowdown. Its rate then rises until the host reports an overload
+or the rate is no longer the limit. That can cost latency, and was neither measured nor changed.

@@ -221,6 +221,21 @@ func TestAccountReplacedBetweenBatchesGetsNoRestoredToken(t *testing.T) {
 	require.Zero(t, f.Rows.Count(logentry.KindToken))
 }
 
+func TestConflictBetweenBatchesKeepsEarlierTokenRemovals(t *testing.T) {
+	f := newFixture(t)
+	target := maps.Clone(f.Rows)
+	uid := f.write(createAccount("a")).GetAccountUid()
+	removedID, keptID := f.issue("a", time.Hour), f.issue("a", 2*time.Hour)
+	f.openJob(operator, "job", nil)
+	steps := f.computeSteps(target)
+	require.Nil(t, f.applySteps("job", steps[0]).GetError())
+	f.write(setAccountDocument("a", "client"))
+	requireReport(t, &tessalyv1.RestoreReport{TokensRemoved: 1, ConflictCount: 1, Conflicts: []string{"a"}}, f.applySteps("job", steps...).GetJobs()[0].GetReport())
+	require.Equal(t, uid, f.getAccount("a").GetUid())
+	require.Equal(t, stateAbsent, f.getToken(removedID).GetState())
+	require.Equal(t, stateActive, f.getToken(keptID).GetState())
+}
+
 func TestSweepPausesInsideTheRangeAndSparesARestoredAccount(t *testing.T) {
 	f := newFixture(t)
 	f.write(createAccount("a"))
