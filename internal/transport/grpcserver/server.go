@@ -79,6 +79,8 @@ type Server struct {
 	connectionCount atomic.Int64
 	// waitingThreadCount counts the readers in readerThread.waitForInput.
 	waitingThreadCount atomic.Int32
+	// boundThreadCount counts the open streams whose readerThread is bound.
+	boundThreadCount atomic.Int32
 
 	mutex       sync.Mutex
 	listener    net.Listener

@@ -223,6 +223,7 @@ func (s *stream) reset(code http2.ErrCode) {
 // close cancels the handler's context, which ends its waits. The caller holds the mutex.
 func (s *stream) close() {
 	s.isClosed = true
+	s.readerThread.releaseCount()
 	if cancelable := s.cancelable.Load(); cancelable != nil {
 		cancelable.cancel()
 	}

@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,9 @@ const (
 	threadWaitTimeout = 2 * time.Millisecond
 	// processorsPerWaitingThread bounds the waiting threads, because each keeps its processor for a while.
 	processorsPerWaitingThread = 3
+	// maxBoundThreads bounds the locked threads, including those whose handlers are blocked between two reads. The
+	// runtime ends a process that has 10,000 threads.
+	maxBoundThreads = 256
 	// readerTimeSlice is the shortest that Linux accepts.
 	readerTimeSlice = 100 * time.Microsecond
 )
@@ -19,10 +23,13 @@ const (
 // short. Input then wakes that very thread, and it preempts the compaction or collection that holds its core. The
 // runtime's poller would first need an idle thread, which may queue for a whole time slice. See journal/check-latency.md.
 //
-// Only the goroutine in the stream's RecvMsg uses it. If that goroutine ends while it is bound, so does the thread.
+// Only the goroutine in the stream's RecvMsg uses it, except for releaseCount. If that goroutine ends while it is bound,
+// so does the thread.
 type readerThread struct {
 	isBound      bool
 	lastReadTime time.Time
+	// countedIn is the counter that includes this thread, or nil.
+	countedIn atomic.Pointer[atomic.Int32]
 }
 
 // waitForInput may return before there is any. The goroutine is then not bound, since the runtime would wake two
@@ -39,18 +46,25 @@ func (t *readerThread) waitForInput(c *connection) {
 		t.unbind()
 		return
 	}
-	t.bind()
-	if !c.socket.WaitForInput(threadWaitTimeout) {
+	if t.tryBind(&c.server.boundThreadCount) && !c.socket.WaitForInput(threadWaitTimeout) {
 		t.unbind()
 	}
 }
 
-func (t *readerThread) bind() {
-	if !t.isBound {
-		t.isBound = true
-		runtime.LockOSThread()
-		setTimeSlice(readerTimeSlice)
+// tryBind returns false if boundCount has reached maxBoundThreads.
+func (t *readerThread) tryBind(boundCount *atomic.Int32) bool {
+	if t.isBound {
+		return true
 	}
+	if boundCount.Add(1) > maxBoundThreads {
+		boundCount.Add(-1)
+		return false
+	}
+	t.isBound = true
+	t.countedIn.Store(boundCount)
+	runtime.LockOSThread()
+	setTimeSlice(readerTimeSlice)
+	return true
 }
 
 func (t *readerThread) unbind() {
@@ -58,5 +72,13 @@ func (t *readerThread) unbind() {
 		t.isBound = false
 		setTimeSlice(0)
 		runtime.UnlockOSThread()
+		t.releaseCount()
+	}
+}
+
+// releaseCount is also called when the stream closes, because its goroutine may end without another RecvMsg.
+func (t *readerThread) releaseCount() {
+	if boundCount := t.countedIn.Swap(nil); boundCount != nil {
+		boundCount.Add(-1)
 	}
 }

@@ -89,7 +89,7 @@ func TestBusyStreamEndsInEveryWay(t *testing.T) {
 				require.ErrorIs(t, <-result, io.EOF)
 				server.waitForConnectionCount(t, 0)
 			}
-			require.Eventually(t, func() bool { return server.waitingThreadCount.Load() == 0 }, testTimeout, pollInterval)
+			require.Eventually(t, func() bool { return server.waitingThreadCount.Load()+server.boundThreadCount.Load() == 0 }, testTimeout, pollInterval)
 		})
 	}
 }
@@ -131,4 +131,45 @@ func TestWaitingThreadsAreBoundedAndTimeOut(t *testing.T) {
 	readers.Wait()
 	require.Equal(t, maxWaitingThreads, highestCount)
 	require.Zero(t, server.waitingThreadCount.Load())
+}
+
+// A handler can block between two reads for as long as its client reads no response, and keeps its thread meanwhile.
+func TestBlockedReadersKeepABoundedNumberOfThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorsPerWaitingThread))
+	server := newTestServer(&echoService{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	_, err = dialed.Write([]byte("unread"))
+	require.NoError(t, err)
+	reader := newConnection(server, accepted)
+	require.Eventually(t, func() bool { return reader.socket.WaitForInput(threadWaitTimeout) }, testTimeout, pollInterval)
+
+	// startReaders returns the streams whose goroutines are bound. Each goroutine ends with the test, without unbinding.
+	startReaders := func() (bound []*stream) {
+		for range 2 * maxBoundThreads {
+			call := &stream{connection: reader, readerThread: readerThread{lastReadTime: time.Now().Add(time.Hour)}}
+			isBound := make(chan bool)
+			go func() {
+				call.readerThread.waitForInput(reader)
+				isBound <- call.readerThread.isBound
+				<-t.Context().Done()
+			}()
+			if <-isBound {
+				bound = append(bound, call)
+			}
+		}
+		return bound
+	}
+	bound := startReaders()
+	require.Len(t, bound, maxBoundThreads)
+	bound[0].close()
+	bound[0].close()
+	require.Len(t, startReaders(), 1, "after the end of one stream")
 }

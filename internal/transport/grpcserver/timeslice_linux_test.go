@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,7 @@ func TestBindingChangesOnlyTheTimeSliceAndIsUndone(t *testing.T) {
 	}
 
 	var thread readerThread
-	thread.bind()
+	require.True(t, thread.tryBind(new(atomic.Int32)))
 	bound := readAttributes()
 	thread.unbind()
 	require.Equal(t, expected, bound)
