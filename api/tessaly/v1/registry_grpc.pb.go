@@ -45,9 +45,10 @@ const (
 // RegistryService reads and writes accounts and tokens.
 //
 // A write has three outcomes. OK means committed. UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED and
-// INTERNAL mean unknown: repeat the call with the same request_id. Every other code means rejected,
-// and nothing changed. Errors carry a google.rpc.ErrorInfo whose reason is an ErrorReason name
-// without its ERROR_REASON_ prefix.
+// INTERNAL mean unknown: repeat the call with the same request_id. So does RESOURCE_EXHAUSTED without
+// an ErrorInfo, which can be a reset stream, unless it is for the request's size. Every other code
+// means rejected, and nothing changed. Errors carry a google.rpc.ErrorInfo whose reason is an
+// ErrorReason name without its ERROR_REASON_ prefix.
 type RegistryServiceClient interface {
 	CreateAccount(ctx context.Context, in *CreateAccountRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// UpdateAccount changes scopes or the document, and disables or enables the account.
@@ -270,9 +271,10 @@ func (c *registryServiceClient) ListTokens(ctx context.Context, in *ListTokensRe
 // RegistryService reads and writes accounts and tokens.
 //
 // A write has three outcomes. OK means committed. UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED and
-// INTERNAL mean unknown: repeat the call with the same request_id. Every other code means rejected,
-// and nothing changed. Errors carry a google.rpc.ErrorInfo whose reason is an ErrorReason name
-// without its ERROR_REASON_ prefix.
+// INTERNAL mean unknown: repeat the call with the same request_id. So does RESOURCE_EXHAUSTED without
+// an ErrorInfo, which can be a reset stream, unless it is for the request's size. Every other code
+// means rejected, and nothing changed. Errors carry a google.rpc.ErrorInfo whose reason is an
+// ErrorReason name without its ERROR_REASON_ prefix.
 type RegistryServiceServer interface {
 	CreateAccount(context.Context, *CreateAccountRequest) (*WriteResult, error)
 	// UpdateAccount changes scopes or the document, and disables or enables the account.
