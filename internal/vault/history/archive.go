@@ -17,7 +17,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -64,9 +63,11 @@ type Archive struct {
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
 
-	mutex         sync.Mutex
-	shards        []*Shard
-	lastSegmentID atomic.Uint64
+	mutex  sync.Mutex
+	shards []*Shard
+
+	segmentIDMutex sync.Mutex
+	lastSegmentID  uint64
 }
 
 // Open recovers the shards that the object store has, and brings the index up to date or rebuilds it. A new
@@ -196,15 +197,4 @@ func (a *Archive) checkFreeSpace() error {
 // waitForMaintenanceRate returns once Options.MaintenanceRate allows byteCount more bytes.
 func (a *Archive) waitForMaintenanceRate(ctx context.Context, byteCount int) error {
 	return a.maintenanceLimiter.WaitN(ctx, min(byteCount, maintenanceBurstBytes))
-}
-
-// allocateSegmentID returns an ID that no segment or image of this archive has had: the system time in
-// nanoseconds, made strictly increasing within the process.
-func (a *Archive) allocateSegmentID() uint64 {
-	for {
-		last := a.lastSegmentID.Load()
-		if id := max(last+1, uint64(time.Now().UnixNano())); a.lastSegmentID.CompareAndSwap(last, id) {
-			return id
-		}
-	}
 }

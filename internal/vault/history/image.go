@@ -98,7 +98,10 @@ func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBa
 	if base, err := findBase(s.GetState(), position.GetSequence()); err == nil && base.GetPosition().GetSequence() == position.GetSequence() {
 		return nil
 	}
-	image.Id = s.archive.allocateSegmentID()
+	var err error
+	if image.Id, err = s.allocateSegmentID(); err != nil {
+		return err
+	}
 	writer := imageWriter{shard: s, image: image}
 	defer func() {
 		if writer.staged != nil {

@@ -101,3 +101,29 @@ func TestImagesAndPruningObeyTheMaintenanceRate(t *testing.T) {
 		require.ErrorContains(t, maintain(f.shard, ctx), "would exceed context deadline")
 	}
 }
+
+func TestRowsOfAnIncompleteImageAreNotReadAfterABackwardClockStep(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(20)
+	f.generate(20)
+	f.archive.AdvanceSegmentIDs(time.Hour)
+	require.Error(t, f.shard.AddHeadImage(t.Context(), f.log.GetHead(), func(yield func([]*logentry.Row, error) bool) {
+		_ = yield(forgedRows, nil) && yield(nil, errors.New("the stream failed"))
+	}))
+	f.reopen()
+	f.skip(0)
+	f.requireState(40)
+	require.Empty(t, collect(t, f.shard.ScanKeyHistory(t.Context(), forgedRows[0].GetKey())))
+}
+
+func TestRowsOfADiscardedImageAreNotReadAfterABackwardClockStepAndAnIndexRebuild(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(20)
+	f.generate(20)
+	f.archive.AdvanceSegmentIDs(time.Hour)
+	require.NoError(t, f.shard.AddHeadImage(t.Context(), f.log.GetHead(), yieldOnce(forgedRows)))
+	f.reopen("/data")
+	f.backfill(f.shard.ListGaps()[0])
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	f.requireState(40)
+}

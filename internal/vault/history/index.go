@@ -47,6 +47,8 @@ const (
 	counterPrunedSequence
 	// counterVerifiedManifest is the last manifest that VerifyNext has checked.
 	counterVerifiedManifest
+	// counterLastSegmentID is the last ID allocated for a segment or an image of the shard.
+	counterLastSegmentID
 )
 
 const (

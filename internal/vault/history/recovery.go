@@ -41,6 +41,9 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 	if err = shard.replayManifests(ctx); err == nil {
 		err = shard.recoverStaging(ctx)
 	}
+	if err == nil {
+		err = shard.recoverLastSegmentID()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open shard: shard=%d: %w", number, err)
 	}

@@ -71,12 +71,15 @@ func (s *Shard) formatSegmentPath(id uint64, suffix string) string {
 }
 
 func (s *Shard) createSegment(after *logentry.Position, suffix string) (*stagedSegment, error) {
-	header := &vaultpb.SegmentHeader{Id: s.archive.allocateSegmentID(), Shard: s.number, After: after}
+	id, err := s.allocateSegmentID()
+	if err != nil {
+		return nil, fmt.Errorf("create segment: %w", err)
+	}
+	header := &vaultpb.SegmentHeader{Id: id, Shard: s.number, After: after}
 	staged := &stagedSegment{
 		shard: s, path: s.formatSegmentPath(header.GetId(), suffix), sealTime: s.options.Clock.Monotonic() + sealInterval - rand.N(sealJitter),
 		descriptor: &vaultpb.Segment{Header: header, Last: after},
 	}
-	var err error
 	if staged.file, err = s.options.FS.Create(staged.path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, fmt.Errorf("create segment: %w", err)
 	}
