@@ -50,3 +50,23 @@ func TestOutdatedKeyringDoesNotDiscardTheOpenSegment(t *testing.T) {
 	f.requireState(20)
 	require.ErrorContains(t, err, "key that the keyring lacks")
 }
+
+func TestVolumeUnmountedUnderARunningNodeIsNotSignedAsLostHistory(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	require.NoError(t, f.options.FS.Rename("/objects", "/detached"))
+	require.NoError(t, f.options.FS.MkdirAll("/objects", 0o700))
+	require.NoError(t, f.shard.Append(t.Context(), f.generate(10)))
+	sealErr := f.shard.Seal(t.Context())
+	_, verifyErr := f.archive.Verify(t.Context())
+	require.Empty(t, listGapBounds(f.shard.ListGaps()))
+	require.ErrorContains(t, sealErr, "no longer has any object")
+	require.ErrorContains(t, verifyErr, "no longer has any object")
+
+	require.NoError(t, f.options.FS.Remove("/objects"))
+	require.NoError(t, f.options.FS.Rename("/detached", "/objects"))
+	require.NoError(t, f.shard.Seal(t.Context()))
+	f.reopen("/data")
+	f.requireState(20)
+	f.requireIntact()
+}

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +34,8 @@ type Directory struct {
 	// syncedDirectories holds the directories whose own entries are known to be durable.
 	syncedDirectories sync.Map
 	clearTemporary    func() error
+	// hasSubdirectory is set once root is known to have a subdirectory. No operation removes one.
+	hasSubdirectory atomic.Bool
 }
 
 // NewDirectory returns a store rooted at root. It writes nothing before the first Create.
@@ -44,6 +48,10 @@ func NewDirectory(fileSystem vfs.FS, root string) *Directory {
 // Create hard-links the source, which writes no byte twice and fails if the name exists. A source on
 // another file system is copied first.
 func (d *Directory) Create(_ context.Context, name string, source Source, _ time.Time) (string, error) {
+	// A write below an empty mount point would be hidden by the next mount, and would defeat checkRoot.
+	if err := d.checkRoot(); err != nil {
+		return "", fmt.Errorf("create object: name=%s: %w", name, err)
+	}
 	if !fs.ValidPath(name) {
 		return "", fmt.Errorf("create object: name=%q is not a relative path", name)
 	}
@@ -74,6 +82,7 @@ func (d *Directory) Create(_ context.Context, name string, source Source, _ time
 		d.syncedDirectories.Delete(path.Dir(target))
 		return "", fmt.Errorf("create object: name=%s: %w", name, err)
 	}
+	d.recordExistingName(name)
 	return "", nil
 }
 
@@ -106,7 +115,7 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 		_ = file.Close()
 	}
 	if err != nil {
-		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), mapNotExist(err))
+		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapNotExist(err))
 	}
 	return nil
 }
@@ -115,8 +124,9 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 func (d *Directory) Stat(_ context.Context, object Object) (Object, int64, error) {
 	info, err := d.fs.Stat(path.Join(d.root, object.Name))
 	if err != nil {
-		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, mapNotExist(err))
+		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, d.mapNotExist(err))
 	}
+	d.recordExistingName(object.Name)
 	return object, info.Size(), nil
 }
 
@@ -151,7 +161,10 @@ func (d *Directory) listDirectory(ctx context.Context, directory, prefix, after 
 // readDirectory returns the sorted names below the root, with a slash after each subdirectory.
 func (d *Directory) readDirectory(directory string) ([]string, error) {
 	children, err := d.fs.List(path.Join(d.root, directory))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(children) == 0 {
+		err = d.checkRoot()
+	}
+	if err != nil {
 		return nil, err
 	}
 	names := make([]string, 0, len(children))
@@ -176,15 +189,34 @@ func (d *Directory) ExtendLock(context.Context, Object, time.Time) error { retur
 
 // DeleteExpired implements Store.
 func (d *Directory) DeleteExpired(_ context.Context, object Object) error {
-	if err := d.fs.Remove(path.Join(d.root, object.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := d.mapNotExist(d.fs.Remove(path.Join(d.root, object.Name))); err != nil && !errors.Is(err, ErrNotFound) {
 		return fmt.Errorf("delete object: name=%s: %w", object.Name, err)
 	}
 	return nil
 }
 
-func mapNotExist(err error) error {
+func (d *Directory) mapNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		return ErrNotFound
+		return cmp.Or(d.checkRoot(), ErrNotFound)
+	}
+	return err
+}
+
+func (d *Directory) recordExistingName(name string) {
+	if strings.Contains(name, "/") {
+		d.hasSubdirectory.Store(true)
+	}
+}
+
+// checkRoot fails if root has become empty or absent, as it does when its volume is unmounted. The objects may be
+// intact then, so they must not be reported as ErrNotFound.
+func (d *Directory) checkRoot() error {
+	if !d.hasSubdirectory.Load() {
+		return nil
+	}
+	children, err := d.fs.List(d.root)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(children) == 0 {
+		return fmt.Errorf("directory=%s no longer has any object; check its mount", d.root)
 	}
 	return err
 }
