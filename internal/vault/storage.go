@@ -99,5 +99,8 @@ func (s *S3Storage) createClient() (*minio.Client, error) {
 		}
 	}
 	provider := &redactingProvider{credentials.FileAWSCredentials{Filename: s.CredentialsFile, Profile: "default"}}
-	return minio.New(endpoint.Host, &minio.Options{Creds: credentials.New(provider), Secure: isSecure, Region: s.Region, Transport: transport})
+	return minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.New(provider), Secure: isSecure, Region: s.Region,
+		Transport: &s3Transport{base: transport, readTimeout: transport.ResponseHeaderTimeout},
+	})
 }

@@ -1,0 +1,80 @@
+package vault
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	listingRootElement = "ListVersionsResult"
+	// maxListingPrologSize bounds the bytes up to the end of a listing's first tag.
+	maxListingPrologSize = 64 << 10
+)
+
+// s3Transport adds the checks of response bodies that minio-go lacks.
+type s3Transport struct {
+	base http.RoundTripper
+	// readTimeout bounds each read of a body, so a slow response that makes progress never fails.
+	readTimeout time.Duration
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	response, err := t.base.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	body := &timeoutBody{reader: response.Body, closer: response.Body, timeout: t.readTimeout, cancel: cancel}
+	response.Body = body
+	if response.StatusCode == http.StatusOK && request.URL.Query().Has("versions") {
+		var consumed bytes.Buffer
+		if err := checkListingRoot(io.TeeReader(io.LimitReader(body, maxListingPrologSize), &consumed)); err != nil {
+			return nil, errors.Join(err, body.Close())
+		}
+		body.reader = io.MultiReader(&consumed, body.reader)
+	}
+	return response, nil
+}
+
+// checkListingRoot rejects any other XML document, which minio-go would decode as an empty listing.
+func checkListingRoot(body io.Reader) error {
+	for decoder := xml.NewDecoder(body); ; {
+		token, err := decoder.Token()
+		if err != nil {
+			return fmt.Errorf("read listing: %w", err)
+		}
+		if root, isStart := token.(xml.StartElement); isStart {
+			if root.Name.Local != listingRootElement {
+				return fmt.Errorf("read listing: root_element=%q, expected %s", root.Name.Local, listingRootElement)
+			}
+			return nil
+		}
+	}
+}
+
+// timeoutBody cancels its request if one Read takes longer than timeout.
+type timeoutBody struct {
+	reader  io.Reader
+	closer  io.Closer
+	timeout time.Duration
+	cancel  context.CancelCauseFunc
+}
+
+func (b *timeoutBody) Read(buffer []byte) (int, error) {
+	timer := time.AfterFunc(b.timeout, func() { b.cancel(fmt.Errorf("no response data for timeout=%s", b.timeout)) })
+	defer timer.Stop()
+	return b.reader.Read(buffer)
+}
+
+func (b *timeoutBody) Close() error {
+	defer b.cancel(nil)
+	return b.closer.Close()
+}
