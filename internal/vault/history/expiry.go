@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,6 +18,10 @@ import (
 
 // pruneBatchSize is the bytes of index records that pruning reads for each batch of deletions.
 const pruneBatchSize = 1 << 20
+
+// overdueAge exceeds the time by which the vault itself ordinarily extends a lock. Without it, deletionCursor would
+// follow the vault's own locks and never return to the manifests that it has skipped.
+const overdueAge = 4 * 24 * time.Hour
 
 // EnforceRetention extends the locks of needed objects, and removes the history before the oldest needed image.
 // It signs the expiry before it deletes anything, so a missing object is never mistaken for an expired one.
@@ -106,34 +111,47 @@ func (s *Shard) visitObjects(manifest *signedManifest, visit func(objectstore.Ob
 	return visit(objectstore.Object{Name: s.options.formatManifestName(s.number, manifest.GetNumber())})
 }
 
-// deleteExpiredObjects stops at the first object that the object store still locks.
+// deleteExpiredObjects deletes in order, up to the first object that the object store refuses to delete. If that one
+// is overdue, it also continues after deletionCursor, so a call costs at most two refused deletions.
 func (s *Shard) deleteExpiredObjects(ctx context.Context) error {
 	state, _ := s.getCommitted()
-	if state.GetFirstManifest() == s.deletedBelow || retention.IsExpirySuspended(state) {
+	end := state.GetFirstManifest()
+	if end == s.deletedBelow || retention.IsExpirySuspended(state) {
 		return nil
 	}
-	var deleteErr error
-	listErr := s.options.listManifests(ctx, s.number, 0, func(number uint64) bool {
-		if number < state.GetFirstManifest() {
-			deleteErr = s.deleteManifest(ctx, number)
-		}
-		return number < state.GetFirstManifest() && deleteErr == nil
-	})
-	if errors.Is(deleteErr, objectstore.ErrLocked) {
-		return nil
-	} else if listErr == nil && deleteErr == nil {
-		s.deletedBelow = state.GetFirstManifest()
+	overdue, err := s.deleteManifests(ctx, 0, end)
+	if err == nil {
+		s.deletedBelow = end
 	}
-	return errors.Join(listErr, deleteErr)
+	var laterErr error
+	if overdue > 0 {
+		s.deletionCursor, laterErr = s.deleteManifests(ctx, max(overdue, s.deletionCursor), end)
+	}
+	return errors.Join(slices.DeleteFunc([]error{err, laterErr}, func(err error) bool { return errors.Is(err, objectstore.ErrLocked) })...)
 }
 
-func (s *Shard) deleteManifest(ctx context.Context, number uint64) error {
-	manifest, err := s.options.readManifest(ctx, s.number, number)
-	if isDamage(err) {
-		manifest = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}
-	} else if err != nil {
-		return err
-	}
+// deleteManifests deletes the manifests in (after, end) and their segments, up to the first error. overdue is the
+// number of the manifest that caused it if its initial lock ended overdueAge ago, and otherwise zero.
+func (s *Shard) deleteManifests(ctx context.Context, after, end uint64) (overdue uint64, err error) {
+	listErr := s.options.listManifests(ctx, s.number, after, func(number uint64) bool {
+		if number >= end {
+			return false
+		}
+		var manifest *signedManifest
+		if manifest, err = s.options.readManifest(ctx, s.number, number); isDamage(err) {
+			manifest = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}
+		} else if err != nil {
+			return false
+		}
+		if err = s.deleteManifest(ctx, manifest); err != nil && s.options.Clock.Now().Add(-overdueAge).UnixNano() > manifest.GetRetainUntil() {
+			overdue = number
+		}
+		return err == nil
+	})
+	return overdue, cmp.Or(listErr, err)
+}
+
+func (s *Shard) deleteManifest(ctx context.Context, manifest *signedManifest) error {
 	if err := s.archive.index.database.Delete(encodeNumberKey(s.number, tableSegments, manifest.GetSegment().GetHeader().GetId()), pebble.NoSync); err != nil {
 		return err
 	}

@@ -232,3 +232,19 @@ func TestRetentionExtendedDuringAnUploadLocksThatSegment(t *testing.T) {
 		require.Greater(t, lockTime.Sub(f.clock.Now()), 30*day, "object=%s", name)
 	}
 }
+
+func TestForeignLocksKeepOnlyTheirOwnObjects(t *testing.T) {
+	t.Parallel()
+	f, store := newLockingFixture(t)
+	f.runDays(2)
+	segments := f.listFiles("segments")
+	for _, index := range []int{0, 2} {
+		store.locks[strings.TrimPrefix(segments[index], "/objects/")] = f.clock.Now().Add(25 * day)
+	}
+	f.runDays(22)
+	remaining := f.listFiles("segments")
+	require.Equal(t, []string{segments[0], segments[2]}, remaining[:2])
+	require.NotContains(t, segments, remaining[2])
+	f.runDays(4)
+	require.NotContains(t, segments, f.listFiles("segments")[0])
+}

@@ -41,6 +41,8 @@ type Shard struct {
 	lockedRetention  int64
 	deletedBelow     uint64
 	dueManifestCount float64
+	// deletionCursor is the last overdue manifest that deleteExpiredObjects has skipped, or zero.
+	deletionCursor uint64
 
 	// lastOwnName is the cursor of CheckForeignObjects.
 	lastOwnName string
