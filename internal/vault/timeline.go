@@ -42,6 +42,7 @@ func (a *auditService) GetTimeline(ctx context.Context, request *vaultv1.GetTime
 	total := newTimelineBuilder(request)
 	for _, result := range callCopy(ctx, a.server, func() (*vaultv1.Timeline, error) {
 		local := newTimelineBuilder(request)
+		local.timeline.HasGap = !a.server.ingester.IsInitialized()
 		for _, shard := range a.server.archive.ListShards() {
 			if err := local.addShard(ctx, shard); err != nil {
 				return nil, err
@@ -81,7 +82,8 @@ func (b *timelineBuilder) addShard(ctx context.Context, shard *history.Shard) er
 	start, end := b.request.GetStartSecond()*int64(time.Second), (b.request.GetEndSecond()+1)*int64(time.Second)-1
 	coverage := &vaultv1.Timeline{
 		ArchivedThrough: convertTime(shard.GetHead().GetCommitTime()),
-		HasGap: slices.ContainsFunc(shard.ListGaps(), func(gap history.Gap) bool {
+		// A shard without entries has no ArchivedThrough to lower that of the other shards.
+		HasGap: shard.GetHead().GetSequence() == 0 || slices.ContainsFunc(shard.ListGaps(), func(gap history.Gap) bool {
 			return gap.After.GetCommitTime() < end && gap.Last.GetCommitTime() >= start
 		}),
 	}
