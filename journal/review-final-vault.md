@@ -1,8 +1,8 @@
 # Final review of the vault
 
 A language model read the object stores, the keyring, segments, the history package, ingest's follower and repair, and restore
-planning and transfer against the source of minio-go 7.4.1, Pebble 2.1.7 and Tink 2.9.0. It did not read the gRPC services,
-status or timeline. S3 behavior was tested on MinIO only; statements about AWS come from its documentation.
+planning and transfer against the source of minio-go 7.4.1, Pebble 2.1.7 and Tink 2.9.0. A second language model read the gRPC
+services, status, timeline and ingest's sources, stores and peer server. S3 behavior was tested on MinIO only; statements about AWS come from its documentation.
 
 ## Defects
 
@@ -41,10 +41,20 @@ These come from reading, and were not reproduced.
   no account, so without its entry it cannot be assigned to a range from that row alone.
 - **A hold sets no S3 legal hold.** The node renews COMPLIANCE locks three days ahead, so they end one to three days after it
   stops. A principal with the permission can clear a legal hold, and a longer lock would outlast the hold's release.
-- **One object with a foreign lock or legal hold stops the deletion of all later ones.** That costs only space.
-- **A status 200 whose body is well-formed XML but no listing decodes as an empty listing**, because minio-go ignores the root
-  element. The iterator does not expose the difference.
-- **A response body has no timeout.** A server that stalls in the middle of one holds that read until the connection ends.
-- **Segment IDs follow the system clock across a restart.** After a backward step, rows of an aborted image could count for a
-  later image of the same sequence. A fix needs a durable ID counter.
-- **The check for an empty object store runs only at the start.** A volume that disappears under a running node still counts as damage.
+- **A volume that disappears is recognized only if `storage.directory` is then empty or absent.** With other files below the
+  mount point, its objects still count as damage.
+- **One store can report a shard count above that of the others**, and ingest takes the maximum. An archive that is not yet
+  initialized would pin it.
+
+## Second pass
+
+Each defect has a test that failed before its fix, except the body timeout, whose test needs the new transport.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a restart with a backward clock step, rows of an aborted or discarded image were read as part of a later image of the same sequence. | Readers tell them apart by the order of segment IDs, which followed the system clock across a restart. | An index counter and the replayed descriptors bound the next ID. A node whose clock is behind them skips a random number of IDs, because the object store may have aborted segments that a rebuilt index does not know. |
+| A volume that was unmounted under a running node was signed as lost. | Every object was `ErrNotFound`. | The directory store fails while a root that had a subdirectory is empty. A check before signing alone would not do: the next seal would fill the mount point. |
+| A status 200 with other XML was an empty listing, so an object counted as missing. | minio-go ignores the root element (`ListVersionsResult.UnmarshalXML`). | The HTTP transport checks it. |
+| A stalled response body held a read indefinitely. | minio-go's `DefaultTransport` bounds only the wait for headers. | Each read of a body has the same timeout, one minute. |
+| A foreign lock on one object kept all later ones. | Deletion stopped at the first refusal. | A second pass continues after overdue objects. The first attempt counted an object as overdue when its manifest's lock ended. Segments are locked an hour longer, so the cursor followed the vault's own locks and never returned. The margin is now four days. |
+| A timeline claimed to be complete while a shard had no entry, as on an empty disk. | That shard has no `archived_through`, so the minimum ignored it. | It sets `has_gap`. So does a node that has not reached a store, which has no test. |
