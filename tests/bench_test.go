@@ -67,6 +67,7 @@ func TestBenchTokensInAnExistingClusterDoNotFollowFromPublicValues(t *testing.T)
 	defer target.Close()
 	options := benchmark.StandardOptions()
 	options.Dataset.AccountCount, options.Dataset.TokenCount, options.WorkerCount, options.Progress = 1, 10, 1, io.Discard
+	options.StateFile = filepath.Join(t.TempDir(), "dataset.json") // As in bench load.
 	model, err := target.Preload(c.ctx, &options)
 	require.NoError(t, err)
 

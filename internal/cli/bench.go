@@ -139,8 +139,8 @@ func newBenchLoadCommand(app *application) *cobra.Command {
 		Use:   "load --config FILE --state-file FILE",
 		Short: "Load a dataset into an existing cluster, for later runs",
 		Long: `Loads accounts and tokens, and creates a state file that describes them. Each later run with that
-file adds its writes to it, so that the next one can verify its answers. The tokens live for 12 hours and
-follow from the seed and the account names, so do not load them into a cluster that guards real services.`,
+file adds its writes to it, so that the next one can verify its answers. The tokens live for 12 hours.
+They are derived from a random secret in the state file, which has mode 0600.`,
 		Example: `  tessaly bench load --config client.toml --state-file dataset.json --accounts 200000 --tokens 3000000
   tessaly bench check --config client.toml --state-file dataset.json`,
 		Args: cobra.NoArgs,

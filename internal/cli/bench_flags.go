@@ -26,7 +26,7 @@ func (s *benchSettings) registerDatasetFlags(command *cobra.Command) {
 	flags.SortFlags = false
 	flags.IntVar(&options.Dataset.AccountCount, "accounts", options.Dataset.AccountCount, "accounts to load")
 	flags.IntVar(&options.Dataset.TokenCount, "tokens", options.Dataset.TokenCount, "tokens to load")
-	flags.Uint64Var(&options.Dataset.Seed, "seed", options.Dataset.Seed, "seed of the tokens and the traffic")
+	flags.Uint64Var(&options.Dataset.Seed, "seed", options.Dataset.Seed, "seed of the documents and the traffic")
 	flags.IntVar(&options.Dataset.DocumentBytes, "preload-document-bytes", 0, "mean document size of the loaded records; 0 loads none")
 	flags.StringVar(&options.StateFile, "state-file", "", "`file` that describes a dataset from 'bench load'")
 	flags.StringVar(&options.Callers.Zone, "zone", "", "use only this zone's gateways")

@@ -48,7 +48,7 @@ type Dataset struct {
 	// Expiry is that of every token outside the expired pool.
 	Expiry token.Expiry `json:"expiry"`
 	// SecretSalt keeps the tokens from following from the other fields, which account names and reports reveal.
-	// It must be zero in a model that is saved.
+	// Only the state file stores it.
 	SecretSalt uint64 `json:"-"`
 }
 

@@ -6,17 +6,20 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/tessaly/registry/internal/atomicfile"
 	"github.com/tessaly/registry/internal/token"
 )
 
-const stateFileVersion = 1
+const stateFileVersion = 2
 
 // stateFile lets a later process continue with a model. It lists only the keys that have changed.
+// Its content yields every token of the dataset.
 type stateFile struct {
 	Version int `json:"version"`
 	// InUse is true while a load may be writing, so the steps may be behind the cluster.
 	InUse             bool           `json:"in_use"`
 	Dataset           Dataset        `json:"dataset"`
+	SecretSalt        uint64         `json:"secret_salt,string"`
 	ExpiredPoolExpiry token.Expiry   `json:"expired_pool_expiry"`
 	LastSerial        uint64         `json:"last_serial"`
 	PositionSteps     map[int]uint32 `json:"position_steps"`
@@ -28,6 +31,7 @@ func (m *Model) Save(path string) error {
 	return writeStateFile(path, &stateFile{
 		Version:           stateFileVersion,
 		Dataset:           m.dataset,
+		SecretSalt:        m.dataset.SecretSalt,
 		ExpiredPoolExpiry: m.expiredPoolExpiry,
 		LastSerial:        m.lastSerial.Load(),
 		PositionSteps:     m.positions.exportSteps(),
@@ -65,6 +69,7 @@ func (s *stateFile) buildModel() (*Model, error) {
 	if err := s.Dataset.Validate(); err != nil {
 		return nil, err
 	}
+	s.Dataset.SecretSalt = s.SecretSalt
 	model := newModel(s.Dataset)
 	model.expiredPoolExpiry = s.ExpiredPoolExpiry
 	model.lastSerial.Store(s.LastSerial)
@@ -91,14 +96,11 @@ func (s keyStates) importSteps(steps map[int]uint32) error {
 	return nil
 }
 
-// writeStateFile replaces path atomically.
+// writeStateFile replaces path atomically with a file that only its owner can read.
 func writeStateFile(path string, state *stateFile) error {
 	data, err := json.Marshal(state)
 	if err == nil {
-		err = os.WriteFile(path+".tmp", data, 0o600)
-	}
-	if err == nil {
-		err = os.Rename(path+".tmp", path)
+		err = atomicfile.Write(path, data, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("write state file: %w", err)

@@ -21,8 +21,7 @@ import (
 const progressLinePeriod = 5 * time.Second
 
 // Preload writes this worker's share of options.Dataset with the profile's identity. In an existing
-// cluster the dataset's prefix is random, so that it collides with no earlier run, and so are its tokens
-// unless a state file must describe them.
+// cluster the dataset's prefix is random, so that it collides with no earlier run, and so are its tokens.
 func (t *Target) Preload(ctx context.Context, options *Options) (*loadgen.Model, error) {
 	dataset := loadgen.Dataset{
 		Prefix:       "bench/",
@@ -33,11 +32,9 @@ func (t *Target) Preload(ctx context.Context, options *Options) (*loadgen.Model,
 	}
 	if t.cluster == nil {
 		dataset.Prefix = fmt.Sprintf("bench/%08x/%d/", rand.Uint32(), options.WorkerIndex)
-		if options.StateFile == "" {
-			var salt [8]byte
-			_, _ = cryptorand.Read(salt[:]) // It always fills the slice.
-			dataset.SecretSalt = binary.LittleEndian.Uint64(salt[:])
-		}
+		var salt [8]byte
+		_, _ = cryptorand.Read(salt[:]) // It always fills the slice.
+		dataset.SecretSalt = binary.LittleEndian.Uint64(salt[:])
 	}
 	gateways, err := t.selectGateways(options.Callers)
 	if err != nil {
