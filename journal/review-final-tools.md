@@ -33,7 +33,30 @@ The first attempt for sizes required a unit in `UnmarshalText`. It changed nothi
 
 ## Left as it is
 
-- The tokens of `bench load` still follow from the seed and the prefix. Keeping the salt needs a new version of the state file.
-- `cluster prepare-node` starts from the defaults. It copies neither `init`'s `--host` nor edits of the other nodes' files.
 - `--expected-revision 0` is an unconditional write, as in the API.
 - A token that the shell redirects to a file gets the mode of the umask. The examples that save an admin token set one.
+
+## Second pass
+
+Another language model read the demo, the link proxy and the load generator's model, planner, checkers, incident and reports.
+It did not read the generator's popularity distribution or the benchmark's affinity, fault, disk, profile and vault files. It
+compared none of this code with its libraries' source. It found no false verdict in the demo or the verifier, and no path on
+which the proxy reorders bytes or forwards them over a blocked link.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Whoever could list the accounts of `bench load` could compute its tokens. | The state file had no field for the salt, so it was zero. | Version 2 of the file stores it. Each worker has its own file and salt. `atomicfile` writes it with mode 0600; `os.WriteFile` would have kept the mode of an existing `.tmp` file. |
+| In a cluster whose files limit tokens to an hour, a store from `prepare-node` allowed 90 days. It also had the default lease margin and vault backlog budget. | A new node started from the defaults. | It inherits seven cluster-wide keys from the existing nodes of its role, and the command fails if they disagree. |
+
+Copying a whole existing file was rejected: it would spread `trust_own_clock`, `trust_same_host_callers` and `fault_injection`,
+which are decisions about one machine. `--host` is still not inherited. It only adds names to a certificate, so omitting it
+fails a client's handshake and opens no listener.
+
+Left as it is:
+
+- The salt has 64 bits and the derivation is not cryptographic, so one token of a dataset reveals the others.
+- `prepare-node` does not see edits of the copies on the machines, and does not inherit narrowed `[listen]` addresses. A node whose
+  `host` is a DNS name listens on all interfaces, as it does after `init`.
+- A benchmark that is interrupted, or whose restore or its verification returns an error, exits with that error and prints no
+  report, so it does not show the wrong answers that it had counted.
+- The link proxy's control port has no authentication. It listens on loopback and exists only in a local cluster.

@@ -194,7 +194,8 @@ func newPrepareNodeCommand(app *application) *cobra.Command {
 		Use:   "prepare-node --dir DIR --node DESCRIPTION...",
 		Short: "Write the certificate and configuration of a further node",
 		Long: `Write the directory of a node that will join the cluster that 'tessaly cluster init' wrote to DIR. The
-command uses no network.
+command uses no network. The node inherits lease durations, token lifetime and other cluster-wide settings
+from the files in DIR/nodes, which must agree on them.
 
 ` + nodeSpecificationHelp,
 		Example: `  tessaly cluster prepare-node --dir prod --node name=a2,zone=a,host=10.0.1.2`,

@@ -169,7 +169,7 @@ func loadDenyList(directory Directory) ([]byte, error) {
 	return []byte(denyListHeader), atomicfile.Write(directory.DenyListFile(), []byte(denyListHeader), 0o644)
 }
 
-// completeNodes returns validated copies of the new nodes with their TLS files and peers set.
+// completeNodes returns validated copies of the new nodes with their TLS files, peers and inherited settings set.
 func completeNodes(cluster Cluster, existing []config.Node) ([]config.Node, error) {
 	addresses, owners := map[string]string{}, map[string]string{}
 	for _, node := range slices.Concat(existing, cluster.Nodes) {
@@ -185,6 +185,9 @@ func completeNodes(cluster Cluster, existing []config.Node) ([]config.Node, erro
 	nodes := slices.Clone(cluster.Nodes)
 	for index := range nodes {
 		node := &nodes[index]
+		if err := inheritSettings(node, existing); err != nil {
+			return nil, err
+		}
 		node.TLS.CertificateFile, node.TLS.KeyFile = "node.crt", "node.key"
 		node.TLS.CAFile, node.TLS.DenyListFile = caFileName, denyListFileName
 		if cluster.VaultCAFile != "" && node.HasRole(config.RoleStore) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,4 +36,34 @@ func TestPreparedNodeRejectsTheDeniedCertificates(t *testing.T) {
 	content, err := os.ReadFile(node.TLS.DenyListFile)
 	require.NoError(t, err)
 	require.Equal(t, expected, string(content))
+}
+
+func TestPreparedNodeInheritsClusterWideSettings(t *testing.T) {
+	directory, cluster := provision.Directory(t.TempDir()), describeNode("a1", 7400)
+	first := &cluster.Nodes[0]
+	first.Lease.Margin.Duration, first.Store.MaxTokenLifetime.Duration = time.Second, time.Hour
+	first.Vault.BacklogBudget = 100 * config.GiB
+	first.Gateway = config.Gateway{DisableLeases: true, TrustOwnClock: true}
+	_, err := provision.InitializeCluster(directory, cluster)
+	require.NoError(t, err)
+
+	// The store keys of a gateway-only node keep their defaults, and cause no conflict.
+	gateway := describeNode("a0", 7410)
+	gateway.Nodes[0].Roles = []string{config.RoleGateway}
+	_, err = provision.PrepareNodes(directory, gateway)
+	require.NoError(t, err)
+	_, err = provision.PrepareNodes(directory, describeNode("a2", 7420))
+	require.NoError(t, err)
+	second, err := config.LoadNode(directory.NodeConfigFile("a2"))
+	require.NoError(t, err)
+	require.Equal(t, first.Lease, second.Lease)
+	require.Equal(t, first.Store, second.Store)
+	require.Equal(t, first.Vault, second.Vault)
+	require.Equal(t, config.Gateway{DisableLeases: true}, second.Gateway)
+
+	second.Store.MaxTokenLifetime.Duration = 2 * time.Hour
+	require.NoError(t, config.Write(directory.NodeConfigFile("a2"), second))
+	_, err = provision.PrepareNodes(directory, describeNode("a3", 7430))
+	require.ErrorContains(t, err, `inherit store.max_token_lifetime: the file of node "a1" has 1h`)
+	require.NoDirExists(t, directory.NodeDirectory("a3"))
 }
