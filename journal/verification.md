@@ -64,7 +64,7 @@ Seed 7003 with two nodes per zone later found [leaders that stayed behind slow l
 
 ## Long runs
 
-Each passed all 15 checkers. Up to five ran at once on one 32-core machine. [Separate machines](separate-machines.md) has the runs with power loss.
+Each passed all 15 checkers of its time. Up to five ran at once on one 32-core machine. [Separate machines](separate-machines.md) has the runs with power loss.
 
 | Commit | Seed and options | Duration | Operations | Faults | Restores |
 |---|---|---|---|---|---|
@@ -85,6 +85,51 @@ Each passed all 15 checkers. Up to five ran at once on one 32-core machine. [Sep
 Seeds 8001 to 8007 shared the machine with the test suites, at a load average of 40 to 180. Seeds 8004 to 8007 repeat the check after the
 [last fix](fault-findings.md#a-starved-follower-never-repeated-a-lost-acknowledgement). Every run covers both check paths: readers omit the
 send time from 30% of their gRPC and client checks, which selects the barrier path.
+
+## The check of commit `1701334`
+
+This commit has two further checkers, `admin_revocation` and `attempt_expiry`, and the HTTP checks. Every run passed, and none was repeated.
+
+### One machine
+
+Two runs at a time shared the 32-core machine with the test suite, at a load average of up to 92. Each exercised all 17 checkers.
+
+| Seed and options | Duration | Operations | Faults | Restores |
+|---|---|---|---|---|
+| 13001, `--faults all` | 4 min | 413,122 | 49 | 51 |
+| 13002, `--nodes-per-zone 2` | 4 min | 890,675 | 83 | 93 |
+| 13003 | 4 min | 363,261 | 79 | 64 |
+| 13004, `--faults all --nodes-per-zone 2` | 4 min | 880,050 | 68 | 68 |
+| 13005 | 3.5 min | 342,405 | 65 | 61 |
+| 13006, `--nodes-per-zone 2` | 3.5 min | 739,239 | 73 | 72 |
+
+Seeds 12001 to 12012 had passed in the half hour before, on commits from `a2ef740` to `1475e57`: nine runs of 3 to 4 minutes with
+5.1 million operations and 558 faults, and three rehearsals of under 30 s.
+
+### Separate machines
+
+Two clusters received the same faults, as in the [earlier series](separate-machines.md#randomized-faults). Odd seeds ran on three nodes of both roles with
+small log segments and memtables, and even seeds on six stores and three gateways with the defaults. Each had three vault nodes, servers of
+1 or 2 vCPU, and a recorder on a machine of its own. The recorder's machine also sent a background load, which had no wrong answer:
+
+```sh
+tessaly bench check --config client.toml --state-file dataset.json --rate 10000 --write-rate 300 --document-bytes 1024 --warm-up 1s --duration 300s &
+tessaly verify --config client.toml --vault-config vault-client.toml --seed SEED --duration 300s --record-only --history run.jsonl
+tessaly verify history run.jsonl faults.jsonl --clock-error 0
+```
+
+| Seeds | Duration | Power loss of a machine, a zone, all 18 | Further faults | Operations | Restores |
+|---|---|---|---|---|---|
+| 14001, 14002 | 5 min | 9, 5, 3 | Drawn at random, one at a time: 9 partitions, 4 pauses, 4 limits of 40 IOPS, 3 clock steps of +4 s | 424,416; 410,065 | 72; 63 |
+| 14003, 14004 | 5 min | 2, 5, 4 | Scripted and overlapping, on the previous runs' data: 8 partitions, 3 pauses, limits of 30 and 60 IOPS, a zone with delay and packet loss, clock steps of -6, -5, +0.5 and +30 s | 398,267; 367,814 | 56; 53 |
+
+The counts cover both clusters, so a fault of one machine hit only one of them. Partitions were symmetric, one-way and partial. The fault file
+had every clock step, and five partitions of the second pair, which gave `minority_refusal` 38,122 observations. It was not exercised in the first
+pair, and `availability` and `node_health` in neither. Afterwards every server ran, no log had a panic or a token, and `vault verify` found
+no damage and no gap in any of the six copies.
+
+The background load lost 9 to 17% of its checks to timeouts and refusals. It had no failover, and all zones were down at times, so this
+is not a measure of availability.
 
 ## Cost
 
