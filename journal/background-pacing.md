@@ -101,3 +101,14 @@ A log of the rate showed what that rule costs. The queue stays above the thresho
 overload often took the rate to its floor, and the climb back took over 2 s. Only the first decrease says
 anything about the capacity, so the rate now resumes there: at 70% of its value when the overload began. This may be part of why
 the 40 GB restore took 152 s, but that run was not repeated, and the gain was not measured by itself.
+
+## The tolerance by itself
+
+`c4d9cfb` with a write tolerance of 4 and of 1.5, alternating, 500 MB beside 300,000 tokens, on a noisy host (CPU wait 428, 265 and 85 s):
+
+| Tolerance | MB/s | Check p99, ms | Revocation p99, ms |
+|---|---|---|---|
+| 4 (kept) | 87, 113, 117 | 10.6, 6.1, 5.7 | 59, 64, 58 |
+| 1.5 | 80, 80, 88 | 16.1, 6.7, 4.0 | 71, 35, 32 |
+
+In the two quieter pairs, a restore is a third faster, and revocations take 1.8 times as long meanwhile. Neither setting meets the check target.
