@@ -244,3 +244,12 @@ probably because a day of the test can be shorter than the build of an image.
 a copy's oldest time is the latest of its shards', so equal times for every shard imply the old comparison. A shard also cannot expire a second time after the
 wait: `FindOldestNeededImage` selects the newest eligible image in one step, every image of the sixth day is eligible when the hold is released, and the next
 becomes so almost a day later. The test passed three of three runs with `-race`. The temporary changes above were not repeated.
+
+## A replication test that assumed no election
+
+`TestReplicationOverDirectStreams` timed out once under the race detector, beside two runs of `tessaly verify`. It expected every accepted proposal to be applied,
+although `Propose` allows a leader change to lose one. With 4 to 16 copies of the test on each of four cores, 33 of 40 applied everything. The four failing runs that were inspected
+all had a leader change, and the replicas of every group agreed on their logs' end. So the test was wrong.
+
+It now follows each proposal by group, term, index and size. It repeats one only when every replica has applied a later term without it, and requires
+that each replica applied exactly the expected entries, once.

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,14 +28,27 @@ const (
 // networkCluster runs three hosts on direct streams over the loopback interface, and on the real disk.
 type networkCluster struct {
 	hosts []*Host
-	// appliedBytes counts over all replicas.
-	appliedBytes atomic.Int64
+
+	mutex sync.Mutex
+	// appliedCounts counts over all replicas.
+	appliedCounts map[networkEntry]int
+	// appliedTerms holds the term of each replica's last applied entry.
+	appliedTerms map[*Replica]uint64
+}
+
+// networkEntry identifies a proposal.
+type networkEntry struct {
+	group       uint32
+	term, index uint64
+	size        int
 }
 
 // countingMachine keeps no state. Nobody restarts it or asks it for a snapshot.
 type countingMachine struct {
 	StateMachine
-	appliedBytes *atomic.Int64
+	cluster *networkCluster
+	group   uint32
+	replica *Replica
 }
 
 func (countingMachine) AppliedState() AppliedState   { return AppliedState{} }
@@ -43,14 +57,20 @@ func (countingMachine) TruncatableIndex() uint64     { return 0 }
 func (countingMachine) Close() error                 { return nil }
 
 func (m countingMachine) Apply(entries []Entry, _ AppliedState) error {
+	m.cluster.mutex.Lock()
+	defer m.cluster.mutex.Unlock()
 	for _, entry := range entries {
-		m.appliedBytes.Add(int64(len(entry.Data)))
+		if len(entry.Data) > 0 {
+			m.cluster.appliedCounts[networkEntry{m.group, entry.Term, entry.Index, len(entry.Data)}]++
+		}
+		m.cluster.appliedTerms[m.replica] = entry.Term
 	}
 	return nil
 }
 
 func startNetworkCluster(t testing.TB) *networkCluster {
-	c, authority, cache := &networkCluster{}, pkitest.NewCluster(t), topology.NewCache()
+	c := &networkCluster{appliedCounts: map[networkEntry]int{}, appliedTerms: map[*Replica]uint64{}}
+	authority, cache := pkitest.NewCluster(t), topology.NewCache()
 	members := &nodepb.Topology{Version: 1}
 	for storeID := uint64(1); storeID <= networkStoreCount; storeID++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -62,8 +82,10 @@ func startNetworkCluster(t testing.TB) *networkCluster {
 		host, err := Open(Options{
 			StoreID: storeID, Directory: t.TempDir(), RuntimeDirectory: t.TempDir(), Dialer: pool,
 			ElectionTimeout: time.Second, Logger: slog.New(slog.DiscardHandler),
-			AuthorizeStore:   func(context.Context, uint64) error { return nil },
-			OpenStateMachine: func(*Replica) (StateMachine, error) { return countingMachine{appliedBytes: &c.appliedBytes}, nil },
+			AuthorizeStore: func(context.Context, uint64) error { return nil },
+			OpenStateMachine: func(replica *Replica) (StateMachine, error) {
+				return countingMachine{cluster: c, group: replica.Group(), replica: replica}, nil
+			},
 		})
 		require.NoError(t, err)
 		host.RegisterServices(server)
@@ -88,39 +110,77 @@ func startNetworkCluster(t testing.TB) *networkCluster {
 	return c
 }
 
-// proposeRound proposes data once in each group of a third, waiting for a leader if need be.
-func (c *networkCluster) proposeRound(round int, data []byte) {
+// proposeRound proposes data once in each group of a third.
+func (c *networkCluster) proposeRound(round int, data []byte) (proposed []networkEntry) {
 	for group := uint32(round % networkStoreCount); group < networkGroupCount; group += networkStoreCount {
-		for !c.tryPropose(group, data) {
-			time.Sleep(pollInterval)
-		}
+		proposed = append(proposed, c.queueProposal(group, data))
 	}
+	c.flushHosts()
+	return proposed
+}
+
+func (c *networkCluster) flushHosts() {
 	for _, host := range c.hosts {
 		host.Flush()
 	}
 }
 
-func (c *networkCluster) tryPropose(group uint32, data []byte) bool {
-	for _, host := range c.hosts {
-		if view := host.Replica(group).view.Load(); view != nil && view.IsLeader {
-			_, err := host.Replica(group).QueueProposal(view.Term, data)
-			return err == nil
+// queueProposal waits for a leader if need be.
+func (c *networkCluster) queueProposal(group uint32, data []byte) networkEntry {
+	for ; ; time.Sleep(pollInterval) {
+		for _, host := range c.hosts {
+			if view := host.Replica(group).view.Load(); view != nil && view.IsLeader {
+				if index, err := host.Replica(group).QueueProposal(view.Term, data); err == nil {
+					return networkEntry{group, view.Term, index, len(data)}
+				}
+			}
 		}
 	}
-	return false
 }
 
-// Small batches are sent by the proposer, and large ones by the link's goroutine.
+// isLost reports whether every replica has reached a later term without applying entry. It requires the mutex.
+func (c *networkCluster) isLost(entry networkEntry, replicas []*Replica) bool {
+	return c.appliedCounts[entry] == 0 && !slices.ContainsFunc(replicas, func(replica *Replica) bool { return c.appliedTerms[replica] <= entry.term })
+}
+
+// waitForOutcome returns true once every replica has applied entry, and false once it is lost.
+func (c *networkCluster) waitForOutcome(t *testing.T, entry networkEntry) (isApplied bool) {
+	var replicas []*Replica
+	for _, host := range c.hosts {
+		replicas = append(replicas, host.Replica(entry.group))
+	}
+	waitUntil(t, fmt.Sprintf("every replica has applied or lost entry=%+v", entry), func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		isApplied = c.appliedCounts[entry] == networkStoreCount
+		return isApplied || c.isLost(entry, replicas)
+	})
+	return isApplied
+}
+
+// Small batches are sent by the proposer, and large ones by the link's goroutine. A starved process changes leaders,
+// which may lose a proposal; only such a proposal is repeated.
 func TestReplicationOverDirectStreams(t *testing.T) {
 	t.Parallel()
 	c := startNetworkCluster(t)
-	var expectedBytes int64
+	var proposed []networkEntry
 	for round := range 60 {
-		size := []int{1, 100, 3 << 10, maxInlineBytes}[round%4]
-		c.proposeRound(round, make([]byte, size))
-		expectedBytes += int64(networkGroupCount * size)
+		proposed = append(proposed, c.proposeRound(round, make([]byte, []int{1, 100, 3 << 10, maxInlineBytes}[round%4]))...)
 	}
-	waitUntil(t, "every replica has applied every proposal", func() bool { return c.appliedBytes.Load() == expectedBytes })
+	const maxAttemptCount = 5
+	expected := map[networkEntry]int{}
+	for _, entry := range proposed {
+		for attemptCount := 1; !c.waitForOutcome(t, entry); attemptCount++ {
+			require.Less(t, attemptCount, maxAttemptCount, "attempts of entry=%+v", entry)
+			entry = c.queueProposal(entry.group, make([]byte, entry.size))
+			c.flushHosts()
+		}
+		expected[entry] = networkStoreCount
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	require.Len(t, expected, len(proposed))
+	require.Equal(t, expected, c.appliedCounts)
 }
 
 // BenchmarkReplication has each store propose for its four groups in turn, one round per millisecond.
