@@ -131,6 +131,8 @@ type Testing struct {
 	FaultInjection bool `toml:"fault_injection,omitempty"`
 	// WatermarkLag replaces the hour that the sweep waits after a token's expiry, unless it is zero.
 	WatermarkLag Duration `toml:"watermark_lag,omitempty"`
+	// ClockOffsetSeconds is added to the wall clock from the start.
+	ClockOffsetSeconds int64 `toml:"clock_offset_seconds,omitempty"`
 }
 
 // DefaultNode returns the values of the keys that a file may omit.
@@ -260,6 +262,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("store.max_token_lifetime=%s, expected at least 1s", n.Store.MaxTokenLifetime)
 	case n.Testing.WatermarkLag.Duration < 0 || n.Testing.WatermarkLag.Duration > 0 && !n.Testing.FaultInjection:
 		return fmt.Errorf("testing.watermark_lag=%s, expected none, or a positive duration with testing.fault_injection=true", n.Testing.WatermarkLag)
+	case n.Testing.ClockOffsetSeconds != 0 && !n.Testing.FaultInjection:
+		return fmt.Errorf("testing.clock_offset_seconds=%d requires testing.fault_injection=true", n.Testing.ClockOffsetSeconds)
 	case n.Vault.Expected && n.HasRole(RoleStore) && n.TLS.VaultCAFile == "":
 		return errors.New("vault.expected=true requires tls.vault_ca_file")
 	}

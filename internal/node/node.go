@@ -87,6 +87,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) e
 
 func (n *node) run(ctx context.Context) (err error) {
 	n.startTime = n.clock.Monotonic()
+	n.clock.SetOffset(time.Duration(n.config.Testing.ClockOffsetSeconds) * time.Second)
 	defer func() {
 		for _, closeResource := range slices.Backward(n.closers) {
 			err = errors.Join(err, closeResource())

@@ -78,12 +78,15 @@ type ProbeResponse struct {
 	WallTime int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The sorted names of the node and its configured peers. Set only before the bootstrap.
 	ConfiguredMembers []string `protobuf:"bytes,5,rep,name=configured_members,json=configuredMembers,proto3" json:"configured_members,omitempty"`
-	// The store is not draining or stopping, its clock is right, and its disk is neither slow nor low on space.
+	// The store is not draining or stopping, and its disk is neither slow nor low on space.
 	AcceptsLeaders bool        `protobuf:"varint,6,opt,name=accepts_leaders,json=acceptsLeaders,proto3" json:"accepts_leaders,omitempty"`
 	LedGroups      []*LedGroup `protobuf:"bytes,7,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
 	LowOnSpace     bool        `protobuf:"varint,8,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The bounds of the time by this node's own samples of the zones' clocks, in Unix nanoseconds, or zero.
+	EarliestTime  int64 `protobuf:"fixed64,9,opt,name=earliest_time,json=earliestTime,proto3" json:"earliest_time,omitempty"`
+	LatestTime    int64 `protobuf:"fixed64,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -170,6 +173,20 @@ func (x *ProbeResponse) GetLowOnSpace() bool {
 		return x.LowOnSpace
 	}
 	return false
+}
+
+func (x *ProbeResponse) GetEarliestTime() int64 {
+	if x != nil {
+		return x.EarliestTime
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetLatestTime() int64 {
+	if x != nil {
+		return x.LatestTime
+	}
+	return 0
 }
 
 // LedGroup is the state of a group at its leader.
@@ -409,7 +426,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
 	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"9\n" +
 	"\fProbeRequest\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xed\x02\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xb3\x03\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -420,7 +437,11 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
 	"led_groups\x18\a \x03(\v2\x19.tessaly.node.v1.LedGroupR\tledGroups\x12 \n" +
 	"\flow_on_space\x18\b \x01(\bR\n" +
-	"lowOnSpace\"~\n" +
+	"lowOnSpace\x12#\n" +
+	"\rearliest_time\x18\t \x01(\x10R\fearliestTime\x12\x1f\n" +
+	"\vlatest_time\x18\n" +
+	" \x01(\x10R\n" +
+	"latestTime\"~\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1d\n" +

@@ -1101,8 +1101,11 @@ type Subscription struct {
 	Shard            uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	HolderId         uint64                 `protobuf:"fixed64,2,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
 	ReceivedSequence uint64                 `protobuf:"varint,3,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The logentry.Digest of that entry, or zero if it is unknown. The leader sends no update or grant, and
+	// counts no acknowledgement, until it has found the same entry in its own history.
+	ReceivedDigest uint64 `protobuf:"fixed64,4,opt,name=received_digest,json=receivedDigest,proto3" json:"received_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -1152,6 +1155,13 @@ func (x *Subscription) GetHolderId() uint64 {
 func (x *Subscription) GetReceivedSequence() uint64 {
 	if x != nil {
 		return x.ReceivedSequence
+	}
+	return 0
+}
+
+func (x *Subscription) GetReceivedDigest() uint64 {
+	if x != nil {
+		return x.ReceivedDigest
 	}
 	return 0
 }
@@ -1352,7 +1362,7 @@ type FollowResponse struct {
 	Leaderships []*Leadership          `protobuf:"bytes,1,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
 	Updates     []*ShardUpdate         `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
 	Grants      []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
-	// The store's wall clock, in Unix nanoseconds. Gateways take the majority's time from it.
+	// The earliest time that the zones' clocks allow, in Unix nanoseconds.
 	WallTime      int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1490,11 +1500,15 @@ type ShardUpdate struct {
 	// An encoded ValidityChanges, which the store encodes once for all gateways.
 	Changes          []byte `protobuf:"bytes,5,opt,name=changes,proto3" json:"changes,omitempty"`
 	ReleasedSequence uint64 `protobuf:"varint,6,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
-	// The store no longer has the entry that follows after_sequence. The subscription has ended, and
-	// the gateway must load a snapshot.
+	// The store no longer has the entry that follows after_sequence, or has another history. The subscription
+	// has ended, and the gateway must load a snapshot.
 	SnapshotRequired bool `protobuf:"varint,7,opt,name=snapshot_required,json=snapshotRequired,proto3" json:"snapshot_required,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The logentry.Digest of through_sequence, if the interval is not empty.
+	ThroughDigest uint64 `protobuf:"fixed64,8,opt,name=through_digest,json=throughDigest,proto3" json:"through_digest,omitempty"`
+	// Set with snapshot_required if the gateway's history is not the store's.
+	Diverged      bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardUpdate) Reset() {
@@ -1572,6 +1586,20 @@ func (x *ShardUpdate) GetReleasedSequence() uint64 {
 func (x *ShardUpdate) GetSnapshotRequired() bool {
 	if x != nil {
 		return x.SnapshotRequired
+	}
+	return false
+}
+
+func (x *ShardUpdate) GetThroughDigest() uint64 {
+	if x != nil {
+		return x.ThroughDigest
+	}
+	return 0
+}
+
+func (x *ShardUpdate) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
 	}
 	return false
 }
@@ -1681,7 +1709,7 @@ type Grant struct {
 	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Nanoseconds; zero means no lease.
 	LeaseDuration int64 `protobuf:"varint,5,opt,name=lease_duration,json=leaseDuration,proto3" json:"lease_duration,omitempty"`
-	// The leader's wall clock when the request arrived, in Unix nanoseconds.
+	// The leader's time when the request arrived, in Unix nanoseconds.
 	LeaderTime    int64 `protobuf:"varint,6,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1842,11 +1870,12 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
 	"\x10acknowledgements\x18\x03 \x03(\v2 .tessaly.node.v1.AcknowledgementR\x10acknowledgements\x12D\n" +
 	"\x0egrant_requests\x18\x04 \x03(\v2\x1d.tessaly.node.v1.GrantRequestR\rgrantRequests\x12(\n" +
-	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\"n\n" +
+	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\"\x97\x01\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
-	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\"q\n" +
+	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\x12'\n" +
+	"\x0freceived_digest\x18\x04 \x01(\x06R\x0ereceivedDigest\"q\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
@@ -1869,7 +1898,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\"\x8a\x02\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\"\xcd\x02\n" +
 	"\vShardUpdate\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
@@ -1878,7 +1907,9 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"commitTime\x12\x18\n" +
 	"\achanges\x18\x05 \x01(\fR\achanges\x12+\n" +
 	"\x11released_sequence\x18\x06 \x01(\x04R\x10releasedSequence\x12+\n" +
-	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\"L\n" +
+	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\x12%\n" +
+	"\x0ethrough_digest\x18\b \x01(\x06R\rthroughDigest\x12\x1a\n" +
+	"\bdiverged\x18\t \x01(\bR\bdiverged\"L\n" +
 	"\x0fValidityChanges\x129\n" +
 	"\achanges\x18\x01 \x03(\v2\x1f.tessaly.node.v1.ValidityChangeR\achanges\"i\n" +
 	"\x0eValidityChange\x12\x1a\n" +
