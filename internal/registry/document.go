@@ -13,7 +13,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// The first byte of a stored document is its format. An empty document has no stored form and no row.
+// The first byte of a stored document is its format. An empty document has no stored form and no row. Only this
+// file interprets a stored form: stores and the vault copy it unchanged.
 const (
 	documentFormatRaw  = 0
 	documentFormatZstd = 1
@@ -80,30 +81,42 @@ func encodeDocument(buffer *bytes.Buffer, document []byte) {
 	buffer.Write(encoder.EncodeAll(document, append(buffer.AvailableBuffer(), documentFormatZstd)))
 }
 
+// documentDecoders is indexed by format, and is the only list of the formats. A decoder receives the whole stored form.
+var documentDecoders = [...]func(stored []byte) ([]byte, error){
+	documentFormatRaw:     func(stored []byte) ([]byte, error) { return stored[1:], nil },
+	documentFormatZstd:    func(stored []byte) ([]byte, error) { return getDocumentDecoder().DecodeAll(stored[1:], nil) },
+	documentFormatDeflate: inflateDocument,
+}
+
+// validateStoredDocument checks the size and the format of a stored form, without decoding it.
+func validateStoredDocument(stored []byte) error {
+	if len(stored) > MaxDocumentSize+1 || (len(stored) > 0 && int(stored[0]) >= len(documentDecoders)) {
+		return newArgumentError("document: stored_size=%d format=%d is not a stored document", len(stored), stored[0])
+	}
+	return nil
+}
+
 // DecompressDocument returns the document of a stored form. The result may alias stored, and is never
 // larger than MaxDocumentSize.
 func DecompressDocument(stored []byte) ([]byte, error) {
-	switch {
-	case len(stored) == 0:
+	if len(stored) == 0 {
 		return nil, nil
-	case len(stored)-1 > MaxDocumentSize:
-		return nil, fmt.Errorf("decompress document: stored_size=%d, expected at most %d", len(stored), MaxDocumentSize+1)
-	case stored[0] == documentFormatRaw:
-		return stored[1:], nil
-	case stored[0] == documentFormatZstd:
-		document, err := getDocumentDecoder().DecodeAll(stored[1:], nil)
-		if err != nil {
-			return nil, fmt.Errorf("decompress document: stored_size=%d: %w", len(stored), err)
-		}
-		return document, nil
-	case stored[0] == documentFormatDeflate && len(stored) > deflateHeaderSize:
-		return inflateDocument(stored)
-	default:
-		return nil, fmt.Errorf("decompress document: format=%d stored_size=%d, expected a format up to %d", stored[0], len(stored), documentFormatDeflate)
 	}
+	if err := validateStoredDocument(stored); err != nil {
+		// The cause is not wrapped, because a damaged row is not the caller's invalid argument.
+		return nil, errors.New("decompress " + err.Error())
+	}
+	document, err := documentDecoders[stored[0]](stored)
+	if err != nil {
+		return nil, fmt.Errorf("decompress document: stored_size=%d format=%d: %w", len(stored), stored[0], err)
+	}
+	return document, nil
 }
 
 func inflateDocument(stored []byte) ([]byte, error) {
+	if len(stored) <= deflateHeaderSize {
+		return nil, io.ErrUnexpectedEOF
+	}
 	inflater, _ := inflaters.Get().(interface {
 		io.Reader
 		flate.Resetter
@@ -120,7 +133,7 @@ func inflateDocument(stored []byte) ([]byte, error) {
 		count += readCount
 	}
 	if count != size || !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("decompress document: stored_size=%d gave size=%d, expected %d: %w", len(stored), count, size, cmp.Or(err, io.ErrShortBuffer))
+		return nil, fmt.Errorf("size=%d, expected %d: %w", count, size, cmp.Or(err, io.ErrShortBuffer))
 	}
 	return document[:size], nil
 }

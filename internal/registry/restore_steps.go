@@ -116,13 +116,6 @@ func validateStepTokenID(id []byte, slot token.Slot) error {
 	return nil
 }
 
-func validateStoredDocument(stored []byte) error {
-	if len(stored) > MaxDocumentSize+1 || (len(stored) > 0 && stored[0] > documentFormatZstd) {
-		return newArgumentError("document: stored_size=%d format=%d is not a stored document", len(stored), stored[0])
-	}
-	return nil
-}
-
 // checkStepAgainstFence checks that a step is inside the job's range, and that its row was created
 // before the fence. A later creation sequence would escape the revocations committed until then.
 func checkStepAgainstFence(step *nodepb.RestoreStep, fence *logentry.RestoreFence) error {
