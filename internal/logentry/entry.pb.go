@@ -608,8 +608,10 @@ type TokenRow struct {
 	CreatedSequence uint64 `protobuf:"varint,4,opt,name=created_sequence,json=createdSequence,proto3" json:"created_sequence,omitempty"`
 	Revision        uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	CreateTime      int64  `protobuf:"varint,6,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for admin tokens only. Zero is unlimited.
+	WriteBytesPerMinute uint64 `protobuf:"varint,7,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TokenRow) Reset() {
@@ -680,6 +682,13 @@ func (x *TokenRow) GetRevision() uint64 {
 func (x *TokenRow) GetCreateTime() int64 {
 	if x != nil {
 		return x.CreateTime
+	}
+	return 0
+}
+
+func (x *TokenRow) GetWriteBytesPerMinute() uint64 {
+	if x != nil {
+		return x.WriteBytesPerMinute
 	}
 	return 0
 }
@@ -1344,7 +1353,7 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x12\x1f\n" +
 	"\vupdate_time\x18\a \x01(\x03R\n" +
-	"updateTime\"\xde\x01\n" +
+	"updateTime\"\x93\x02\n" +
 	"\bTokenRow\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x02 \x03(\tR\taudiences\x124\n" +
@@ -1352,7 +1361,8 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\x10created_sequence\x18\x04 \x01(\x04R\x0fcreatedSequence\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
-	"createTime\"K\n" +
+	"createTime\x123\n" +
+	"\x16write_bytes_per_minute\x18\a \x01(\x04R\x13writeBytesPerMinute\"K\n" +
 	"\x0eTokenMarkerRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +

@@ -425,6 +425,11 @@ func (m *TokenRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteBytesPerMinute != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteBytesPerMinute))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.CreateTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreateTime))
 		i--
@@ -1175,6 +1180,9 @@ func (m *TokenRow) SizeVT() (n int) {
 	}
 	if m.CreateTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreateTime))
+	}
+	if m.WriteBytesPerMinute != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteBytesPerMinute))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2514,6 +2522,25 @@ func (m *TokenRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreateTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBytesPerMinute", wireType)
+			}
+			m.WriteBytesPerMinute = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteBytesPerMinute |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4953,6 +4980,25 @@ func (m *TokenRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreateTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBytesPerMinute", wireType)
+			}
+			m.WriteBytesPerMinute = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteBytesPerMinute |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -32,8 +32,10 @@ type Principal struct {
 	// The caller's reserved scopes.
 	Scopes               []string `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	RevocationsPerMinute uint32   `protobuf:"varint,4,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Zero is unlimited.
+	WriteBytesPerMinute uint64 `protobuf:"varint,5,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Principal) Reset() {
@@ -94,6 +96,13 @@ func (x *Principal) GetRevocationsPerMinute() uint32 {
 	return 0
 }
 
+func (x *Principal) GetWriteBytesPerMinute() uint64 {
+	if x != nil {
+		return x.WriteBytesPerMinute
+	}
+	return 0
+}
+
 type WriteRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -107,7 +116,11 @@ type WriteRequest struct {
 	Operations []*v1.Operation `protobuf:"bytes,6,rep,name=operations,proto3" json:"operations,omitempty"`
 	// When the write reached the gateway, in Unix nanoseconds. If the commit time would exceed it by more than
 	// registry.MaxWriteDelay, the call fails with DEADLINE_EXCEEDED. Zero sets no limit.
-	ArrivalTime   int64 `protobuf:"fixed64,7,opt,name=arrival_time,json=arrivalTime,proto3" json:"arrival_time,omitempty"`
+	ArrivalTime int64 `protobuf:"fixed64,7,opt,name=arrival_time,json=arrivalTime,proto3" json:"arrival_time,omitempty"`
+	// The gateway has sent no other attempt of this call. Only then may the leader leave a refusal unrecorded.
+	FirstAttempt bool `protobuf:"varint,8,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	// Absent while the gateway has not loaded the shard.
+	IndexUsage    *IndexUsage `protobuf:"bytes,9,opt,name=index_usage,json=indexUsage,proto3" json:"index_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +204,74 @@ func (x *WriteRequest) GetArrivalTime() int64 {
 	return 0
 }
 
+func (x *WriteRequest) GetFirstAttempt() bool {
+	if x != nil {
+		return x.FirstAttempt
+	}
+	return false
+}
+
+func (x *WriteRequest) GetIndexUsage() *IndexUsage {
+	if x != nil {
+		return x.IndexUsage
+	}
+	return nil
+}
+
+// IndexUsage is the memory that one shard's rows took in a gateway's index.
+type IndexUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry that the index contained.
+	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ByteCount     uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexUsage) Reset() {
+	*x = IndexUsage{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexUsage) ProtoMessage() {}
+
+func (x *IndexUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexUsage.ProtoReflect.Descriptor instead.
+func (*IndexUsage) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IndexUsage) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *IndexUsage) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each operation. A rejection sets its error.
@@ -201,7 +282,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +294,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +307,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WriteResponse) GetResults() []*v1.WriteResult {
@@ -245,7 +326,7 @@ type WriteCalls struct {
 
 func (x *WriteCalls) Reset() {
 	*x = WriteCalls{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +338,7 @@ func (x *WriteCalls) String() string {
 func (*WriteCalls) ProtoMessage() {}
 
 func (x *WriteCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +351,7 @@ func (x *WriteCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCalls.ProtoReflect.Descriptor instead.
 func (*WriteCalls) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WriteCalls) GetCalls() []*WriteCall {
@@ -290,7 +371,7 @@ type WriteCall struct {
 
 func (x *WriteCall) Reset() {
 	*x = WriteCall{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +383,7 @@ func (x *WriteCall) String() string {
 func (*WriteCall) ProtoMessage() {}
 
 func (x *WriteCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +396,7 @@ func (x *WriteCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
 func (*WriteCall) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteCall) GetCallId() uint64 {
@@ -341,7 +422,7 @@ type WriteReplies struct {
 
 func (x *WriteReplies) Reset() {
 	*x = WriteReplies{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +434,7 @@ func (x *WriteReplies) String() string {
 func (*WriteReplies) ProtoMessage() {}
 
 func (x *WriteReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +447,7 @@ func (x *WriteReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReplies.ProtoReflect.Descriptor instead.
 func (*WriteReplies) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteReplies) GetReplies() []*WriteReply {
@@ -389,7 +470,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +482,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +495,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteReply) GetCallId() uint64 {
@@ -470,7 +551,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +563,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +576,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetShard() uint32 {
@@ -623,7 +704,7 @@ type ListAccountsQuery struct {
 
 func (x *ListAccountsQuery) Reset() {
 	*x = ListAccountsQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +716,7 @@ func (x *ListAccountsQuery) String() string {
 func (*ListAccountsQuery) ProtoMessage() {}
 
 func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +729,7 @@ func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsQuery.ProtoReflect.Descriptor instead.
 func (*ListAccountsQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListAccountsQuery) GetStart() []byte {
@@ -684,7 +765,7 @@ type ListTokensQuery struct {
 
 func (x *ListTokensQuery) Reset() {
 	*x = ListTokensQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +777,7 @@ func (x *ListTokensQuery) String() string {
 func (*ListTokensQuery) ProtoMessage() {}
 
 func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +790,7 @@ func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensQuery.ProtoReflect.Descriptor instead.
 func (*ListTokensQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListTokensQuery) GetAccount() string {
@@ -749,7 +830,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +842,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +855,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetSequence() uint64 {
@@ -823,7 +904,7 @@ type ChargeRevocationsRequest struct {
 
 func (x *ChargeRevocationsRequest) Reset() {
 	*x = ChargeRevocationsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +916,7 @@ func (x *ChargeRevocationsRequest) String() string {
 func (*ChargeRevocationsRequest) ProtoMessage() {}
 
 func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +929,7 @@ func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChargeRevocationsRequest) GetShard() uint32 {
@@ -882,7 +963,7 @@ type ChargeRevocationsResponse struct {
 
 func (x *ChargeRevocationsResponse) Reset() {
 	*x = ChargeRevocationsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +975,7 @@ func (x *ChargeRevocationsResponse) String() string {
 func (*ChargeRevocationsResponse) ProtoMessage() {}
 
 func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +988,7 @@ func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChargeRevocationsResponse) GetError() *v1.Error {
@@ -926,7 +1007,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1019,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1032,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -972,7 +1053,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1065,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1078,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -1031,7 +1112,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1124,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1137,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -1110,7 +1191,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1203,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1216,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -1177,7 +1258,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1270,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1283,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -1240,7 +1321,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1333,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1346,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -1314,7 +1395,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1407,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1420,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -1370,7 +1451,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1463,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1476,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -1439,7 +1520,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1532,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1545,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -1513,7 +1594,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1606,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1619,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -1614,7 +1695,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1707,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1720,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -1659,7 +1740,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1752,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1765,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -1717,7 +1798,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1810,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1823,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -1791,12 +1872,13 @@ var File_internal_nodepb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\x1dinternal/logentry/entry.proto\"\x89\x01\n" +
+	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\x1dinternal/logentry/entry.proto\"\xbe\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x124\n" +
-	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\"\xab\x02\n" +
+	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\x123\n" +
+	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\"\x8e\x03\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -1807,7 +1889,15 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x06 \x03(\v2\x15.tessaly.v1.OperationR\n" +
 	"operations\x12!\n" +
-	"\farrival_time\x18\a \x01(\x10R\varrivalTime\"B\n" +
+	"\farrival_time\x18\a \x01(\x10R\varrivalTime\x12#\n" +
+	"\rfirst_attempt\x18\b \x01(\bR\ffirstAttempt\x12<\n" +
+	"\vindex_usage\x18\t \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\n" +
+	"indexUsage\"G\n" +
+	"\n" +
+	"IndexUsage\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"B\n" +
 	"\rWriteResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\">\n" +
 	"\n" +
@@ -1943,87 +2033,89 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
-	(*WriteResponse)(nil),             // 2: tessaly.node.v1.WriteResponse
-	(*WriteCalls)(nil),                // 3: tessaly.node.v1.WriteCalls
-	(*WriteCall)(nil),                 // 4: tessaly.node.v1.WriteCall
-	(*WriteReplies)(nil),              // 5: tessaly.node.v1.WriteReplies
-	(*WriteReply)(nil),                // 6: tessaly.node.v1.WriteReply
-	(*ReadRequest)(nil),               // 7: tessaly.node.v1.ReadRequest
-	(*ListAccountsQuery)(nil),         // 8: tessaly.node.v1.ListAccountsQuery
-	(*ListTokensQuery)(nil),           // 9: tessaly.node.v1.ListTokensQuery
-	(*ReadResponse)(nil),              // 10: tessaly.node.v1.ReadResponse
-	(*ChargeRevocationsRequest)(nil),  // 11: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil), // 12: tessaly.node.v1.ChargeRevocationsResponse
-	(*SnapshotRequest)(nil),           // 13: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),             // 14: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),             // 15: tessaly.node.v1.FollowRequest
-	(*Subscription)(nil),              // 16: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),           // 17: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),              // 18: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),               // 19: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),            // 20: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                // 21: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),               // 22: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),           // 23: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),            // 24: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 25: tessaly.node.v1.Grant
-	(*v1.Operation)(nil),              // 26: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 27: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 28: tessaly.v1.Error
-	(*v1.Account)(nil),                // 29: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 30: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 31: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 32: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 33: tessaly.logentry.v1.Mutation
+	(*IndexUsage)(nil),                // 2: tessaly.node.v1.IndexUsage
+	(*WriteResponse)(nil),             // 3: tessaly.node.v1.WriteResponse
+	(*WriteCalls)(nil),                // 4: tessaly.node.v1.WriteCalls
+	(*WriteCall)(nil),                 // 5: tessaly.node.v1.WriteCall
+	(*WriteReplies)(nil),              // 6: tessaly.node.v1.WriteReplies
+	(*WriteReply)(nil),                // 7: tessaly.node.v1.WriteReply
+	(*ReadRequest)(nil),               // 8: tessaly.node.v1.ReadRequest
+	(*ListAccountsQuery)(nil),         // 9: tessaly.node.v1.ListAccountsQuery
+	(*ListTokensQuery)(nil),           // 10: tessaly.node.v1.ListTokensQuery
+	(*ReadResponse)(nil),              // 11: tessaly.node.v1.ReadResponse
+	(*ChargeRevocationsRequest)(nil),  // 12: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil), // 13: tessaly.node.v1.ChargeRevocationsResponse
+	(*SnapshotRequest)(nil),           // 14: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),             // 15: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),             // 16: tessaly.node.v1.FollowRequest
+	(*Subscription)(nil),              // 17: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),           // 18: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),              // 19: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),               // 20: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),            // 21: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                // 22: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),               // 23: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),           // 24: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),            // 25: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                     // 26: tessaly.node.v1.Grant
+	(*v1.Operation)(nil),              // 27: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 28: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 29: tessaly.v1.Error
+	(*v1.Account)(nil),                // 30: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 31: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 32: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 33: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 34: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	26, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
-	27, // 2: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
-	4,  // 3: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
-	1,  // 4: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
-	6,  // 5: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	27, // 6: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
-	0,  // 7: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
-	8,  // 8: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
-	9,  // 9: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	28, // 10: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	29, // 11: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	30, // 12: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
-	0,  // 13: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	28, // 14: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	31, // 15: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	32, // 16: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	19, // 17: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	16, // 18: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	17, // 19: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	18, // 20: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	21, // 21: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	22, // 22: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	25, // 23: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	24, // 24: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	33, // 25: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	1,  // 26: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	3,  // 27: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	7,  // 28: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	11, // 29: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	13, // 30: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	15, // 31: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	2,  // 32: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	5,  // 33: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	10, // 34: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	12, // 35: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	14, // 36: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	20, // 37: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	32, // [32:38] is the sub-list for method output_type
-	26, // [26:32] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
+	28, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
+	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
+	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
+	28, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
+	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
+	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
+	29, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	30, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	31, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	0,  // 14: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	29, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	32, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	33, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	20, // 18: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	17, // 19: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	18, // 20: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	19, // 21: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	22, // 22: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	23, // 23: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	26, // 24: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	25, // 25: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	34, // 26: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	1,  // 27: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 28: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 29: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 30: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	14, // 31: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	16, // 32: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	3,  // 33: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 34: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 35: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	13, // 36: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	15, // 37: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	21, // 38: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -2031,7 +2123,7 @@ func file_internal_nodepb_shard_proto_init() {
 	if File_internal_nodepb_shard_proto != nil {
 		return
 	}
-	file_internal_nodepb_shard_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_nodepb_shard_proto_msgTypes[8].OneofWrappers = []any{
 		(*ReadRequest_GetAccount)(nil),
 		(*ReadRequest_GetToken)(nil),
 		(*ReadRequest_ListAccounts)(nil),
@@ -2043,7 +2135,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,8 +37,8 @@ const (
 // reach the requested position in time (Read) fails the call with UNAVAILABLE. RESOURCE_EXHAUSTED
 // means that the request was not admitted.
 type ShardServiceClient interface {
-	// Write evaluates the operations as one entry and returns after its release. Rejections and
-	// repeated requests also wait for the release of an entry proposed after their evaluation.
+	// Write evaluates the operations as one entry and returns after its release. A refusal or a repeated
+	// request has no entry. It waits for the release of the state that it read, and for proof of leadership.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// WriteStream carries concurrent Write calls for any shards. Their replies may come in any order.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteCalls, WriteReplies], error)
@@ -146,8 +146,8 @@ type ShardService_FollowClient = grpc.BidiStreamingClient[FollowRequest, FollowR
 // reach the requested position in time (Read) fails the call with UNAVAILABLE. RESOURCE_EXHAUSTED
 // means that the request was not admitted.
 type ShardServiceServer interface {
-	// Write evaluates the operations as one entry and returns after its release. Rejections and
-	// repeated requests also wait for the release of an entry proposed after their evaluation.
+	// Write evaluates the operations as one entry and returns after its release. A refusal or a repeated
+	// request has no entry. It waits for the release of the state that it read, and for proof of leadership.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
 	// WriteStream carries concurrent Write calls for any shards. Their replies may come in any order.
 	WriteStream(grpc.BidiStreamingServer[WriteCalls, WriteReplies]) error
