@@ -17,6 +17,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
 )
 
 // Services is the public API of one node. Each service takes the caller's identity from the gRPC peer and
@@ -38,7 +39,8 @@ type Services struct {
 // ConnectionChecker is the Check method for the caller on one connection. It must be safe for concurrent use.
 type ConnectionChecker interface {
 	// Check retains no argument, and may return storage. authorization holds the caller's own Authorization values.
-	Check(ctx context.Context, authorization []string, tokenString string, sendTime int64, storage *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error)
+	Check(ctx context.Context, authorization []string, tokenString string, sendTime int64,
+		requirement registry.Requirement, storage *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error)
 }
 
 // RegisterHTTP makes server, which must use TLS, serve mux with the HTTP protocols added under /v1/ and /oauth2/.
@@ -57,7 +59,8 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	}
 	mux.Handle("POST /v1/check", crossOrigin.Handler(newCheckHandler(jsonAPI)))
 	mux.HandleFunc(subrequestPath, handleSubrequest)
-	mux.HandleFunc("POST /v1/tokenreview", handleTokenReview)
+	mux.HandleFunc("POST "+tokenReviewPath, handleTokenReview)
+	mux.HandleFunc("POST "+tokenReviewPath+"/", handleTokenReview)
 	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
 	mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
 	server.Handler = s.chargeAnonymousRequests(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -80,6 +83,12 @@ func (s *Services) RegisterGRPC(server grpc.ServiceRegistrar) {
 
 func isValid(checked *tessalyv1.CheckResponse) bool {
 	return checked.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_VALID
+}
+
+// isRequirementUnmet reports whether the token is valid except for the scope or the audience that the check requires.
+func isRequirementUnmet(checked *tessalyv1.CheckResponse) bool {
+	reason := checked.GetInvalidReason()
+	return reason == tessalyv1.InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE || reason == tessalyv1.InvalidReason_INVALID_REASON_WRONG_AUDIENCE
 }
 
 // appendUID adds 16 hexadecimal digits, the form that the command line prints.

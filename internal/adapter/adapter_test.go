@@ -29,6 +29,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
 )
 
@@ -60,9 +61,13 @@ func (m *mockGateway) Check(ctx context.Context, request *tessalyv1.CheckRequest
 // mockChecker passes the checks of one connection to its gateway.
 type mockChecker struct{ gateway *mockGateway }
 
-func (m mockChecker) Check(ctx context.Context, authorization []string, tokenString string, sendTime int64, _ *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error) {
+func (m mockChecker) Check(ctx context.Context, authorization []string, tokenString string, sendTime int64,
+	requirement registry.Requirement, _ *tessalyv1.CheckResponse,
+) (*tessalyv1.CheckResponse, error) {
 	ctx = metadata.NewIncomingContext(ctx, metadata.MD{"authorization": authorization})
-	return m.gateway.Check(ctx, &tessalyv1.CheckRequest{Token: strings.Clone(tokenString), SendTimeUnixNanos: sendTime})
+	return m.gateway.Check(ctx, &tessalyv1.CheckRequest{
+		Token: strings.Clone(tokenString), SendTimeUnixNanos: sendTime, Scope: strings.Clone(requirement.Scope), Audience: strings.Clone(requirement.Audience),
+	})
 }
 
 func (m *mockGateway) RevokeToken(context.Context, *tessalyv1.RevokeTokenRequest) (*tessalyv1.WriteResult, error) {
@@ -236,12 +241,12 @@ func TestEveryFormOfACheckReachesTheService(t *testing.T) {
 }
 
 func TestScopesAreEscapedInEveryDocument(t *testing.T) {
-	checked := &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a", Scopes: []string{`"b"`, `c\`}}
+	checked := &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a", Scopes: []string{`"b"`, `c\`}, Audiences: []string{"api"}}
 	document := new(jx.Writer)
 	encodeIntrospection(document, checked)
-	require.Contains(t, document.String(), `"scope":"\"b\" c\\"}`)
+	require.Contains(t, document.String(), `"scope":"\"b\" c\\",`)
 	document.Reset()
-	new(tokenReview).encodeResponse(document, checked)
+	(&tokenReview{audiences: []string{"api"}}).encodeResponse(document, checked)
 	require.Contains(t, document.String(), `"groups":["tessaly:\"b\"","tessaly:c\\"]`)
 }
 

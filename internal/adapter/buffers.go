@@ -15,10 +15,11 @@ const pooledBodyBytes = 512
 
 // requestBuffers is the reusable memory of one HTTP request. What its methods return is valid until release.
 type requestBuffers struct {
-	document  jx.Writer
-	checked   tessalyv1.CheckResponse
-	audiences [4]string
-	body      [pooledBodyBytes]byte
+	document   jx.Writer
+	parameters checkParameters
+	checked    tessalyv1.CheckResponse
+	audiences  [4]string
+	body       [pooledBodyBytes]byte
 }
 
 var requestBuffersPool = sync.Pool{New: func() any { return new(requestBuffers) }}
@@ -27,6 +28,7 @@ func acquireBuffers() *requestBuffers { return requestBuffersPool.Get().(*reques
 
 func (b *requestBuffers) release() {
 	b.document.Reset()
+	b.parameters.reset()
 	requestBuffersPool.Put(b)
 }
 
@@ -43,9 +45,9 @@ func (b *requestBuffers) readSmallBody(response http.ResponseWriter, request *ht
 	return body, nil
 }
 
-// checkToken checks tokenString for the caller of request. authorization is as for buildCallerContext.
+// checkToken checks tokenString against b.parameters for the caller of request. authorization is as for buildCallerContext.
 func (b *requestBuffers) checkToken(request *http.Request, authorization []string, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
-	return completePeer(request).checker.Check(request.Context(), authorization, tokenString, sendTime, &b.checked)
+	return completePeer(request).checker.Check(request.Context(), authorization, tokenString, sendTime, b.parameters.getRequirement(), &b.checked)
 }
 
 // writeDocument sends what encode produces, with status 200.

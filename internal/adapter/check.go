@@ -10,6 +10,7 @@ import (
 	"github.com/go-faster/jx"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 )
 
 // newCheckHandler serves POST /v1/check without the reflection of the generated route, which costs as much as
@@ -34,7 +35,8 @@ func newCheckHandler(generated http.Handler) http.Handler {
 			generated.ServeHTTP(response, request)
 			return
 		}
-		checked, err := buffers.checkToken(request, request.Header["Authorization"], parsed.token, parsed.sendTime)
+		checked, err := completePeer(request).checker.Check(request.Context(), request.Header["Authorization"],
+			parsed.token, parsed.sendTime, parsed.requirement, &buffers.checked)
 		if err != nil {
 			writeStatus(response, err)
 			return
@@ -45,8 +47,9 @@ func newCheckHandler(generated http.Handler) http.Handler {
 
 // usualCheck has the fields of a CheckRequest.
 type usualCheck struct {
-	token    string
-	sendTime int64
+	token       string
+	sendTime    int64
+	requirement registry.Requirement
 }
 
 // parseUsualCheck accepts an object without escapes that has each field at most once, and no null.
@@ -54,7 +57,7 @@ func parseUsualCheck(body []byte) (parsed usualCheck, isUsual bool) {
 	if bytes.IndexByte(body, '\\') >= 0 || !utf8.Valid(body) {
 		return parsed, false
 	}
-	var hasToken, hasSendTime bool
+	var hasToken, hasSendTime, hasScope, hasAudience bool
 	err := decodeObject(body, func(input *jx.Decoder, key []byte) (err error) {
 		switch {
 		case string(key) == "token" && !hasToken:
@@ -63,6 +66,12 @@ func parseUsualCheck(body []byte) (parsed usualCheck, isUsual bool) {
 		case (string(key) == "send_time_unix_nanos" || string(key) == "sendTimeUnixNanos") && !hasSendTime:
 			parsed.sendTime, err = decodePositiveInteger(input)
 			hasSendTime = true
+		case string(key) == "scope" && !hasScope:
+			parsed.requirement.Scope, err = decodeString(input)
+			hasScope = true
+		case string(key) == "audience" && !hasAudience:
+			parsed.requirement.Audience, err = decodeString(input)
+			hasAudience = true
 		default:
 			err = strconv.ErrSyntax
 		}
@@ -96,5 +105,7 @@ func encodeCheckResponse(document *jx.Writer, checked *tessalyv1.CheckResponse) 
 	addStrings(document, `,"audiences":`, "", checked.GetAudiences())
 	document.RawStr(`,"expire_time_unix_seconds":"`)
 	document.Int64(checked.GetExpireTimeUnixSeconds())
-	document.RawStr(`"}`)
+	document.RawStr(`","requirement_met":`)
+	document.Bool(checked.GetRequirementMet())
+	document.ObjEnd()
 }

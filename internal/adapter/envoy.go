@@ -28,20 +28,27 @@ func (s *Services) handleEnvoyCheck(_ any, ctx context.Context, receive func(any
 	if err := receive(message); err != nil {
 		return nil, err
 	}
-	authorization, sendTime := parseEnvoyRequest(wireMessage(message.ProtoReflect().GetUnknown()))
-	tokenString := parseBearerToken(authorization)
+	var checked *tessalyv1.CheckResponse
+	request, err := parseEnvoyRequest(wireMessage(message.ProtoReflect().GetUnknown()))
+	if err == nil {
+		checked, err = s.Check.Check(ctx, request)
+	}
 	// No result fails the call, because Envoy with failure_mode_allow admits a request after a failed call.
-	checked, err := s.Check.Check(ctx, &tessalyv1.CheckRequest{Token: tokenString, SendTimeUnixNanos: sendTime})
 	switch {
 	case err != nil && classifyProxyError(err) == http.StatusForbidden:
 		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, err.Error()), nil
+	case err != nil && classifyProxyError(err) == http.StatusBadRequest:
+		return buildDenial(codes.InvalidArgument, typev3.StatusCode_BadRequest, err.Error()), nil
 	case err != nil:
 		return buildDenial(codes.Unavailable, typev3.StatusCode_ServiceUnavailable, err.Error(), buildHeaderOption("retry-after", "1")), nil
 	case isValid(checked):
 		message.ProtoReflect().SetUnknown(encodeApproval(checked))
 		return message, nil
+	case isRequirementUnmet(checked):
+		challenge := buildHeaderOption("www-authenticate", insufficientScopeChallenge)
+		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, "the token lacks the required scope or audience", challenge), nil
 	default:
-		challenge := buildHeaderOption("www-authenticate", selectChallenge(tokenString))
+		challenge := buildHeaderOption("www-authenticate", selectChallenge(request.GetToken()))
 		return buildDenial(codes.Unauthenticated, typev3.StatusCode_Unauthorized, "the token is not valid", challenge), nil
 	}
 }

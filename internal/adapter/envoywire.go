@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -10,10 +11,11 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
-// Envoy's messages have only reflective codecs, and a check needs two values from a request that has dozens.
+// Envoy's messages have only reflective codecs, and a check needs a few values from a request that has dozens.
 // So the request and the approval are handled in wire format. These are their field numbers.
 const (
 	attributesField, attributesRequestField       protowire.Number = 1, 4
+	contextExtensionsField                        protowire.Number = 10
 	requestTimeField, requestHTTPField            protowire.Number = 1, 2
 	secondsField, nanosecondsField                protowire.Number = 1, 2
 	headersField, headerMapField, headerListField protowire.Number = 3, 13, 1
@@ -64,28 +66,51 @@ func (m wireMessage) getInteger(number protowire.Number) int64 {
 	return int64(integer)
 }
 
-// parseEnvoyRequest reads an envoy.service.auth.v3.CheckRequest. sendTime is Envoy's clock at the request's
-// first byte, or zero.
-func parseEnvoyRequest(encoded wireMessage) (authorization string, sendTime int64) {
-	request := encoded.getBytes(attributesField).getBytes(attributesRequestField)
-	timestamp, http := request.getBytes(requestTimeField), request.getBytes(requestHTTPField)
-	sendTime = time.Unix(timestamp.getInteger(secondsField), timestamp.getInteger(nanosecondsField)).UnixNano()
-	if headerMap := http.getBytes(headerMapField); headerMap != nil {
-		return findAuthorization(headerMap, headerListField, rawValueField), sendTime
+// parseEnvoyRequest converts an envoy.service.auth.v3.CheckRequest. The send time is Envoy's clock at the request's
+// first byte, or zero. The result shares the memory of encoded.
+func parseEnvoyRequest(encoded wireMessage) (*tessalyv1.CheckRequest, error) {
+	attributes := encoded.getBytes(attributesField)
+	request := attributes.getBytes(attributesRequestField)
+	timestamp := request.getBytes(requestTimeField)
+	authorization, err := findAuthorization(request.getBytes(requestHTTPField))
+	converted := &tessalyv1.CheckRequest{
+		Token:             parseBearerToken(authorization),
+		SendTimeUnixNanos: time.Unix(timestamp.getInteger(secondsField), timestamp.getInteger(nanosecondsField)).UnixNano(),
 	}
-	return findAuthorization(http, headersField, valueField), sendTime
+	return converted, cmp.Or(err, readContextExtensions(attributes, converted))
 }
 
-// findAuthorization reads either encoding of the headers. Repeated values are joined with commas, as Envoy
-// joins them in the default encoding, and are then no valid token.
-func findAuthorization(parent wireMessage, listField, textField protowire.Number) string {
-	values := make([]string, 0, 1)
-	for header, remainder := parent.cutBytes(listField); header != nil; header, remainder = remainder.cutBytes(listField) {
-		if string(header.getBytes(keyField)) == "authorization" {
-			values = append(values, string(header.getBytes(textField)))
+// readContextExtensions sets the requirement of request from the settings of Envoy's route.
+func readContextExtensions(attributes wireMessage, request *tessalyv1.CheckRequest) error {
+	for entry, remainder := attributes.cutBytes(contextExtensionsField); entry != nil; entry, remainder = remainder.cutBytes(contextExtensionsField) {
+		switch key, value := shareAsString(entry.getBytes(keyField)), shareAsString(entry.getBytes(valueField)); {
+		case key == scopeParameter && value != "" && request.GetScope() == "":
+			request.Scope = value
+		case key == audienceParameter && value != "" && request.GetAudience() == "":
+			request.Audience = value
+		default:
+			return newArgumentError("context_extensions has key=%.40q, expected only one non-empty %s and %s", key, scopeParameter, audienceParameter)
 		}
 	}
-	return strings.Join(values, ",")
+	return nil
+}
+
+// findAuthorization reads either encoding of the headers, and refuses an alias of an identity header. Repeated values
+// are joined with commas, as Envoy joins them in the default encoding, and are then no valid token.
+func findAuthorization(http wireMessage) (string, error) {
+	parent, listField, textField := http, headersField, valueField
+	if headerMap := http.getBytes(headerMapField); headerMap != nil {
+		parent, listField, textField = headerMap, headerListField, rawValueField
+	}
+	values := make([]string, 0, 1)
+	for header, remainder := parent.cutBytes(listField); header != nil; header, remainder = remainder.cutBytes(listField) {
+		if name := shareAsString(header.getBytes(keyField)); name == "authorization" {
+			values = append(values, shareAsString(header.getBytes(textField)))
+		} else if err := refuseIdentityAlias(name); err != nil {
+			return "", err
+		}
+	}
+	return strings.Join(values, ","), nil
 }
 
 // encodeApproval returns an envoy.service.auth.v3.CheckResponse with status OK and the identity headers.

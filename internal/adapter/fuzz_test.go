@@ -50,7 +50,8 @@ func FuzzParseRequestBody(f *testing.F) {
 
 // FuzzParseUsualCheck requires that the generated route would have decoded an accepted body to the same request.
 func FuzzParseUsualCheck(f *testing.F) {
-	for _, seed := range []string{`{"token": "a", "send_time_unix_nanos": "17"}`, `{"sendTimeUnixNanos": 17}`, `{"send_time_unix_nanos": "017"}`, `{"token": "a", "token": "b"}`} {
+	for _, seed := range []string{`{"token": "a", "send_time_unix_nanos": "17"}`, `{"sendTimeUnixNanos": 17}`, `{"send_time_unix_nanos": "017"}`, `{"token": "a", "token": "b"}`,
+		`{"scope": "a b", "audience": "c"}`, `{"scope": "a", "scope": ""}`} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -59,6 +60,8 @@ func FuzzParseUsualCheck(f *testing.F) {
 			require.NoError(t, jsonMarshaler.Unmarshal(body, expected))
 			require.Equal(t, expected.GetToken(), parsed.token)
 			require.Equal(t, expected.GetSendTimeUnixNanos(), parsed.sendTime)
+			require.Equal(t, expected.GetScope(), parsed.requirement.Scope)
+			require.Equal(t, expected.GetAudience(), parsed.requirement.Audience)
 		}
 	})
 }
@@ -71,18 +74,23 @@ func FuzzParseEnvoyRequest(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		parseEnvoyRequest(input)
+		_, _ = parseEnvoyRequest(input) // It must not panic.
 		request := new(authv3.CheckRequest)
 		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(input, request) != nil {
 			return
 		}
 		encoded, err := proto.Marshal(request)
 		require.NoError(t, err)
-		authorization, sendTime := parseEnvoyRequest(encoded)
+		actual, err := parseEnvoyRequest(encoded)
+		if err != nil {
+			return
+		}
+		require.Equal(t, request.GetAttributes().GetContextExtensions()["scope"], actual.GetScope())
+		require.Equal(t, request.GetAttributes().GetContextExtensions()["audience"], actual.GetAudience())
 		expected := request.GetAttributes().GetRequest()
-		require.Equal(t, expected.GetTime().AsTime().UnixNano(), sendTime)
+		require.Equal(t, expected.GetTime().AsTime().UnixNano(), actual.GetSendTimeUnixNanos())
 		if expected.GetHttp().GetHeaderMap() == nil {
-			require.Equal(t, expected.GetHttp().GetHeaders()["authorization"], authorization)
+			require.Equal(t, parseBearerToken(expected.GetHttp().GetHeaders()["authorization"]), actual.GetToken())
 		}
 	})
 }

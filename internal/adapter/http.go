@@ -27,9 +27,6 @@ const (
 	maxSmallBodyBytes = 64 << 10
 
 	sendTimeHeader = "Tessaly-Send-Time"
-	// trustSendTimeQuery is the caller's statement that it sets sendTimeHeader itself. Proxies forward an
-	// end user's headers by default, but the URL that they call comes from their configuration.
-	trustSendTimeQuery = "trust_send_time=true"
 
 	bearerChallenge = `Bearer realm="tessaly"`
 )
@@ -78,15 +75,6 @@ func buildCallerContext(request *http.Request, authorization []string) context.C
 		return ctx
 	}
 	return metadata.NewIncomingContext(ctx, metadata.MD{"authorization": authorization})
-}
-
-// readSendTime returns the caller's send time in Unix nanoseconds, or zero, which selects the barrier path.
-func readSendTime(request *http.Request) int64 {
-	values := request.Header[sendTimeHeader]
-	if request.URL.RawQuery != trustSendTimeQuery || len(values) != 1 {
-		return 0
-	}
-	return parseUnixSeconds(values[0])
 }
 
 // parseUnixSeconds converts seconds with up to nine decimals to nanoseconds, and anything else to zero.

@@ -25,9 +25,12 @@ func handleIntrospection(response http.ResponseWriter, request *http.Request) {
 	buffers := acquireBuffers()
 	defer buffers.release()
 	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
+	if err == nil {
+		err = buffers.parameters.addQuery(request.URL.RawQuery, "")
+	}
 	var checked *tessalyv1.CheckResponse
 	if err == nil {
-		checked, err = buffers.checkToken(request, authorization, tokenString, readSendTime(request))
+		checked, err = buffers.checkToken(request, authorization, tokenString, buffers.parameters.readSendTime(request))
 	}
 	recognizeFormCredential(request, err)
 	switch {
@@ -67,6 +70,9 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 	buffers := acquireBuffers()
 	defer buffers.release()
 	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
+	if err == nil && request.URL.Query().Has("token") {
+		err = newArgumentError("the query has a token parameter, expected one only in the body")
+	}
 	if err == nil {
 		err = s.revokeToken(buildCallerContext(request, authorization), tokenString)
 	}
@@ -93,9 +99,9 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 	return access.RequireAny(registry.PermissionRevoke)
 }
 
-// parseOAuthRequest returns the caller's credentials and the token parameter. It ignores the query, which
-// access logs record, and token_type_hint, because there is one type of token. It builds no url.Values,
-// to save that map's allocations on every check.
+// parseOAuthRequest returns the caller's credentials and the token parameter. It never takes a token from the
+// query, which access logs record, and ignores token_type_hint, because there is one type of token. It adds a scope or
+// an audience to buffers.parameters. It builds no url.Values, to save that map's allocations on every check.
 func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, request *http.Request) (authorization []string, tokenString string, err error) {
 	if !hasFormContentType(request) {
 		return nil, "", newArgumentError("Content-Type must be %s", formContentType)
@@ -107,10 +113,14 @@ func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, re
 	authorization = convertBasicCredential(request)
 	tokenCount := 0
 	for parameter := range strings.SplitSeq(shareAsString(body), "&") {
-		name, encoded, _ := strings.Cut(parameter, "=")
-		switch value, err := url.QueryUnescape(encoded); {
+		name, value, err := buffers.parameters.decodeParameter(parameter)
+		switch {
 		case err != nil:
 			return nil, "", newArgumentError("the body is not a valid form")
+		case name == scopeParameter || name == audienceParameter:
+			if err := buffers.parameters.addRequirement(name, value); err != nil {
+				return nil, "", err
+			}
 		case name == "token":
 			tokenString, tokenCount = value, tokenCount+1
 		case name == "client_secret" && value != "":

@@ -2,15 +2,21 @@ package adapter
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/go-faster/jx"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 )
 
 const (
+	tokenReviewPath = "/v1/tokenreview"
 	tokenReviewKind = "TokenReview"
+	// timeoutParameter is what kube-apiserver adds to the query.
+	timeoutParameter = "timeout"
 	// kubernetesNamePrefix starts every user and group. Without it, whoever may create an account could take
 	// the name system:kube-scheduler, or a scope named system:masters.
 	kubernetesNamePrefix = "tessaly:"
@@ -30,15 +36,33 @@ func handleTokenReview(response http.ResponseWriter, request *http.Request) {
 	buffers := acquireBuffers()
 	defer buffers.release()
 	review, err := parseTokenReview(buffers, response, request)
+	if err == nil {
+		err = addTokenReviewParameters(&buffers.parameters, request.URL)
+	}
 	var checked *tessalyv1.CheckResponse
 	if err == nil {
-		checked, err = buffers.checkToken(request, request.Header["Authorization"], review.token, readSendTime(request))
+		checked, err = buffers.checkToken(request, request.Header["Authorization"], review.token, buffers.parameters.readSendTime(request))
 	}
 	if err != nil {
 		writeStatus(response, err)
 		return
 	}
+	if audience := buffers.parameters.audience; len(review.audiences) == 0 && audience != "" {
+		review.audiences = append(review.audiences, audience)
+	}
 	buffers.writeDocument(response, func(document *jx.Writer) { review.encodeResponse(document, checked) })
+}
+
+// addTokenReviewParameters also reads the rest of the path as a query, because kube-apiserver discards the query
+// of its webhook's URL.
+func addTokenReviewParameters(parameters *checkParameters, target *url.URL) error {
+	if target.Path != tokenReviewPath {
+		query := strings.TrimPrefix(target.EscapedPath(), tokenReviewPath+"/")
+		if err := parameters.addQuery(query, ""); err != nil {
+			return err
+		}
+	}
+	return parameters.addQuery(target.RawQuery, timeoutParameter)
 }
 
 func parseTokenReview(buffers *requestBuffers, response http.ResponseWriter, request *http.Request) (review tokenReview, err error) {
@@ -87,10 +111,10 @@ func (r *tokenReview) decodeSpecField(input *jx.Decoder, key []byte) (err error)
 	return err
 }
 
-// encodeResponse omits the spec, which holds the secret. It accepts a token with audiences only for those that
-// were requested. A token without audiences gets none, which Kubernetes takes as valid for the API server alone.
+// encodeResponse omits the spec, which holds the secret. It accepts a token only for the requested audiences that
+// the token names. Otherwise any service that receives a token without audiences could use it at the API server.
 func (r *tokenReview) encodeResponse(document *jx.Writer, checked *tessalyv1.CheckResponse) {
-	var audiences []string
+	audiences := make([]string, 0, registry.MaxAudienceCount)
 	for _, audience := range checked.GetAudiences() {
 		if slices.Contains(r.audiences, audience) {
 			audiences = append(audiences, audience)

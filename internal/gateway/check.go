@@ -163,8 +163,11 @@ func (g *Gateway) prefetchGrants(arrival freshness.Instant, sendTime int64, toke
 // checkToken serves a protocol that has one check per request. The response is valid or invalid.
 // Unless the check had to wait, the response is storage, and its account name uses nameStorage if that is large enough.
 func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64,
-	storage *tessalyv1.CheckResponse, nameStorage []byte,
+	requirement registry.Requirement, storage *tessalyv1.CheckResponse, nameStorage []byte,
 ) (*tessalyv1.CheckResponse, error) {
+	if err := requirement.Validate(); err != nil {
+		return nil, err
+	}
 	attempt := checkPool.Get().(*check)
 	attempt.response, attempt.names = storage, nameStorage
 	defer func() {
@@ -190,6 +193,7 @@ func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString st
 	if err != nil {
 		return nil, err
 	}
+	requirement.Apply(finished.response)
 	g.metrics.countChecks(finished.response)
 	return finished.response, nil
 }

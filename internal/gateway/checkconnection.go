@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 )
 
 // ConnectionChecker serves the checks of one connection. It reads the peer once, and verifies its certificate
@@ -25,11 +26,11 @@ func (g *Gateway) NewConnectionChecker(ctx context.Context) *ConnectionChecker {
 // Check is CheckService.Check with the caller's authorization values as a parameter. The result is storage
 // unless the check had to wait. No argument is retained.
 func (c *ConnectionChecker) Check(ctx context.Context, authorization []string, tokenString string, sendTime int64,
-	storage *tessalyv1.CheckResponse,
+	requirement registry.Requirement, storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
 	identified := c.peer
 	if err := identified.readAuthorization(authorization); err != nil {
 		return nil, err
 	}
-	return identified.gateway.checkToken(ctx, &identified, tokenString, sendTime, storage, nil)
+	return identified.gateway.checkToken(ctx, &identified, tokenString, sendTime, requirement, storage, nil)
 }

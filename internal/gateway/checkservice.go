@@ -44,7 +44,8 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 		return nil, origin.err
 	}
 	storage := new(checkResult)
-	return s.gateway.checkToken(ctx, &origin.caller, request.GetToken(), request.GetSendTimeUnixNanos(), &storage.response, storage.name[:])
+	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
+	return s.gateway.checkToken(ctx, &origin.caller, request.GetToken(), request.GetSendTimeUnixNanos(), requirement, &storage.response, storage.name[:])
 }
 
 // checkOrigin is the credential that consecutive unary checks of a connection present. It holds no decision about a token.
@@ -106,6 +107,7 @@ type checkBatch struct {
 
 // batchBuffers is the memory that consecutive batches reuse.
 type batchBuffers struct {
+	request   *tessalyv1.CheckStreamRequest
 	check     check
 	responses []tessalyv1.CheckResponse
 	message   tessalyv1.CheckStreamResponse
@@ -113,23 +115,49 @@ type batchBuffers struct {
 
 // receiveBatches returns io.EOF once the caller has closed its side and every result is sent.
 func (s *checkStream) receiveBatches(ctx context.Context) error {
-	var buffers batchBuffers
+	buffers := batchBuffers{request: new(tessalyv1.CheckStreamRequest)}
 	for {
-		request, err := s.stream.Recv()
+		request := buffers.request
+		err := s.stream.RecvMsg(request)
 		if errors.Is(err, io.EOF) {
 			return errors.Join(err, s.waitingSlots.Acquire(ctx, maxWaitingChecks))
 		}
 		if err != nil {
 			return err
 		}
-		if count := len(request.GetTokens()); count > maxCheckBatchSize {
-			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "batch has %d tokens, the limit is %d", count, maxCheckBatchSize)
+		if err := validateCheckBatch(request); err != nil {
+			return err
 		}
 		request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
 		if err := s.serveBatch(ctx, request, &buffers); err != nil {
 			return err
 		}
 	}
+}
+
+func validateCheckBatch(request *tessalyv1.CheckStreamRequest) error {
+	tokenCount, scopeCount, audienceCount := len(request.GetTokens()), len(request.GetScopes()), len(request.GetAudiences())
+	switch {
+	case tokenCount > maxCheckBatchSize:
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "batch has %d tokens, the limit is %d", tokenCount, maxCheckBatchSize)
+	case scopeCount != 0 && scopeCount != tokenCount, audienceCount != 0 && audienceCount != tokenCount:
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+			"batch has %d scopes and %d audiences, expected 0 or one for each of its %d tokens", scopeCount, audienceCount, tokenCount)
+	default:
+		return nil
+	}
+}
+
+// getRequirement returns the requirement of the token at index. It is not validated, because an error would end
+// the other checks of the stream, and no token meets a malformed one.
+func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requirement registry.Requirement) {
+	if scopes := request.GetScopes(); len(scopes) > 0 {
+		requirement.Scope = scopes[index]
+	}
+	if audiences := request.GetAudiences(); len(audiences) > 0 {
+		requirement.Audience = audiences[index]
+	}
+	return requirement
 }
 
 // serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
@@ -145,6 +173,7 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 		return s.startChecks(batch, access, err, buffers)
 	}
 	s.gateway.prefetchGrants(batch.arrival, sendTime, request.GetTokens()...)
+	buffers.request = new(tessalyv1.CheckStreamRequest) // The goroutine keeps this one.
 	go func() {
 		access, err := s.caller.authorizeChecks(ctx, sendTime)
 		if err := s.startChecks(batch, access, err, new(batchBuffers)); err != nil {
@@ -166,13 +195,18 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 	buffers.check.begin(s.gateway, access, batch.arrival, request.GetSendTimeUnixNanos())
 	for position, tokenString := range tokens {
 		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]
+		requirement := getRequirement(request, position)
 		if accessErr != nil {
 			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
 		} else if !buffers.check.tryNow(tokenString, response) {
 			slotCount--
-			buffers.check.submit(func(finished *check) { s.addDelayedResult(checkID, finished.response) })
+			buffers.check.submit(func(finished *check) {
+				requirement.Apply(finished.response)
+				s.addDelayedResult(checkID, finished.response)
+			})
 			continue
 		}
+		requirement.Apply(response)
 		message.CheckIds, message.Results = append(message.CheckIds, checkID), append(message.Results, response)
 	}
 	defer s.waitingSlots.Release(slotCount)

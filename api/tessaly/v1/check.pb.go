@@ -90,6 +90,10 @@ const (
 	InvalidReason_INVALID_REASON_ACCOUNT_DELETED  InvalidReason = 6
 	// The token's account is outside the name prefixes of the caller's tessaly:check scopes.
 	InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX InvalidReason = 7
+	// The token is otherwise valid, but does not grant every scope that the check requires.
+	InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE InvalidReason = 8
+	// The token is otherwise valid, but does not name the audience that the check requires.
+	InvalidReason_INVALID_REASON_WRONG_AUDIENCE InvalidReason = 9
 )
 
 // Enum value maps for InvalidReason.
@@ -103,6 +107,8 @@ var (
 		5: "INVALID_REASON_ACCOUNT_DISABLED",
 		6: "INVALID_REASON_ACCOUNT_DELETED",
 		7: "INVALID_REASON_OUTSIDE_CALLER_PREFIX",
+		8: "INVALID_REASON_INSUFFICIENT_SCOPE",
+		9: "INVALID_REASON_WRONG_AUDIENCE",
 	}
 	InvalidReason_value = map[string]int32{
 		"INVALID_REASON_UNSPECIFIED":           0,
@@ -113,6 +119,8 @@ var (
 		"INVALID_REASON_ACCOUNT_DISABLED":      5,
 		"INVALID_REASON_ACCOUNT_DELETED":       6,
 		"INVALID_REASON_OUTSIDE_CALLER_PREFIX": 7,
+		"INVALID_REASON_INSUFFICIENT_SCOPE":    8,
+		"INVALID_REASON_WRONG_AUDIENCE":        9,
 	}
 )
 
@@ -149,8 +157,12 @@ type CheckRequest struct {
 	// The caller's wall clock, read after the need for the check arose. With it the gateway may answer
 	// under its lease, with no network round trip. Zero selects the barrier path.
 	SendTimeUnixNanos int64 `protobuf:"varint,2,opt,name=send_time_unix_nanos,json=sendTimeUnixNanos,proto3" json:"send_time_unix_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The scopes that the token must all grant, separated by single spaces as in OAuth. Empty requires none.
+	Scope string `protobuf:"bytes,3,opt,name=scope,proto3" json:"scope,omitempty"`
+	// An audience that the token must name. Empty requires none.
+	Audience      string `protobuf:"bytes,4,opt,name=audience,proto3" json:"audience,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
@@ -197,6 +209,20 @@ func (x *CheckRequest) GetSendTimeUnixNanos() int64 {
 	return 0
 }
 
+func (x *CheckRequest) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *CheckRequest) GetAudience() string {
+	if x != nil {
+		return x.Audience
+	}
+	return ""
+}
+
 type CheckResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result CheckResult            `protobuf:"varint,1,opt,name=result,proto3,enum=tessaly.v1.CheckResult" json:"result,omitempty"`
@@ -209,8 +235,11 @@ type CheckResponse struct {
 	Scopes                []string `protobuf:"bytes,5,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	Audiences             []string `protobuf:"bytes,6,rep,name=audiences,proto3" json:"audiences,omitempty"`
 	ExpireTimeUnixSeconds int64    `protobuf:"varint,7,opt,name=expire_time_unix_seconds,json=expireTimeUnixSeconds,proto3" json:"expire_time_unix_seconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// True if the check required a scope or an audience, and the result is valid. A caller that requires either
+	// tests this field instead of the result, because a gateway of the first release ignores the requirement.
+	RequirementMet bool `protobuf:"varint,8,opt,name=requirement_met,json=requirementMet,proto3" json:"requirement_met,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckResponse) Reset() {
@@ -292,6 +321,13 @@ func (x *CheckResponse) GetExpireTimeUnixSeconds() int64 {
 	return 0
 }
 
+func (x *CheckResponse) GetRequirementMet() bool {
+	if x != nil {
+		return x.RequirementMet
+	}
+	return false
+}
+
 type CheckStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// tokens[i] has the check ID first_check_id + i. The caller chooses the IDs.
@@ -300,8 +336,12 @@ type CheckStreamRequest struct {
 	Tokens []string `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// As in CheckRequest, read after the last token joined the batch.
 	SendTimeUnixNanos int64 `protobuf:"varint,3,opt,name=send_time_unix_nanos,json=sendTimeUnixNanos,proto3" json:"send_time_unix_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// scopes[i] is the CheckRequest.scope of tokens[i]. The list is empty or as long as tokens.
+	Scopes []string `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	// audiences[i] is the CheckRequest.audience of tokens[i]. The list is empty or as long as tokens.
+	Audiences     []string `protobuf:"bytes,5,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckStreamRequest) Reset() {
@@ -353,6 +393,20 @@ func (x *CheckStreamRequest) GetSendTimeUnixNanos() int64 {
 		return x.SendTimeUnixNanos
 	}
 	return 0
+}
+
+func (x *CheckStreamRequest) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *CheckStreamRequest) GetAudiences() []string {
+	if x != nil {
+		return x.Audiences
+	}
+	return nil
 }
 
 type CheckStreamResponse struct {
@@ -413,10 +467,12 @@ var File_api_tessaly_v1_check_proto protoreflect.FileDescriptor
 const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/tessaly/v1/check.proto\x12\n" +
-	"tessaly.v1\"U\n" +
+	"tessaly.v1\"\x87\x01\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x14send_time_unix_nanos\x18\x02 \x01(\x03R\x11sendTimeUnixNanos\"\xac\x02\n" +
+	"\x14send_time_unix_nanos\x18\x02 \x01(\x03R\x11sendTimeUnixNanos\x12\x14\n" +
+	"\x05scope\x18\x03 \x01(\tR\x05scope\x12\x1a\n" +
+	"\baudience\x18\x04 \x01(\tR\baudience\"\xd5\x02\n" +
 	"\rCheckResponse\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.tessaly.v1.CheckResultR\x06result\x12@\n" +
 	"\x0einvalid_reason\x18\x02 \x01(\x0e2\x19.tessaly.v1.InvalidReasonR\rinvalidReason\x12\x18\n" +
@@ -425,11 +481,14 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"accountUid\x12\x16\n" +
 	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x06 \x03(\tR\taudiences\x127\n" +
-	"\x18expire_time_unix_seconds\x18\a \x01(\x03R\x15expireTimeUnixSeconds\"\x83\x01\n" +
+	"\x18expire_time_unix_seconds\x18\a \x01(\x03R\x15expireTimeUnixSeconds\x12'\n" +
+	"\x0frequirement_met\x18\b \x01(\bR\x0erequirementMet\"\xb9\x01\n" +
 	"\x12CheckStreamRequest\x12$\n" +
 	"\x0efirst_check_id\x18\x01 \x01(\x04R\ffirstCheckId\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x12/\n" +
-	"\x14send_time_unix_nanos\x18\x03 \x01(\x03R\x11sendTimeUnixNanos\"g\n" +
+	"\x14send_time_unix_nanos\x18\x03 \x01(\x03R\x11sendTimeUnixNanos\x12\x16\n" +
+	"\x06scopes\x18\x04 \x03(\tR\x06scopes\x12\x1c\n" +
+	"\taudiences\x18\x05 \x03(\tR\taudiences\"g\n" +
 	"\x13CheckStreamResponse\x12\x1b\n" +
 	"\tcheck_ids\x18\x01 \x03(\x04R\bcheckIds\x123\n" +
 	"\aresults\x18\x02 \x03(\v2\x19.tessaly.v1.CheckResponseR\aresults*{\n" +
@@ -437,7 +496,7 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x18CHECK_RESULT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CHECK_RESULT_VALID\x10\x01\x12\x18\n" +
 	"\x14CHECK_RESULT_INVALID\x10\x02\x12\x1c\n" +
-	"\x18CHECK_RESULT_UNAVAILABLE\x10\x03*\x94\x02\n" +
+	"\x18CHECK_RESULT_UNAVAILABLE\x10\x03*\xde\x02\n" +
 	"\rInvalidReason\x12\x1e\n" +
 	"\x1aINVALID_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18INVALID_REASON_MALFORMED\x10\x01\x12\x1a\n" +
@@ -446,7 +505,9 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x16INVALID_REASON_REVOKED\x10\x04\x12#\n" +
 	"\x1fINVALID_REASON_ACCOUNT_DISABLED\x10\x05\x12\"\n" +
 	"\x1eINVALID_REASON_ACCOUNT_DELETED\x10\x06\x12(\n" +
-	"$INVALID_REASON_OUTSIDE_CALLER_PREFIX\x10\a2\xa0\x01\n" +
+	"$INVALID_REASON_OUTSIDE_CALLER_PREFIX\x10\a\x12%\n" +
+	"!INVALID_REASON_INSUFFICIENT_SCOPE\x10\b\x12!\n" +
+	"\x1dINVALID_REASON_WRONG_AUDIENCE\x10\t2\xa0\x01\n" +
 	"\fCheckService\x12<\n" +
 	"\x05Check\x12\x18.tessaly.v1.CheckRequest\x1a\x19.tessaly.v1.CheckResponse\x12R\n" +
 	"\vCheckStream\x12\x1e.tessaly.v1.CheckStreamRequest\x1a\x1f.tessaly.v1.CheckStreamResponse(\x010\x01B6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"

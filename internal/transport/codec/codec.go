@@ -3,11 +3,14 @@
 package codec
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 // Codec implements encoding.CodecV2 with the standard protobuf wire format. Messages without
@@ -93,6 +96,13 @@ func DecodeMessage(data []byte, value any) error {
 	case *Limited:
 		message.Err = message.decode(data)
 		return nil
+	// The strings of a check share one copy of the message, so that a scope or a further token costs no allocation.
+	case *tessalyv1.CheckRequest:
+		message.Reset()
+		return message.UnmarshalVTUnsafe(bytes.Clone(data))
+	case *tessalyv1.CheckStreamRequest:
+		*message = tessalyv1.CheckStreamRequest{Tokens: truncate(message.Tokens), Scopes: truncate(message.Scopes), Audiences: truncate(message.Audiences)}
+		return message.UnmarshalVTUnsafe(bytes.Clone(data))
 	case vtMessage:
 		message.Reset()
 		return message.UnmarshalVT(data)
@@ -101,4 +111,10 @@ func DecodeMessage(data []byte, value any) error {
 	default:
 		return fmt.Errorf("unmarshal: type=%T, expected a protobuf message", value)
 	}
+}
+
+// truncate keeps the capacity of values, but no reference to an earlier message.
+func truncate(values []string) []string {
+	clear(values)
+	return values[:0]
 }
