@@ -80,8 +80,11 @@ type RaftHeader struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	FromStoreId     uint64                 `protobuf:"fixed64,2,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
 	ToStoreId       uint64                 `protobuf:"fixed64,3,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's incarnation, or zero from a version that has none. A stream of a lower one than the receiver
+	// has seen fails with ABORTED.
+	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftHeader) Reset() {
@@ -131,6 +134,13 @@ func (x *RaftHeader) GetFromStoreId() uint64 {
 func (x *RaftHeader) GetToStoreId() uint64 {
 	if x != nil {
 		return x.ToStoreId
+	}
+	return 0
+}
+
+func (x *RaftHeader) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -865,9 +875,11 @@ func (x *InspectReplicasRequest) GetGroups() []uint32 {
 type InspectReplicasResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each group of the request.
-	Reports       []*ReplicaReport `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reports []*ReplicaReport `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The caller's highest incarnation that the called store has made durable, this call's included.
+	NewestIncarnation uint64 `protobuf:"fixed64,2,opt,name=newest_incarnation,json=newestIncarnation,proto3" json:"newest_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InspectReplicasResponse) Reset() {
@@ -907,6 +919,161 @@ func (x *InspectReplicasResponse) GetReports() []*ReplicaReport {
 	return nil
 }
 
+func (x *InspectReplicasResponse) GetNewestIncarnation() uint64 {
+	if x != nil {
+		return x.NewestIncarnation
+	}
+	return 0
+}
+
+// ReadLogRequest asks for the entries that follow one position of the caller's log.
+type ReadLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *RaftHeader            `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	AfterTerm     uint64                 `protobuf:"varint,4,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogRequest) Reset() {
+	*x = ReadLogRequest{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogRequest) ProtoMessage() {}
+
+func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadLogRequest) GetHeader() *RaftHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ReadLogRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetAfterTerm() uint64 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
+type ReadLogResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last position of the log from which the other fields were read.
+	LastIndex uint64 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The log has been truncated beyond after_index.
+	Truncated bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// entries[i] has index after_index + 1 + i. There are none unless the log contains the requested position.
+	Entries       []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit        uint64       `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogResponse) Reset() {
+	*x = ReadLogResponse{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogResponse) ProtoMessage() {}
+
+func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
+func (*ReadLogResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadLogResponse) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReadLogResponse) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReadLogResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+func (x *ReadLogResponse) GetEntries() []*RaftEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadLogResponse) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
 // ReplicaReport describes what a store has made durable for a group. It is empty if the store never
 // had a replica.
 type ReplicaReport struct {
@@ -926,7 +1093,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1105,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1118,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaReport) GetTerm() uint64 {
@@ -1008,7 +1175,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1187,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1200,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VoterSet) GetIndex() uint64 {
@@ -1064,7 +1231,7 @@ type ReplicaRecord struct {
 	Lifecycle     ReplicaLifecycle       `protobuf:"varint,2,opt,name=lifecycle,proto3,enum=tessaly.node.v1.ReplicaLifecycle" json:"lifecycle,omitempty"`
 	// The configuration at index 1, if this store bootstrapped the group.
 	BootstrapVoters []uint64 `protobuf:"fixed64,3,rep,packed,name=bootstrap_voters,json=bootstrapVoters,proto3" json:"bootstrap_voters,omitempty"`
-	// The epoch of the high-water mark under which the replica was verified.
+	// The store's incarnation in which the replica was verified.
 	VerifiedEpoch uint64 `protobuf:"fixed64,4,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
 	// The vote floor: the replica votes only for a log at least this new.
 	FloorTerm  uint64 `protobuf:"varint,5,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
@@ -1073,13 +1240,16 @@ type ReplicaRecord struct {
 	FinalReport *ReplicaReport `protobuf:"bytes,7,opt,name=final_report,json=finalReport,proto3" json:"final_report,omitempty"`
 	// The voters after the newest applied configuration change.
 	AppliedVoters *VoterSet `protobuf:"bytes,8,opt,name=applied_voters,json=appliedVoters,proto3" json:"applied_voters,omitempty"`
+	// The highest incarnation of each store, this one included. It is set only in the record of the group with
+	// the highest ID, which has no replica.
+	Incarnations  map[uint64]uint64 `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1261,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1274,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaRecord) GetFormatVersion() uint32 {
@@ -1163,16 +1333,24 @@ func (x *ReplicaRecord) GetAppliedVoters() *VoterSet {
 	return nil
 }
 
+func (x *ReplicaRecord) GetIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 var File_internal_nodepb_raft_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"{\n" +
+	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"\x9d\x01\n" +
 	"\n" +
 	"RaftHeader\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\"\n" +
 	"\rfrom_store_id\x18\x02 \x01(\x06R\vfromStoreId\x12\x1e\n" +
-	"\vto_store_id\x18\x03 \x01(\x06R\ttoStoreId\"\x0f\n" +
+	"\vto_store_id\x18\x03 \x01(\x06R\ttoStoreId\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\x0f\n" +
 	"\rRaftStreamEnd\"\xe9\x02\n" +
 	"\tRaftBatch\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x128\n" +
@@ -1231,9 +1409,24 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\rnext_learners\x18\a \x03(\x06R\fnextLearners\"e\n" +
 	"\x16InspectReplicasRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"S\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"\x82\x01\n" +
 	"\x17InspectReplicasResponse\x128\n" +
-	"\areports\x18\x01 \x03(\v2\x1e.tessaly.node.v1.ReplicaReportR\areports\"\xdf\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x1e.tessaly.node.v1.ReplicaReportR\areports\x12-\n" +
+	"\x12newest_incarnation\x18\x02 \x01(\x06R\x11newestIncarnation\"\x9b\x01\n" +
+	"\x0eReadLogRequest\x123\n" +
+	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
+	"\vafter_index\x18\x03 \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x04 \x01(\x04R\tafterTerm\"\xb9\x01\n" +
+	"\x0fReadLogResponse\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1c\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x124\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.tessaly.node.v1.RaftEntryR\aentries\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\"\xdf\x01\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
@@ -1244,7 +1437,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
-	"\x05joint\x18\x03 \x01(\bR\x05joint\"\x8e\x03\n" +
+	"\x05joint\x18\x03 \x01(\bR\x05joint\"\xa5\x04\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +
@@ -1255,16 +1448,21 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\vfloor_index\x18\x06 \x01(\x04R\n" +
 	"floorIndex\x12A\n" +
 	"\ffinal_report\x18\a \x01(\v2\x1e.tessaly.node.v1.ReplicaReportR\vfinalReport\x12@\n" +
-	"\x0eapplied_voters\x18\b \x01(\v2\x19.tessaly.node.v1.VoterSetR\rappliedVoters*\x92\x01\n" +
+	"\x0eapplied_voters\x18\b \x01(\v2\x19.tessaly.node.v1.VoterSetR\rappliedVoters\x12T\n" +
+	"\fincarnations\x18\t \x03(\v20.tessaly.node.v1.ReplicaRecord.IncarnationsEntryR\fincarnations\x1a?\n" +
+	"\x11IncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\x92\x01\n" +
 	"\x10ReplicaLifecycle\x12!\n" +
 	"\x1dREPLICA_LIFECYCLE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_LIFECYCLE_ACTIVE\x10\x01\x12\x1e\n" +
 	"\x1aREPLICA_LIFECYCLE_REMOVING\x10\x02\x12\x1d\n" +
-	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\x99\x02\n" +
+	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\xe7\x02\n" +
 	"\vRaftService\x12N\n" +
 	"\fSendMessages\x12\x1a.tessaly.node.v1.RaftBatch\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x010\x01\x12T\n" +
 	"\fSendSnapshot\x12\".tessaly.node.v1.RaftSnapshotChunk\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x01\x12d\n" +
-	"\x0fInspectReplicas\x12'.tessaly.node.v1.InspectReplicasRequest\x1a(.tessaly.node.v1.InspectReplicasResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\x0fInspectReplicas\x12'.tessaly.node.v1.InspectReplicasRequest\x1a(.tessaly.node.v1.InspectReplicasResponse\x12L\n" +
+	"\aReadLog\x12\x1f.tessaly.node.v1.ReadLogRequest\x1a .tessaly.node.v1.ReadLogResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_raft_proto_rawDescOnce sync.Once
@@ -1279,7 +1477,7 @@ func file_internal_nodepb_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_nodepb_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_nodepb_raft_proto_goTypes = []any{
 	(ReplicaLifecycle)(0),           // 0: tessaly.node.v1.ReplicaLifecycle
 	(*RaftHeader)(nil),              // 1: tessaly.node.v1.RaftHeader
@@ -1294,9 +1492,12 @@ var file_internal_nodepb_raft_proto_goTypes = []any{
 	(*RaftAppliedState)(nil),        // 10: tessaly.node.v1.RaftAppliedState
 	(*InspectReplicasRequest)(nil),  // 11: tessaly.node.v1.InspectReplicasRequest
 	(*InspectReplicasResponse)(nil), // 12: tessaly.node.v1.InspectReplicasResponse
-	(*ReplicaReport)(nil),           // 13: tessaly.node.v1.ReplicaReport
-	(*VoterSet)(nil),                // 14: tessaly.node.v1.VoterSet
-	(*ReplicaRecord)(nil),           // 15: tessaly.node.v1.ReplicaRecord
+	(*ReadLogRequest)(nil),          // 13: tessaly.node.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),         // 14: tessaly.node.v1.ReadLogResponse
+	(*ReplicaReport)(nil),           // 15: tessaly.node.v1.ReplicaReport
+	(*VoterSet)(nil),                // 16: tessaly.node.v1.VoterSet
+	(*ReplicaRecord)(nil),           // 17: tessaly.node.v1.ReplicaRecord
+	nil,                             // 18: tessaly.node.v1.ReplicaRecord.IncarnationsEntry
 }
 var file_internal_nodepb_raft_proto_depIdxs = []int32{
 	1,  // 0: tessaly.node.v1.RaftBatch.header:type_name -> tessaly.node.v1.RaftHeader
@@ -1308,23 +1509,28 @@ var file_internal_nodepb_raft_proto_depIdxs = []int32{
 	1,  // 6: tessaly.node.v1.RaftSnapshotChunk.header:type_name -> tessaly.node.v1.RaftHeader
 	10, // 7: tessaly.node.v1.RaftSnapshotChunk.applied:type_name -> tessaly.node.v1.RaftAppliedState
 	1,  // 8: tessaly.node.v1.InspectReplicasRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	13, // 9: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
-	14, // 10: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
-	14, // 11: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
-	0,  // 12: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
-	13, // 13: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
-	14, // 14: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
-	3,  // 15: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
-	9,  // 16: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
-	11, // 17: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
-	2,  // 18: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
-	2,  // 19: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
-	12, // 20: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 9: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
+	1,  // 10: tessaly.node.v1.ReadLogRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	5,  // 11: tessaly.node.v1.ReadLogResponse.entries:type_name -> tessaly.node.v1.RaftEntry
+	16, // 12: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
+	16, // 13: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
+	0,  // 14: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
+	15, // 15: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
+	16, // 16: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
+	18, // 17: tessaly.node.v1.ReplicaRecord.incarnations:type_name -> tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	3,  // 18: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
+	9,  // 19: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
+	11, // 20: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
+	13, // 21: tessaly.node.v1.RaftService.ReadLog:input_type -> tessaly.node.v1.ReadLogRequest
+	2,  // 22: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
+	2,  // 23: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
+	12, // 24: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
+	14, // 25: tessaly.node.v1.RaftService.ReadLog:output_type -> tessaly.node.v1.ReadLogResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_raft_proto_init() }
@@ -1338,7 +1544,7 @@ func file_internal_nodepb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_raft_proto_rawDesc), len(file_internal_nodepb_raft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

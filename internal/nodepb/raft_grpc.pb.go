@@ -22,6 +22,7 @@ const (
 	RaftService_SendMessages_FullMethodName    = "/tessaly.node.v1.RaftService/SendMessages"
 	RaftService_SendSnapshot_FullMethodName    = "/tessaly.node.v1.RaftService/SendSnapshot"
 	RaftService_InspectReplicas_FullMethodName = "/tessaly.node.v1.RaftService/InspectReplicas"
+	RaftService_ReadLog_FullMethodName         = "/tessaly.node.v1.RaftService/ReadLog"
 )
 
 // RaftServiceClient is the client API for RaftService service.
@@ -38,6 +39,8 @@ type RaftServiceClient interface {
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftStreamEnd], error)
 	// InspectReplicas reports durable Raft state to a store that is verifying its own disk.
 	InspectReplicas(ctx context.Context, in *InspectReplicasRequest, opts ...grpc.CallOption) (*InspectReplicasResponse, error)
+	// ReadLog returns durable entries, committed or not, to a store that is verifying its own disk.
+	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 }
 
 type raftServiceClient struct {
@@ -84,6 +87,16 @@ func (c *raftServiceClient) InspectReplicas(ctx context.Context, in *InspectRepl
 	return out, nil
 }
 
+func (c *raftServiceClient) ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadLogResponse)
+	err := c.cc.Invoke(ctx, RaftService_ReadLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RaftServiceServer is the server API for RaftService service.
 // All implementations must embed UnimplementedRaftServiceServer
 // for forward compatibility.
@@ -98,6 +111,8 @@ type RaftServiceServer interface {
 	SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftStreamEnd]) error
 	// InspectReplicas reports durable Raft state to a store that is verifying its own disk.
 	InspectReplicas(context.Context, *InspectReplicasRequest) (*InspectReplicasResponse, error)
+	// ReadLog returns durable entries, committed or not, to a store that is verifying its own disk.
+	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	mustEmbedUnimplementedRaftServiceServer()
 }
 
@@ -116,6 +131,9 @@ func (UnimplementedRaftServiceServer) SendSnapshot(grpc.ClientStreamingServer[Ra
 }
 func (UnimplementedRaftServiceServer) InspectReplicas(context.Context, *InspectReplicasRequest) (*InspectReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InspectReplicas not implemented")
+}
+func (UnimplementedRaftServiceServer) ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
 }
 func (UnimplementedRaftServiceServer) mustEmbedUnimplementedRaftServiceServer() {}
 func (UnimplementedRaftServiceServer) testEmbeddedByValue()                     {}
@@ -170,6 +188,24 @@ func _RaftService_InspectReplicas_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RaftService_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServiceServer).ReadLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RaftService_ReadLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServiceServer).ReadLog(ctx, req.(*ReadLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RaftService_ServiceDesc is the grpc.ServiceDesc for RaftService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -180,6 +216,10 @@ var RaftService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "InspectReplicas",
 			Handler:    _RaftService_InspectReplicas_Handler,
+		},
+		{
+			MethodName: "ReadLog",
+			Handler:    _RaftService_ReadLog_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

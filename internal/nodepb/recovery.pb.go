@@ -64,8 +64,11 @@ type InspectGroupsResponse struct {
 	TopologyVersion uint64                       `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	ExpectsVault    bool                         `protobuf:"varint,3,opt,name=expects_vault,json=expectsVault,proto3" json:"expects_vault,omitempty"`
 	Replicas        map[uint32]*InspectedReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the node's gateway has received, and what vault copies have acknowledged to its store.
+	GatewayPositions []*WitnessedPosition `protobuf:"bytes,5,rep,name=gateway_positions,json=gatewayPositions,proto3" json:"gateway_positions,omitempty"`
+	VaultPositions   []*WitnessedPosition `protobuf:"bytes,6,rep,name=vault_positions,json=vaultPositions,proto3" json:"vault_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InspectGroupsResponse) Reset() {
@@ -126,6 +129,287 @@ func (x *InspectGroupsResponse) GetReplicas() map[uint32]*InspectedReplica {
 	return nil
 }
 
+func (x *InspectGroupsResponse) GetGatewayPositions() []*WitnessedPosition {
+	if x != nil {
+		return x.GatewayPositions
+	}
+	return nil
+}
+
+func (x *InspectGroupsResponse) GetVaultPositions() []*WitnessedPosition {
+	if x != nil {
+		return x.VaultPositions
+	}
+	return nil
+}
+
+// WitnessedPosition is a committed position that a process outside the shard's Raft group has seen.
+type WitnessedPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// "gateway:NAME" or "vault:COPY".
+	Witness string `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
+	// Only its sequence may be set.
+	Position      *logentry.Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedPosition) Reset() {
+	*x = WitnessedPosition{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedPosition) ProtoMessage() {}
+
+func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
+func (*WitnessedPosition) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WitnessedPosition) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *WitnessedPosition) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *WitnessedPosition) GetPosition() *logentry.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+type CompareHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []*WitnessedPosition   `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareHistoryRequest) Reset() {
+	*x = CompareHistoryRequest{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareHistoryRequest) ProtoMessage() {}
+
+func (x *CompareHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareHistoryRequest.ProtoReflect.Descriptor instead.
+func (*CompareHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CompareHistoryRequest) GetPositions() []*WitnessedPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+type CompareHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The positions that the replicas, the uncommitted ends of their logs included, lack.
+	MissingPositions []*WitnessedPosition `protobuf:"bytes,1,rep,name=missing_positions,json=missingPositions,proto3" json:"missing_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CompareHistoryResponse) Reset() {
+	*x = CompareHistoryResponse{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareHistoryResponse) ProtoMessage() {}
+
+func (x *CompareHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareHistoryResponse.ProtoReflect.Descriptor instead.
+func (*CompareHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CompareHistoryResponse) GetMissingPositions() []*WitnessedPosition {
+	if x != nil {
+		return x.MissingPositions
+	}
+	return nil
+}
+
+type ReadEpochStartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The position of the caller's state, with the entries that it knows to be committed.
+	Position      *logentry.Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadEpochStartRequest) Reset() {
+	*x = ReadEpochStartRequest{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadEpochStartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadEpochStartRequest) ProtoMessage() {}
+
+func (x *ReadEpochStartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadEpochStartRequest.ProtoReflect.Descriptor instead.
+func (*ReadEpochStartRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadEpochStartRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadEpochStartRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReadEpochStartRequest) GetPosition() *logentry.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+type ReadEpochStartResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The writes that turn the state at the requested position into the epoch's first.
+	Entries []*logentry.Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// An encoded tessaly.store.v1.AppliedState.
+	State         []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadEpochStartResponse) Reset() {
+	*x = ReadEpochStartResponse{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadEpochStartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadEpochStartResponse) ProtoMessage() {}
+
+func (x *ReadEpochStartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadEpochStartResponse.ProtoReflect.Descriptor instead.
+func (*ReadEpochStartResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadEpochStartResponse) GetEntries() []*logentry.Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadEpochStartResponse) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 type InspectedReplica struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Leading  bool                   `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
@@ -137,13 +421,16 @@ type InspectedReplica struct {
 	LastIndex      uint64   `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Voters         []uint64 `protobuf:"fixed64,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	OutgoingVoters []uint64 `protobuf:"fixed64,8,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica votes only for a log that ends at this position or a newer one.
+	FloorTerm     uint64 `protobuf:"varint,9,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex    uint64 `protobuf:"varint,10,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectedReplica) Reset() {
 	*x = InspectedReplica{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +442,7 @@ func (x *InspectedReplica) String() string {
 func (*InspectedReplica) ProtoMessage() {}
 
 func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +455,7 @@ func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedReplica.ProtoReflect.Descriptor instead.
 func (*InspectedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InspectedReplica) GetLeading() bool {
@@ -227,6 +514,20 @@ func (x *InspectedReplica) GetOutgoingVoters() []uint64 {
 	return nil
 }
 
+func (x *InspectedReplica) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
+}
+
+func (x *InspectedReplica) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
 type ReplaceTopologyRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
@@ -237,7 +538,7 @@ type ReplaceTopologyRequest struct {
 
 func (x *ReplaceTopologyRequest) Reset() {
 	*x = ReplaceTopologyRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +550,7 @@ func (x *ReplaceTopologyRequest) String() string {
 func (*ReplaceTopologyRequest) ProtoMessage() {}
 
 func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +563,7 @@ func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplaceTopologyRequest) GetExpectedVersion() uint64 {
@@ -287,7 +588,7 @@ type ReplaceTopologyResponse struct {
 
 func (x *ReplaceTopologyResponse) Reset() {
 	*x = ReplaceTopologyResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +600,7 @@ func (x *ReplaceTopologyResponse) String() string {
 func (*ReplaceTopologyResponse) ProtoMessage() {}
 
 func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +613,7 @@ func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 type GetShardRecoveryRequest struct {
@@ -324,7 +625,7 @@ type GetShardRecoveryRequest struct {
 
 func (x *GetShardRecoveryRequest) Reset() {
 	*x = GetShardRecoveryRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +637,7 @@ func (x *GetShardRecoveryRequest) String() string {
 func (*GetShardRecoveryRequest) ProtoMessage() {}
 
 func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +650,7 @@ func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*GetShardRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetShardRecoveryRequest) GetShard() uint32 {
@@ -370,7 +671,7 @@ type AcceptShardLossRequest struct {
 
 func (x *AcceptShardLossRequest) Reset() {
 	*x = AcceptShardLossRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +683,7 @@ func (x *AcceptShardLossRequest) String() string {
 func (*AcceptShardLossRequest) ProtoMessage() {}
 
 func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +696,7 @@ func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptShardLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptShardLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcceptShardLossRequest) GetShard() uint32 {
@@ -427,7 +728,7 @@ type ListImportsRequest struct {
 
 func (x *ListImportsRequest) Reset() {
 	*x = ListImportsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +740,7 @@ func (x *ListImportsRequest) String() string {
 func (*ListImportsRequest) ProtoMessage() {}
 
 func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +753,7 @@ func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsRequest.ProtoReflect.Descriptor instead.
 func (*ListImportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 type ListImportsResponse struct {
@@ -465,7 +766,7 @@ type ListImportsResponse struct {
 
 func (x *ListImportsResponse) Reset() {
 	*x = ListImportsResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +778,7 @@ func (x *ListImportsResponse) String() string {
 func (*ListImportsResponse) ProtoMessage() {}
 
 func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +791,7 @@ func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsResponse.ProtoReflect.Descriptor instead.
 func (*ListImportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListImportsResponse) GetShardCount() uint32 {
@@ -518,7 +819,7 @@ type PendingImport struct {
 
 func (x *PendingImport) Reset() {
 	*x = PendingImport{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +831,7 @@ func (x *PendingImport) String() string {
 func (*PendingImport) ProtoMessage() {}
 
 func (x *PendingImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +844,7 @@ func (x *PendingImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingImport.ProtoReflect.Descriptor instead.
 func (*PendingImport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingImport) GetShard() uint32 {
@@ -581,7 +882,7 @@ type ImportShardRequest struct {
 
 func (x *ImportShardRequest) Reset() {
 	*x = ImportShardRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +894,7 @@ func (x *ImportShardRequest) String() string {
 func (*ImportShardRequest) ProtoMessage() {}
 
 func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +907,7 @@ func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardRequest.ProtoReflect.Descriptor instead.
 func (*ImportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImportShardRequest) GetOffer() *ImportOffer {
@@ -645,7 +946,7 @@ type ImportOffer struct {
 
 func (x *ImportOffer) Reset() {
 	*x = ImportOffer{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +958,7 @@ func (x *ImportOffer) String() string {
 func (*ImportOffer) ProtoMessage() {}
 
 func (x *ImportOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +971,7 @@ func (x *ImportOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOffer.ProtoReflect.Descriptor instead.
 func (*ImportOffer) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImportOffer) GetShard() uint32 {
@@ -718,7 +1019,7 @@ type ImportShardResponse struct {
 
 func (x *ImportShardResponse) Reset() {
 	*x = ImportShardResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +1031,7 @@ func (x *ImportShardResponse) String() string {
 func (*ImportShardResponse) ProtoMessage() {}
 
 func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1044,7 @@ func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardResponse.ProtoReflect.Descriptor instead.
 func (*ImportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportShardResponse) GetRecovery() *logentry.RecoveryRow {
@@ -758,15 +1059,32 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
-	"\x14InspectGroupsRequest\"\xc4\x02\n" +
+	"\x14InspectGroupsRequest\"\xe2\x03\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12#\n" +
 	"\rexpects_vault\x18\x03 \x01(\bR\fexpectsVault\x12P\n" +
-	"\breplicas\x18\x04 \x03(\v24.tessaly.node.v1.InspectGroupsResponse.ReplicasEntryR\breplicas\x1a^\n" +
+	"\breplicas\x18\x04 \x03(\v24.tessaly.node.v1.InspectGroupsResponse.ReplicasEntryR\breplicas\x12O\n" +
+	"\x11gateway_positions\x18\x05 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x10gatewayPositions\x12K\n" +
+	"\x0fvault_positions\x18\x06 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x0evaultPositions\x1a^\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x127\n" +
-	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\"\xfe\x01\n" +
+	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\"~\n" +
+	"\x11WitnessedPosition\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\awitness\x18\x02 \x01(\tR\awitness\x129\n" +
+	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"Y\n" +
+	"\x15CompareHistoryRequest\x12@\n" +
+	"\tpositions\x18\x01 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\tpositions\"i\n" +
+	"\x16CompareHistoryResponse\x12O\n" +
+	"\x11missing_positions\x18\x01 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x10missingPositions\"~\n" +
+	"\x15ReadEpochStartRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x129\n" +
+	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"d\n" +
+	"\x16ReadEpochStartResponse\x124\n" +
+	"\aentries\x18\x01 \x03(\v2\x1a.tessaly.logentry.v1.EntryR\aentries\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xbe\x02\n" +
 	"\x10InspectedReplica\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x1a\n" +
 	"\bverified\x18\x02 \x01(\bR\bverified\x12\x12\n" +
@@ -776,7 +1094,12 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x06R\x06voters\x12'\n" +
-	"\x0foutgoing_voters\x18\b \x03(\x06R\x0eoutgoingVoters\"z\n" +
+	"\x0foutgoing_voters\x18\b \x03(\x06R\x0eoutgoingVoters\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\t \x01(\x04R\tfloorTerm\x12\x1f\n" +
+	"\vfloor_index\x18\n" +
+	" \x01(\x04R\n" +
+	"floorIndex\"z\n" +
 	"\x16ReplaceTopologyRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x125\n" +
 	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\"\x19\n" +
@@ -809,9 +1132,11 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x121\n" +
 	"\x04head\x18\x05 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04head\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery2\x99\x03\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery2\xdf\x04\n" +
 	"\x13RecoveryPeerService\x12^\n" +
-	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12d\n" +
+	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
+	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +
+	"\x0eReadEpochStart\x12&.tessaly.node.v1.ReadEpochStartRequest\x1a'.tessaly.node.v1.ReadEpochStartResponse\x12d\n" +
 	"\x0fReplaceTopology\x12'.tessaly.node.v1.ReplaceTopologyRequest\x1a(.tessaly.node.v1.ReplaceTopologyResponse\x12^\n" +
 	"\x10GetShardRecovery\x12(.tessaly.node.v1.GetShardRecoveryRequest\x1a .tessaly.logentry.v1.RecoveryRow\x12\\\n" +
 	"\x0fAcceptShardLoss\x12'.tessaly.node.v1.AcceptShardLossRequest\x1a .tessaly.logentry.v1.RecoveryRow2\xcf\x01\n" +
@@ -831,56 +1156,73 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),    // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),   // 1: tessaly.node.v1.InspectGroupsResponse
-	(*InspectedReplica)(nil),        // 2: tessaly.node.v1.InspectedReplica
-	(*ReplaceTopologyRequest)(nil),  // 3: tessaly.node.v1.ReplaceTopologyRequest
-	(*ReplaceTopologyResponse)(nil), // 4: tessaly.node.v1.ReplaceTopologyResponse
-	(*GetShardRecoveryRequest)(nil), // 5: tessaly.node.v1.GetShardRecoveryRequest
-	(*AcceptShardLossRequest)(nil),  // 6: tessaly.node.v1.AcceptShardLossRequest
-	(*ListImportsRequest)(nil),      // 7: tessaly.node.v1.ListImportsRequest
-	(*ListImportsResponse)(nil),     // 8: tessaly.node.v1.ListImportsResponse
-	(*PendingImport)(nil),           // 9: tessaly.node.v1.PendingImport
-	(*ImportShardRequest)(nil),      // 10: tessaly.node.v1.ImportShardRequest
-	(*ImportOffer)(nil),             // 11: tessaly.node.v1.ImportOffer
-	(*ImportShardResponse)(nil),     // 12: tessaly.node.v1.ImportShardResponse
-	nil,                             // 13: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	(*Node)(nil),                    // 14: tessaly.node.v1.Node
-	(*Topology)(nil),                // 15: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),            // 16: tessaly.logentry.v1.Row
-	(*logentry.Position)(nil),       // 17: tessaly.logentry.v1.Position
-	(*logentry.RecoveryRow)(nil),    // 18: tessaly.logentry.v1.RecoveryRow
+	(*WitnessedPosition)(nil),       // 2: tessaly.node.v1.WitnessedPosition
+	(*CompareHistoryRequest)(nil),   // 3: tessaly.node.v1.CompareHistoryRequest
+	(*CompareHistoryResponse)(nil),  // 4: tessaly.node.v1.CompareHistoryResponse
+	(*ReadEpochStartRequest)(nil),   // 5: tessaly.node.v1.ReadEpochStartRequest
+	(*ReadEpochStartResponse)(nil),  // 6: tessaly.node.v1.ReadEpochStartResponse
+	(*InspectedReplica)(nil),        // 7: tessaly.node.v1.InspectedReplica
+	(*ReplaceTopologyRequest)(nil),  // 8: tessaly.node.v1.ReplaceTopologyRequest
+	(*ReplaceTopologyResponse)(nil), // 9: tessaly.node.v1.ReplaceTopologyResponse
+	(*GetShardRecoveryRequest)(nil), // 10: tessaly.node.v1.GetShardRecoveryRequest
+	(*AcceptShardLossRequest)(nil),  // 11: tessaly.node.v1.AcceptShardLossRequest
+	(*ListImportsRequest)(nil),      // 12: tessaly.node.v1.ListImportsRequest
+	(*ListImportsResponse)(nil),     // 13: tessaly.node.v1.ListImportsResponse
+	(*PendingImport)(nil),           // 14: tessaly.node.v1.PendingImport
+	(*ImportShardRequest)(nil),      // 15: tessaly.node.v1.ImportShardRequest
+	(*ImportOffer)(nil),             // 16: tessaly.node.v1.ImportOffer
+	(*ImportShardResponse)(nil),     // 17: tessaly.node.v1.ImportShardResponse
+	nil,                             // 18: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	(*Node)(nil),                    // 19: tessaly.node.v1.Node
+	(*logentry.Position)(nil),       // 20: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),          // 21: tessaly.logentry.v1.Entry
+	(*Topology)(nil),                // 22: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),            // 23: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),    // 24: tessaly.logentry.v1.RecoveryRow
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	14, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	13, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	15, // 2: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	9,  // 3: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	11, // 4: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	16, // 5: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	17, // 6: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	17, // 7: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	18, // 8: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	2,  // 9: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	0,  // 10: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 11: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	5,  // 12: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	6,  // 13: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	7,  // 14: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	10, // 15: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	1,  // 16: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 17: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	18, // 18: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	18, // 19: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	8,  // 20: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	12, // 21: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	18, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	20, // 4: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	2,  // 5: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
+	2,  // 6: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	20, // 7: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	21, // 8: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	22, // 9: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	14, // 10: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	16, // 11: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	23, // 12: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	20, // 13: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	20, // 14: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	24, // 15: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	7,  // 16: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	0,  // 17: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	3,  // 18: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	5,  // 19: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	8,  // 20: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	10, // 21: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	11, // 22: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	12, // 23: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	15, // 24: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	1,  // 25: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 26: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 27: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 28: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	24, // 29: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	24, // 30: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	13, // 31: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	17, // 32: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -895,7 +1237,7 @@ func file_internal_nodepb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

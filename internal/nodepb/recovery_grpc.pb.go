@@ -21,6 +21,8 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	RecoveryPeerService_InspectGroups_FullMethodName    = "/tessaly.node.v1.RecoveryPeerService/InspectGroups"
+	RecoveryPeerService_CompareHistory_FullMethodName   = "/tessaly.node.v1.RecoveryPeerService/CompareHistory"
+	RecoveryPeerService_ReadEpochStart_FullMethodName   = "/tessaly.node.v1.RecoveryPeerService/ReadEpochStart"
 	RecoveryPeerService_ReplaceTopology_FullMethodName  = "/tessaly.node.v1.RecoveryPeerService/ReplaceTopology"
 	RecoveryPeerService_GetShardRecovery_FullMethodName = "/tessaly.node.v1.RecoveryPeerService/GetShardRecovery"
 	RecoveryPeerService_AcceptShardLoss_FullMethodName  = "/tessaly.node.v1.RecoveryPeerService/AcceptShardLoss"
@@ -34,6 +36,11 @@ const (
 type RecoveryPeerServiceClient interface {
 	// InspectGroups describes the called node and its replicas. It needs no quorum.
 	InspectGroups(ctx context.Context, in *InspectGroupsRequest, opts ...grpc.CallOption) (*InspectGroupsResponse, error)
+	// CompareHistory compares positions that others have seen with the called store's replicas.
+	CompareHistory(ctx context.Context, in *CompareHistoryRequest, opts ...grpc.CallOption) (*CompareHistoryResponse, error)
+	// ReadEpochStart lets a voter derive an epoch's first state from its retired replica. It goes to the seed, and
+	// fails with NOT_FOUND if the voter needs a snapshot.
+	ReadEpochStart(ctx context.Context, in *ReadEpochStartRequest, opts ...grpc.CallOption) (*ReadEpochStartResponse, error)
 	// ReplaceTopology installs a topology that no metadata group has committed. It fails with UNAVAILABLE unless
 	// the called node holds expected_version.
 	ReplaceTopology(ctx context.Context, in *ReplaceTopologyRequest, opts ...grpc.CallOption) (*ReplaceTopologyResponse, error)
@@ -55,6 +62,26 @@ func (c *recoveryPeerServiceClient) InspectGroups(ctx context.Context, in *Inspe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InspectGroupsResponse)
 	err := c.cc.Invoke(ctx, RecoveryPeerService_InspectGroups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recoveryPeerServiceClient) CompareHistory(ctx context.Context, in *CompareHistoryRequest, opts ...grpc.CallOption) (*CompareHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CompareHistoryResponse)
+	err := c.cc.Invoke(ctx, RecoveryPeerService_CompareHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recoveryPeerServiceClient) ReadEpochStart(ctx context.Context, in *ReadEpochStartRequest, opts ...grpc.CallOption) (*ReadEpochStartResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadEpochStartResponse)
+	err := c.cc.Invoke(ctx, RecoveryPeerService_ReadEpochStart_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +126,11 @@ func (c *recoveryPeerServiceClient) AcceptShardLoss(ctx context.Context, in *Acc
 type RecoveryPeerServiceServer interface {
 	// InspectGroups describes the called node and its replicas. It needs no quorum.
 	InspectGroups(context.Context, *InspectGroupsRequest) (*InspectGroupsResponse, error)
+	// CompareHistory compares positions that others have seen with the called store's replicas.
+	CompareHistory(context.Context, *CompareHistoryRequest) (*CompareHistoryResponse, error)
+	// ReadEpochStart lets a voter derive an epoch's first state from its retired replica. It goes to the seed, and
+	// fails with NOT_FOUND if the voter needs a snapshot.
+	ReadEpochStart(context.Context, *ReadEpochStartRequest) (*ReadEpochStartResponse, error)
 	// ReplaceTopology installs a topology that no metadata group has committed. It fails with UNAVAILABLE unless
 	// the called node holds expected_version.
 	ReplaceTopology(context.Context, *ReplaceTopologyRequest) (*ReplaceTopologyResponse, error)
@@ -118,6 +150,12 @@ type UnimplementedRecoveryPeerServiceServer struct{}
 
 func (UnimplementedRecoveryPeerServiceServer) InspectGroups(context.Context, *InspectGroupsRequest) (*InspectGroupsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InspectGroups not implemented")
+}
+func (UnimplementedRecoveryPeerServiceServer) CompareHistory(context.Context, *CompareHistoryRequest) (*CompareHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompareHistory not implemented")
+}
+func (UnimplementedRecoveryPeerServiceServer) ReadEpochStart(context.Context, *ReadEpochStartRequest) (*ReadEpochStartResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadEpochStart not implemented")
 }
 func (UnimplementedRecoveryPeerServiceServer) ReplaceTopology(context.Context, *ReplaceTopologyRequest) (*ReplaceTopologyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceTopology not implemented")
@@ -163,6 +201,42 @@ func _RecoveryPeerService_InspectGroups_Handler(srv interface{}, ctx context.Con
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RecoveryPeerServiceServer).InspectGroups(ctx, req.(*InspectGroupsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RecoveryPeerService_CompareHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompareHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryPeerServiceServer).CompareHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RecoveryPeerService_CompareHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryPeerServiceServer).CompareHistory(ctx, req.(*CompareHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RecoveryPeerService_ReadEpochStart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadEpochStartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryPeerServiceServer).ReadEpochStart(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RecoveryPeerService_ReadEpochStart_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryPeerServiceServer).ReadEpochStart(ctx, req.(*ReadEpochStartRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -231,6 +305,14 @@ var RecoveryPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "InspectGroups",
 			Handler:    _RecoveryPeerService_InspectGroups_Handler,
+		},
+		{
+			MethodName: "CompareHistory",
+			Handler:    _RecoveryPeerService_CompareHistory_Handler,
+		},
+		{
+			MethodName: "ReadEpochStart",
+			Handler:    _RecoveryPeerService_ReadEpochStart_Handler,
 		},
 		{
 			MethodName: "ReplaceTopology",

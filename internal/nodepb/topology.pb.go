@@ -291,8 +291,10 @@ func (x *GroupPlacement) GetRecovery() *PendingRecovery {
 type PendingRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The seed waits for the vault's offer, instead of using its own replica at once.
-	AwaitsVault   bool   `protobuf:"varint,1,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
-	StartedBy     string `protobuf:"bytes,2,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	AwaitsVault bool   `protobuf:"varint,1,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
+	StartedBy   string `protobuf:"bytes,2,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	// The operator trusts the disks, and no witness contradicts them, so the epoch starts without a quarantine.
+	Trusted       bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *PendingRecovery) GetStartedBy() string {
 	return ""
 }
 
+func (x *PendingRecovery) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
+}
+
 var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
@@ -368,11 +377,12 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12<\n" +
-	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"S\n" +
+	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"m\n" +
 	"\x0fPendingRecovery\x12!\n" +
 	"\fawaits_vault\x18\x01 \x01(\bR\vawaitsVault\x12\x1d\n" +
 	"\n" +
-	"started_by\x18\x02 \x01(\tR\tstartedByB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"started_by\x18\x02 \x01(\tR\tstartedBy\x12\x18\n" +
+	"\atrusted\x18\x03 \x01(\bR\atrustedB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_topology_proto_rawDescOnce sync.Once

@@ -1225,8 +1225,14 @@ func (x *ChangeMembershipResponse) GetTopologyVersion() uint64 {
 
 type ForceVerificationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Must be the called node's name.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The stores to trust are name and other_names. Without any, every reachable store is trusted.
+	Name       string   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OtherNames []string `protobuf:"bytes,2,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`
+	// Returns the plan, and starts nothing.
+	ValidateOnly bool `protobuf:"varint,3,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
+	// A shard of which the vault has more than the disks waits for a vault operator's approval, and continues
+	// from the vault's state.
+	FromVault     bool `protobuf:"varint,4,opt,name=from_vault,json=fromVault,proto3" json:"from_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,10 +1274,35 @@ func (x *ForceVerificationRequest) GetName() string {
 	return ""
 }
 
+func (x *ForceVerificationRequest) GetOtherNames() []string {
+	if x != nil {
+		return x.OtherNames
+	}
+	return nil
+}
+
+func (x *ForceVerificationRequest) GetValidateOnly() bool {
+	if x != nil {
+		return x.ValidateOnly
+	}
+	return false
+}
+
+func (x *ForceVerificationRequest) GetFromVault() bool {
+	if x != nil {
+		return x.FromVault
+	}
+	return false
+}
+
 type ForceVerificationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The groups whose replicas were unverified.
-	Groups        []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The groups that waited. Group 0 is the metadata group, and shard s is group s+1.
+	Groups           []uint32        `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Shards           []*TrustedShard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	UnreachableNodes []string        `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// The cluster has a vault, but no reachable store knows what it has archived.
+	VaultUnknown  bool `protobuf:"varint,4,opt,name=vault_unknown,json=vaultUnknown,proto3" json:"vault_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1342,98 @@ func (x *ForceVerificationResponse) GetGroups() []uint32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ForceVerificationResponse) GetShards() []*TrustedShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ForceVerificationResponse) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *ForceVerificationResponse) GetVaultUnknown() bool {
+	if x != nil {
+		return x.VaultUnknown
+	}
+	return false
+}
+
+type TrustedShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The store with the newest log.
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// The gateways and vault copies, as "gateway:NAME" or "vault:COPY", that have seen writes which that log
+	// lacks. The shard is quarantined if there is one.
+	ContradictedBy []string `protobuf:"bytes,3,rep,name=contradicted_by,json=contradictedBy,proto3" json:"contradicted_by,omitempty"`
+	AwaitsVault    bool     `protobuf:"varint,4,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TrustedShard) Reset() {
+	*x = TrustedShard{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustedShard) ProtoMessage() {}
+
+func (x *TrustedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustedShard.ProtoReflect.Descriptor instead.
+func (*TrustedShard) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TrustedShard) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TrustedShard) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *TrustedShard) GetContradictedBy() []string {
+	if x != nil {
+		return x.ContradictedBy
+	}
+	return nil
+}
+
+func (x *TrustedShard) GetAwaitsVault() bool {
+	if x != nil {
+		return x.AwaitsVault
+	}
+	return false
 }
 
 var File_api_tessaly_v1_cluster_proto protoreflect.FileDescriptor
@@ -1415,11 +1538,24 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
 	"\x18ChangeMembershipResponse\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\".\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\x93\x01\n" +
 	"\x18ForceVerificationRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"3\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vother_names\x18\x02 \x03(\tR\n" +
+	"otherNames\x12#\n" +
+	"\rvalidate_only\x18\x03 \x01(\bR\fvalidateOnly\x12\x1d\n" +
+	"\n" +
+	"from_vault\x18\x04 \x01(\bR\tfromVault\"\xb7\x01\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups2\xa2\x05\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
+	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +
+	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12#\n" +
+	"\rvault_unknown\x18\x04 \x01(\bR\fvaultUnknown\"\x88\x01\n" +
+	"\fTrustedShard\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12'\n" +
+	"\x0fcontradicted_by\x18\x03 \x03(\tR\x0econtradictedBy\x12!\n" +
+	"\fawaits_vault\x18\x04 \x01(\bR\vawaitsVault2\xa2\x05\n" +
 	"\x0eClusterService\x12T\n" +
 	"\rListEndpoints\x12 .tessaly.v1.ListEndpointsRequest\x1a!.tessaly.v1.ListEndpointsResponse\x12I\n" +
 	"\rGetNodeStatus\x12 .tessaly.v1.GetNodeStatusRequest\x1a\x16.tessaly.v1.NodeStatus\x12R\n" +
@@ -1443,7 +1579,7 @@ func file_api_tessaly_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_v1_cluster_proto_rawDescData
 }
 
-var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_tessaly_v1_cluster_proto_goTypes = []any{
 	(*ListEndpointsRequest)(nil),      // 0: tessaly.v1.ListEndpointsRequest
 	(*ListEndpointsResponse)(nil),     // 1: tessaly.v1.ListEndpointsResponse
@@ -1465,6 +1601,7 @@ var file_api_tessaly_v1_cluster_proto_goTypes = []any{
 	(*ChangeMembershipResponse)(nil),  // 17: tessaly.v1.ChangeMembershipResponse
 	(*ForceVerificationRequest)(nil),  // 18: tessaly.v1.ForceVerificationRequest
 	(*ForceVerificationResponse)(nil), // 19: tessaly.v1.ForceVerificationResponse
+	(*TrustedShard)(nil),              // 20: tessaly.v1.TrustedShard
 }
 var file_api_tessaly_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tessaly.v1.ListEndpointsResponse.endpoints:type_name -> tessaly.v1.Endpoint
@@ -1475,27 +1612,28 @@ var file_api_tessaly_v1_cluster_proto_depIdxs = []int32{
 	9,  // 5: tessaly.v1.NodeStatus.gateway:type_name -> tessaly.v1.GatewayStatus
 	10, // 6: tessaly.v1.NodeStatus.store:type_name -> tessaly.v1.StoreStatus
 	11, // 7: tessaly.v1.StoreStatus.replicas:type_name -> tessaly.v1.ReplicaStatus
-	0,  // 8: tessaly.v1.ClusterService.ListEndpoints:input_type -> tessaly.v1.ListEndpointsRequest
-	3,  // 9: tessaly.v1.ClusterService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	4,  // 10: tessaly.v1.ClusterService.GetClusterStatus:input_type -> tessaly.v1.GetClusterStatusRequest
-	12, // 11: tessaly.v1.ClusterService.Bootstrap:input_type -> tessaly.v1.BootstrapRequest
-	14, // 12: tessaly.v1.ClusterService.AddNode:input_type -> tessaly.v1.AddNodeRequest
-	15, // 13: tessaly.v1.ClusterService.DrainNode:input_type -> tessaly.v1.DrainNodeRequest
-	16, // 14: tessaly.v1.ClusterService.RemoveNode:input_type -> tessaly.v1.RemoveNodeRequest
-	18, // 15: tessaly.v1.ClusterService.ForceVerification:input_type -> tessaly.v1.ForceVerificationRequest
-	1,  // 16: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
-	7,  // 17: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	5,  // 18: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
-	13, // 19: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
-	17, // 20: tessaly.v1.ClusterService.AddNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	17, // 21: tessaly.v1.ClusterService.DrainNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	17, // 22: tessaly.v1.ClusterService.RemoveNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	19, // 23: tessaly.v1.ClusterService.ForceVerification:output_type -> tessaly.v1.ForceVerificationResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	20, // 8: tessaly.v1.ForceVerificationResponse.shards:type_name -> tessaly.v1.TrustedShard
+	0,  // 9: tessaly.v1.ClusterService.ListEndpoints:input_type -> tessaly.v1.ListEndpointsRequest
+	3,  // 10: tessaly.v1.ClusterService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	4,  // 11: tessaly.v1.ClusterService.GetClusterStatus:input_type -> tessaly.v1.GetClusterStatusRequest
+	12, // 12: tessaly.v1.ClusterService.Bootstrap:input_type -> tessaly.v1.BootstrapRequest
+	14, // 13: tessaly.v1.ClusterService.AddNode:input_type -> tessaly.v1.AddNodeRequest
+	15, // 14: tessaly.v1.ClusterService.DrainNode:input_type -> tessaly.v1.DrainNodeRequest
+	16, // 15: tessaly.v1.ClusterService.RemoveNode:input_type -> tessaly.v1.RemoveNodeRequest
+	18, // 16: tessaly.v1.ClusterService.ForceVerification:input_type -> tessaly.v1.ForceVerificationRequest
+	1,  // 17: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
+	7,  // 18: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	5,  // 19: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
+	13, // 20: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
+	17, // 21: tessaly.v1.ClusterService.AddNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	17, // 22: tessaly.v1.ClusterService.DrainNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	17, // 23: tessaly.v1.ClusterService.RemoveNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 24: tessaly.v1.ClusterService.ForceVerification:output_type -> tessaly.v1.ForceVerificationResponse
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_cluster_proto_init() }
@@ -1509,7 +1647,7 @@ func file_api_tessaly_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_cluster_proto_rawDesc), len(file_api_tessaly_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -52,8 +52,9 @@ type ClusterServiceClient interface {
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
-	// ForceVerification makes the called store's unverified replicas trust their disk without evidence.
-	// If the disk is an older copy, acknowledged writes, revocations included, can be lost.
+	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
+	// disks. A shard is quarantined if a gateway or the vault has seen writes that the disks lack. Otherwise
+	// acknowledged writes, revocations included, are lost without notice if a disk is an older copy.
 	ForceVerification(ctx context.Context, in *ForceVerificationRequest, opts ...grpc.CallOption) (*ForceVerificationResponse, error)
 }
 
@@ -168,8 +169,9 @@ type ClusterServiceServer interface {
 	DrainNode(context.Context, *DrainNodeRequest) (*ChangeMembershipResponse, error)
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*ChangeMembershipResponse, error)
-	// ForceVerification makes the called store's unverified replicas trust their disk without evidence.
-	// If the disk is an older copy, acknowledged writes, revocations included, can be lost.
+	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
+	// disks. A shard is quarantined if a gateway or the vault has seen writes that the disks lack. Otherwise
+	// acknowledged writes, revocations included, are lost without notice if a disk is an older copy.
 	ForceVerification(context.Context, *ForceVerificationRequest) (*ForceVerificationResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
