@@ -284,16 +284,19 @@ func (x *RestoreFence) GetBlockedPrincipals() []string {
 }
 
 // FencedWriteRow records that a name was written after a fence. A row without flags stands for a
-// creation, a deletion or a token's issuance.
+// creation or a deletion.
 type FencedWriteRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The UID that the name had before the first such write, or zero.
-	PreviousUid   uint64 `protobuf:"fixed64,1,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
-	Scopes        bool   `protobuf:"varint,2,opt,name=scopes,proto3" json:"scopes,omitempty"`
-	Disabled      bool   `protobuf:"varint,3,opt,name=disabled,proto3" json:"disabled,omitempty"`
-	Document      bool   `protobuf:"varint,4,opt,name=document,proto3" json:"document,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PreviousUid uint64 `protobuf:"fixed64,1,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
+	Scopes      bool   `protobuf:"varint,2,opt,name=scopes,proto3" json:"scopes,omitempty"`
+	Disabled    bool   `protobuf:"varint,3,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	Document    bool   `protobuf:"varint,4,opt,name=document,proto3" json:"document,omitempty"`
+	// An operator made one of the writes to the field.
+	ScopesByOperator   bool `protobuf:"varint,5,opt,name=scopes_by_operator,json=scopesByOperator,proto3" json:"scopes_by_operator,omitempty"`
+	DisabledByOperator bool `protobuf:"varint,6,opt,name=disabled_by_operator,json=disabledByOperator,proto3" json:"disabled_by_operator,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FencedWriteRow) Reset() {
@@ -354,6 +357,75 @@ func (x *FencedWriteRow) GetDocument() bool {
 	return false
 }
 
+func (x *FencedWriteRow) GetScopesByOperator() bool {
+	if x != nil {
+		return x.ScopesByOperator
+	}
+	return false
+}
+
+func (x *FencedWriteRow) GetDisabledByOperator() bool {
+	if x != nil {
+		return x.DisabledByOperator
+	}
+	return false
+}
+
+// FencedIssuanceRow records the tokens that one UID received after a fence, for the report of a job that
+// removes that UID.
+type FencedIssuanceRow struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TokenCount uint64                 `protobuf:"varint,1,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	// The first few IDs.
+	TokenIds      [][]byte `protobuf:"bytes,2,rep,name=token_ids,json=tokenIds,proto3" json:"token_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencedIssuanceRow) Reset() {
+	*x = FencedIssuanceRow{}
+	mi := &file_internal_logentry_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencedIssuanceRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencedIssuanceRow) ProtoMessage() {}
+
+func (x *FencedIssuanceRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_logentry_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencedIssuanceRow.ProtoReflect.Descriptor instead.
+func (*FencedIssuanceRow) Descriptor() ([]byte, []int) {
+	return file_internal_logentry_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FencedIssuanceRow) GetTokenCount() uint64 {
+	if x != nil {
+		return x.TokenCount
+	}
+	return 0
+}
+
+func (x *FencedIssuanceRow) GetTokenIds() [][]byte {
+	if x != nil {
+		return x.TokenIds
+	}
+	return nil
+}
+
 var File_internal_logentry_restore_proto protoreflect.FileDescriptor
 
 const file_internal_logentry_restore_proto_rawDesc = "" +
@@ -383,12 +455,18 @@ const file_internal_logentry_restore_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12-\n" +
-	"\x12blocked_principals\x18\x05 \x03(\tR\x11blockedPrincipals\"\x83\x01\n" +
+	"\x12blocked_principals\x18\x05 \x03(\tR\x11blockedPrincipals\"\xe3\x01\n" +
 	"\x0eFencedWriteRow\x12!\n" +
 	"\fprevious_uid\x18\x01 \x01(\x06R\vpreviousUid\x12\x16\n" +
 	"\x06scopes\x18\x02 \x01(\bR\x06scopes\x12\x1a\n" +
 	"\bdisabled\x18\x03 \x01(\bR\bdisabled\x12\x1a\n" +
-	"\bdocument\x18\x04 \x01(\bR\bdocumentB/Z-github.com/tessaly/registry/internal/logentryb\x06proto3"
+	"\bdocument\x18\x04 \x01(\bR\bdocument\x12,\n" +
+	"\x12scopes_by_operator\x18\x05 \x01(\bR\x10scopesByOperator\x120\n" +
+	"\x14disabled_by_operator\x18\x06 \x01(\bR\x12disabledByOperator\"Q\n" +
+	"\x11FencedIssuanceRow\x12\x1f\n" +
+	"\vtoken_count\x18\x01 \x01(\x04R\n" +
+	"tokenCount\x12\x1b\n" +
+	"\ttoken_ids\x18\x02 \x03(\fR\btokenIdsB/Z-github.com/tessaly/registry/internal/logentryb\x06proto3"
 
 var (
 	file_internal_logentry_restore_proto_rawDescOnce sync.Once
@@ -402,20 +480,21 @@ func file_internal_logentry_restore_proto_rawDescGZIP() []byte {
 	return file_internal_logentry_restore_proto_rawDescData
 }
 
-var file_internal_logentry_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_logentry_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_logentry_restore_proto_goTypes = []any{
 	(*RestoreJobRow)(nil),           // 0: tessaly.logentry.v1.RestoreJobRow
 	(*RestoreFencesRow)(nil),        // 1: tessaly.logentry.v1.RestoreFencesRow
 	(*RestoreFence)(nil),            // 2: tessaly.logentry.v1.RestoreFence
 	(*FencedWriteRow)(nil),          // 3: tessaly.logentry.v1.FencedWriteRow
-	(*v1.RestoreSpecification)(nil), // 4: tessaly.v1.RestoreSpecification
-	(v1.RestoreState)(0),            // 5: tessaly.v1.RestoreState
-	(*v1.RestoreReport)(nil),        // 6: tessaly.v1.RestoreReport
+	(*FencedIssuanceRow)(nil),       // 4: tessaly.logentry.v1.FencedIssuanceRow
+	(*v1.RestoreSpecification)(nil), // 5: tessaly.v1.RestoreSpecification
+	(v1.RestoreState)(0),            // 6: tessaly.v1.RestoreState
+	(*v1.RestoreReport)(nil),        // 7: tessaly.v1.RestoreReport
 }
 var file_internal_logentry_restore_proto_depIdxs = []int32{
-	4, // 0: tessaly.logentry.v1.RestoreJobRow.specification:type_name -> tessaly.v1.RestoreSpecification
-	5, // 1: tessaly.logentry.v1.RestoreJobRow.state:type_name -> tessaly.v1.RestoreState
-	6, // 2: tessaly.logentry.v1.RestoreJobRow.report:type_name -> tessaly.v1.RestoreReport
+	5, // 0: tessaly.logentry.v1.RestoreJobRow.specification:type_name -> tessaly.v1.RestoreSpecification
+	6, // 1: tessaly.logentry.v1.RestoreJobRow.state:type_name -> tessaly.v1.RestoreState
+	7, // 2: tessaly.logentry.v1.RestoreJobRow.report:type_name -> tessaly.v1.RestoreReport
 	2, // 3: tessaly.logentry.v1.RestoreFencesRow.fences:type_name -> tessaly.logentry.v1.RestoreFence
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
@@ -435,7 +514,7 @@ func file_internal_logentry_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_logentry_restore_proto_rawDesc), len(file_internal_logentry_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

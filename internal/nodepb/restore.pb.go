@@ -322,9 +322,9 @@ func (x *FinishRestoreJobRequest) GetJobId() string {
 type ReadLiveRowsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// A logentry.Kind that is restorable.
+	// A logentry.Kind that is restorable or a revocation.
 	Kind uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	// The names [start, end). An empty end is unbounded.
+	// The names [start, end), or for token revocations the IDs. An empty end is unbounded.
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	// The replica first waits until it has applied this sequence, normally the job's fence. Zero stands for the
@@ -399,6 +399,67 @@ func (x *ReadLiveRowsRequest) GetMinimumSequence() uint64 {
 	return 0
 }
 
+type ApplyLostRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// At most 1,000 archived rows of any kind of revocation, each with a sequence below the job's fence.
+	Revocations   []*logentry.Row `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyLostRevocationsRequest) Reset() {
+	*x = ApplyLostRevocationsRequest{}
+	mi := &file_internal_nodepb_restore_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyLostRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyLostRevocationsRequest) ProtoMessage() {}
+
+func (x *ApplyLostRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_restore_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyLostRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ApplyLostRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ApplyLostRevocationsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ApplyLostRevocationsRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *ApplyLostRevocationsRequest) GetRevocations() []*logentry.Row {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 type ApplyRestoreStepsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -413,7 +474,7 @@ type ApplyRestoreStepsRequest struct {
 
 func (x *ApplyRestoreStepsRequest) Reset() {
 	*x = ApplyRestoreStepsRequest{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[6]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +486,7 @@ func (x *ApplyRestoreStepsRequest) String() string {
 func (*ApplyRestoreStepsRequest) ProtoMessage() {}
 
 func (x *ApplyRestoreStepsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[6]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +499,7 @@ func (x *ApplyRestoreStepsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRestoreStepsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRestoreStepsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ApplyRestoreStepsRequest) GetShard() uint32 {
@@ -482,7 +543,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[7]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +555,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[7]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +568,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreStep) GetAccount() string {
@@ -592,7 +653,7 @@ type TokenRemoval struct {
 
 func (x *TokenRemoval) Reset() {
 	*x = TokenRemoval{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +665,7 @@ func (x *TokenRemoval) String() string {
 func (*TokenRemoval) ProtoMessage() {}
 
 func (x *TokenRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +678,7 @@ func (x *TokenRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRemoval.ProtoReflect.Descriptor instead.
 func (*TokenRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TokenRemoval) GetAccountUid() uint64 {
@@ -647,7 +708,7 @@ type AccountRestoration struct {
 
 func (x *AccountRestoration) Reset() {
 	*x = AccountRestoration{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +720,7 @@ func (x *AccountRestoration) String() string {
 func (*AccountRestoration) ProtoMessage() {}
 
 func (x *AccountRestoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +733,7 @@ func (x *AccountRestoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRestoration.ProtoReflect.Descriptor instead.
 func (*AccountRestoration) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AccountRestoration) GetRow() *logentry.AccountRow {
@@ -704,7 +765,7 @@ type TokenRestoration struct {
 
 func (x *TokenRestoration) Reset() {
 	*x = TokenRestoration{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +777,7 @@ func (x *TokenRestoration) String() string {
 func (*TokenRestoration) ProtoMessage() {}
 
 func (x *TokenRestoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +790,7 @@ func (x *TokenRestoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRestoration.ProtoReflect.Descriptor instead.
 func (*TokenRestoration) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TokenRestoration) GetTokenId() []byte {
@@ -789,7 +850,11 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12)\n" +
-	"\x10minimum_sequence\x18\x05 \x01(\x04R\x0fminimumSequence\"{\n" +
+	"\x10minimum_sequence\x18\x05 \x01(\x04R\x0fminimumSequence\"\x86\x01\n" +
+	"\x1bApplyLostRevocationsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
+	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12:\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x18.tessaly.logentry.v1.RowR\vrevocations\"{\n" +
 	"\x18ApplyRestoreStepsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x122\n" +
@@ -820,11 +885,12 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x15RestoreControlService\x12^\n" +
 	"\x0eOpenRestoreJob\x12&.tessaly.node.v1.OpenRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12^\n" +
 	"\x0eGetRestoreJobs\x12&.tessaly.node.v1.GetRestoreJobsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
-	"\x10CancelRestoreJob\x12(.tessaly.node.v1.CancelRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse2\xfb\x03\n" +
+	"\x10CancelRestoreJob\x12(.tessaly.node.v1.CancelRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse2\xe7\x04\n" +
 	"\x13RestoreApplyService\x12^\n" +
 	"\x0eGetRestoreJobs\x12&.tessaly.node.v1.GetRestoreJobsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12V\n" +
 	"\fReadLiveRows\x12$.tessaly.node.v1.ReadLiveRowsRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12d\n" +
-	"\x11ApplyRestoreSteps\x12).tessaly.node.v1.ApplyRestoreStepsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
+	"\x11ApplyRestoreSteps\x12).tessaly.node.v1.ApplyRestoreStepsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12j\n" +
+	"\x14ApplyLostRevocations\x12,.tessaly.node.v1.ApplyLostRevocationsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
 	"\x10FinishRestoreJob\x12(.tessaly.node.v1.FinishRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
 	"\x10CancelRestoreJob\x12(.tessaly.node.v1.CancelRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
@@ -840,59 +906,64 @@ func file_internal_nodepb_restore_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_restore_proto_rawDescData
 }
 
-var file_internal_nodepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_nodepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_nodepb_restore_proto_goTypes = []any{
-	(*RestoreJobsResponse)(nil),      // 0: tessaly.node.v1.RestoreJobsResponse
-	(*OpenRestoreJobRequest)(nil),    // 1: tessaly.node.v1.OpenRestoreJobRequest
-	(*GetRestoreJobsRequest)(nil),    // 2: tessaly.node.v1.GetRestoreJobsRequest
-	(*CancelRestoreJobRequest)(nil),  // 3: tessaly.node.v1.CancelRestoreJobRequest
-	(*FinishRestoreJobRequest)(nil),  // 4: tessaly.node.v1.FinishRestoreJobRequest
-	(*ReadLiveRowsRequest)(nil),      // 5: tessaly.node.v1.ReadLiveRowsRequest
-	(*ApplyRestoreStepsRequest)(nil), // 6: tessaly.node.v1.ApplyRestoreStepsRequest
-	(*RestoreStep)(nil),              // 7: tessaly.node.v1.RestoreStep
-	(*TokenRemoval)(nil),             // 8: tessaly.node.v1.TokenRemoval
-	(*AccountRestoration)(nil),       // 9: tessaly.node.v1.AccountRestoration
-	(*TokenRestoration)(nil),         // 10: tessaly.node.v1.TokenRestoration
-	(*v1.Error)(nil),                 // 11: tessaly.v1.Error
-	(*logentry.RestoreJobRow)(nil),   // 12: tessaly.logentry.v1.RestoreJobRow
-	(*Principal)(nil),                // 13: tessaly.node.v1.Principal
-	(*v1.RestoreSpecification)(nil),  // 14: tessaly.v1.RestoreSpecification
-	(*logentry.AccountRow)(nil),      // 15: tessaly.logentry.v1.AccountRow
-	(*logentry.TokenRow)(nil),        // 16: tessaly.logentry.v1.TokenRow
-	(*SnapshotChunk)(nil),            // 17: tessaly.node.v1.SnapshotChunk
+	(*RestoreJobsResponse)(nil),         // 0: tessaly.node.v1.RestoreJobsResponse
+	(*OpenRestoreJobRequest)(nil),       // 1: tessaly.node.v1.OpenRestoreJobRequest
+	(*GetRestoreJobsRequest)(nil),       // 2: tessaly.node.v1.GetRestoreJobsRequest
+	(*CancelRestoreJobRequest)(nil),     // 3: tessaly.node.v1.CancelRestoreJobRequest
+	(*FinishRestoreJobRequest)(nil),     // 4: tessaly.node.v1.FinishRestoreJobRequest
+	(*ReadLiveRowsRequest)(nil),         // 5: tessaly.node.v1.ReadLiveRowsRequest
+	(*ApplyLostRevocationsRequest)(nil), // 6: tessaly.node.v1.ApplyLostRevocationsRequest
+	(*ApplyRestoreStepsRequest)(nil),    // 7: tessaly.node.v1.ApplyRestoreStepsRequest
+	(*RestoreStep)(nil),                 // 8: tessaly.node.v1.RestoreStep
+	(*TokenRemoval)(nil),                // 9: tessaly.node.v1.TokenRemoval
+	(*AccountRestoration)(nil),          // 10: tessaly.node.v1.AccountRestoration
+	(*TokenRestoration)(nil),            // 11: tessaly.node.v1.TokenRestoration
+	(*v1.Error)(nil),                    // 12: tessaly.v1.Error
+	(*logentry.RestoreJobRow)(nil),      // 13: tessaly.logentry.v1.RestoreJobRow
+	(*Principal)(nil),                   // 14: tessaly.node.v1.Principal
+	(*v1.RestoreSpecification)(nil),     // 15: tessaly.v1.RestoreSpecification
+	(*logentry.Row)(nil),                // 16: tessaly.logentry.v1.Row
+	(*logentry.AccountRow)(nil),         // 17: tessaly.logentry.v1.AccountRow
+	(*logentry.TokenRow)(nil),           // 18: tessaly.logentry.v1.TokenRow
+	(*SnapshotChunk)(nil),               // 19: tessaly.node.v1.SnapshotChunk
 }
 var file_internal_nodepb_restore_proto_depIdxs = []int32{
-	11, // 0: tessaly.node.v1.RestoreJobsResponse.error:type_name -> tessaly.v1.Error
-	12, // 1: tessaly.node.v1.RestoreJobsResponse.jobs:type_name -> tessaly.logentry.v1.RestoreJobRow
-	13, // 2: tessaly.node.v1.OpenRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
-	14, // 3: tessaly.node.v1.OpenRestoreJobRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	7,  // 4: tessaly.node.v1.ApplyRestoreStepsRequest.steps:type_name -> tessaly.node.v1.RestoreStep
-	8,  // 5: tessaly.node.v1.RestoreStep.remove_token:type_name -> tessaly.node.v1.TokenRemoval
-	9,  // 6: tessaly.node.v1.RestoreStep.restore_account:type_name -> tessaly.node.v1.AccountRestoration
-	10, // 7: tessaly.node.v1.RestoreStep.restore_token:type_name -> tessaly.node.v1.TokenRestoration
-	15, // 8: tessaly.node.v1.AccountRestoration.row:type_name -> tessaly.logentry.v1.AccountRow
-	16, // 9: tessaly.node.v1.TokenRestoration.row:type_name -> tessaly.logentry.v1.TokenRow
-	1,  // 10: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
-	2,  // 11: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	3,  // 12: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	2,  // 13: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	5,  // 14: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
-	6,  // 15: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
-	4,  // 16: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
-	3,  // 17: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	0,  // 18: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 19: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 20: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 21: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	17, // 22: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
-	0,  // 23: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 24: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 25: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: tessaly.node.v1.RestoreJobsResponse.error:type_name -> tessaly.v1.Error
+	13, // 1: tessaly.node.v1.RestoreJobsResponse.jobs:type_name -> tessaly.logentry.v1.RestoreJobRow
+	14, // 2: tessaly.node.v1.OpenRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
+	15, // 3: tessaly.node.v1.OpenRestoreJobRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	16, // 4: tessaly.node.v1.ApplyLostRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	8,  // 5: tessaly.node.v1.ApplyRestoreStepsRequest.steps:type_name -> tessaly.node.v1.RestoreStep
+	9,  // 6: tessaly.node.v1.RestoreStep.remove_token:type_name -> tessaly.node.v1.TokenRemoval
+	10, // 7: tessaly.node.v1.RestoreStep.restore_account:type_name -> tessaly.node.v1.AccountRestoration
+	11, // 8: tessaly.node.v1.RestoreStep.restore_token:type_name -> tessaly.node.v1.TokenRestoration
+	17, // 9: tessaly.node.v1.AccountRestoration.row:type_name -> tessaly.logentry.v1.AccountRow
+	18, // 10: tessaly.node.v1.TokenRestoration.row:type_name -> tessaly.logentry.v1.TokenRow
+	1,  // 11: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
+	2,  // 12: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	3,  // 13: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	2,  // 14: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	5,  // 15: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
+	7,  // 16: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
+	6,  // 17: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
+	4,  // 18: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
+	3,  // 19: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	0,  // 20: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 21: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 22: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 23: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	19, // 24: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
+	0,  // 25: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 26: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 27: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 28: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_restore_proto_init() }
@@ -901,20 +972,20 @@ func file_internal_nodepb_restore_proto_init() {
 		return
 	}
 	file_internal_nodepb_shard_proto_init()
-	file_internal_nodepb_restore_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_nodepb_restore_proto_msgTypes[8].OneofWrappers = []any{
 		(*RestoreStep_RemoveToken)(nil),
 		(*RestoreStep_RestoreAccount)(nil),
 		(*RestoreStep_RestoreToken)(nil),
 	}
-	file_internal_nodepb_restore_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_nodepb_restore_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_nodepb_restore_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_restore_proto_rawDesc), len(file_internal_nodepb_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -203,11 +203,12 @@ var RestoreControlService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	RestoreApplyService_GetRestoreJobs_FullMethodName    = "/tessaly.node.v1.RestoreApplyService/GetRestoreJobs"
-	RestoreApplyService_ReadLiveRows_FullMethodName      = "/tessaly.node.v1.RestoreApplyService/ReadLiveRows"
-	RestoreApplyService_ApplyRestoreSteps_FullMethodName = "/tessaly.node.v1.RestoreApplyService/ApplyRestoreSteps"
-	RestoreApplyService_FinishRestoreJob_FullMethodName  = "/tessaly.node.v1.RestoreApplyService/FinishRestoreJob"
-	RestoreApplyService_CancelRestoreJob_FullMethodName  = "/tessaly.node.v1.RestoreApplyService/CancelRestoreJob"
+	RestoreApplyService_GetRestoreJobs_FullMethodName       = "/tessaly.node.v1.RestoreApplyService/GetRestoreJobs"
+	RestoreApplyService_ReadLiveRows_FullMethodName         = "/tessaly.node.v1.RestoreApplyService/ReadLiveRows"
+	RestoreApplyService_ApplyRestoreSteps_FullMethodName    = "/tessaly.node.v1.RestoreApplyService/ApplyRestoreSteps"
+	RestoreApplyService_ApplyLostRevocations_FullMethodName = "/tessaly.node.v1.RestoreApplyService/ApplyLostRevocations"
+	RestoreApplyService_FinishRestoreJob_FullMethodName     = "/tessaly.node.v1.RestoreApplyService/FinishRestoreJob"
+	RestoreApplyService_CancelRestoreJob_FullMethodName     = "/tessaly.node.v1.RestoreApplyService/CancelRestoreJob"
 )
 
 // RestoreApplyServiceClient is the client API for RestoreApplyService service.
@@ -218,7 +219,7 @@ const (
 // only. The vault applies a job only after it has seen the job, with one specification, on every shard.
 type RestoreApplyServiceClient interface {
 	GetRestoreJobs(ctx context.Context, in *GetRestoreJobsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
-	// ReadLiveRows streams one restorable kind of row from any replica, in key order. Each document is
+	// ReadLiveRows streams one kind of restorable row or revocation from any replica, in key order. Each document is
 	// replaced by its logentry.ComputeDigest. Streams of different kinds need no common position: what
 	// changes after the fence is protected from the job anyway.
 	ReadLiveRows(ctx context.Context, in *ReadLiveRowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
@@ -226,6 +227,9 @@ type RestoreApplyServiceClient interface {
 	// A call that fails may have committed a prefix. Steps at or before the cursor are skipped, so the sender must
 	// not send a batch before the previous one has succeeded.
 	ApplyRestoreSteps(ctx context.Context, in *ApplyRestoreStepsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
+	// ApplyLostRevocations commits, as one entry, those of the request's revocations that the shard lacks. The job
+	// must be open. The sender sends every such revocation before the job's first step.
+	ApplyLostRevocations(ctx context.Context, in *ApplyLostRevocationsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(ctx context.Context, in *FinishRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	CancelRestoreJob(ctx context.Context, in *CancelRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
@@ -278,6 +282,16 @@ func (c *restoreApplyServiceClient) ApplyRestoreSteps(ctx context.Context, in *A
 	return out, nil
 }
 
+func (c *restoreApplyServiceClient) ApplyLostRevocations(ctx context.Context, in *ApplyLostRevocationsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreJobsResponse)
+	err := c.cc.Invoke(ctx, RestoreApplyService_ApplyLostRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *restoreApplyServiceClient) FinishRestoreJob(ctx context.Context, in *FinishRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreJobsResponse)
@@ -306,7 +320,7 @@ func (c *restoreApplyServiceClient) CancelRestoreJob(ctx context.Context, in *Ca
 // only. The vault applies a job only after it has seen the job, with one specification, on every shard.
 type RestoreApplyServiceServer interface {
 	GetRestoreJobs(context.Context, *GetRestoreJobsRequest) (*RestoreJobsResponse, error)
-	// ReadLiveRows streams one restorable kind of row from any replica, in key order. Each document is
+	// ReadLiveRows streams one kind of restorable row or revocation from any replica, in key order. Each document is
 	// replaced by its logentry.ComputeDigest. Streams of different kinds need no common position: what
 	// changes after the fence is protected from the job anyway.
 	ReadLiveRows(*ReadLiveRowsRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
@@ -314,6 +328,9 @@ type RestoreApplyServiceServer interface {
 	// A call that fails may have committed a prefix. Steps at or before the cursor are skipped, so the sender must
 	// not send a batch before the previous one has succeeded.
 	ApplyRestoreSteps(context.Context, *ApplyRestoreStepsRequest) (*RestoreJobsResponse, error)
+	// ApplyLostRevocations commits, as one entry, those of the request's revocations that the shard lacks. The job
+	// must be open. The sender sends every such revocation before the job's first step.
+	ApplyLostRevocations(context.Context, *ApplyLostRevocationsRequest) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(context.Context, *FinishRestoreJobRequest) (*RestoreJobsResponse, error)
 	CancelRestoreJob(context.Context, *CancelRestoreJobRequest) (*RestoreJobsResponse, error)
@@ -335,6 +352,9 @@ func (UnimplementedRestoreApplyServiceServer) ReadLiveRows(*ReadLiveRowsRequest,
 }
 func (UnimplementedRestoreApplyServiceServer) ApplyRestoreSteps(context.Context, *ApplyRestoreStepsRequest) (*RestoreJobsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyRestoreSteps not implemented")
+}
+func (UnimplementedRestoreApplyServiceServer) ApplyLostRevocations(context.Context, *ApplyLostRevocationsRequest) (*RestoreJobsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApplyLostRevocations not implemented")
 }
 func (UnimplementedRestoreApplyServiceServer) FinishRestoreJob(context.Context, *FinishRestoreJobRequest) (*RestoreJobsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRestoreJob not implemented")
@@ -410,6 +430,24 @@ func _RestoreApplyService_ApplyRestoreSteps_Handler(srv interface{}, ctx context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RestoreApplyService_ApplyLostRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ApplyLostRevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreApplyServiceServer).ApplyLostRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RestoreApplyService_ApplyLostRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreApplyServiceServer).ApplyLostRevocations(ctx, req.(*ApplyLostRevocationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RestoreApplyService_FinishRestoreJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinishRestoreJobRequest)
 	if err := dec(in); err != nil {
@@ -460,6 +498,10 @@ var RestoreApplyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyRestoreSteps",
 			Handler:    _RestoreApplyService_ApplyRestoreSteps_Handler,
+		},
+		{
+			MethodName: "ApplyLostRevocations",
+			Handler:    _RestoreApplyService_ApplyLostRevocations_Handler,
 		},
 		{
 			MethodName: "FinishRestoreJob",

@@ -91,6 +91,7 @@ type RestoreSpecification struct {
 	// If set, only the accounts that this principal changed after target_time are restored.
 	ChangedByPrincipal string `protobuf:"bytes,3,opt,name=changed_by_principal,json=changedByPrincipal,proto3" json:"changed_by_principal,omitempty"`
 	// Principals, such as "token:tid1_...", whose writes in the range are refused while the job is open.
+	// The job gives no access back to the account of a blocked token.
 	BlockedPrincipals []string `protobuf:"bytes,4,rep,name=blocked_principals,json=blockedPrincipals,proto3" json:"blocked_principals,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -175,8 +176,14 @@ type RestoreReport struct {
 	// Writes after the fence that took precedence over the restore. At most 1,000 are listed.
 	KeptWriteCount uint64       `protobuf:"varint,11,opt,name=kept_write_count,json=keptWriteCount,proto3" json:"kept_write_count,omitempty"`
 	KeptWrites     []*KeptWrite `protobuf:"bytes,12,rep,name=kept_writes,json=keptWrites,proto3" json:"kept_writes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Writes after the fence that the restore undid, such as a token's issuance on an account that it removed.
+	// At most 1,000 are listed.
+	OverriddenWriteCount uint64       `protobuf:"varint,13,opt,name=overridden_write_count,json=overriddenWriteCount,proto3" json:"overridden_write_count,omitempty"`
+	OverriddenWrites     []*KeptWrite `protobuf:"bytes,14,rep,name=overridden_writes,json=overriddenWrites,proto3" json:"overridden_writes,omitempty"`
+	// Revocations that the vault has and the cluster had lost in a recovery. They are not limited to the range.
+	RevocationsReapplied uint64 `protobuf:"varint,15,opt,name=revocations_reapplied,json=revocationsReapplied,proto3" json:"revocations_reapplied,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RestoreReport) Reset() {
@@ -293,13 +300,34 @@ func (x *RestoreReport) GetKeptWrites() []*KeptWrite {
 	return nil
 }
 
+func (x *RestoreReport) GetOverriddenWriteCount() uint64 {
+	if x != nil {
+		return x.OverriddenWriteCount
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetOverriddenWrites() []*KeptWrite {
+	if x != nil {
+		return x.OverriddenWrites
+	}
+	return nil
+}
+
+func (x *RestoreReport) GetRevocationsReapplied() uint64 {
+	if x != nil {
+		return x.RevocationsReapplied
+	}
+	return 0
+}
+
 type KeptWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// Empty for a write to the account itself.
 	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	// "scopes", "disabled", "document" or "deleted"; or "token" for a token that would have been removed
-	// but stays because its document was written.
+	// "scopes", "disabled", "document" or "deleted"; or "token" for the existence of a token that the target
+	// time lacks.
 	Field         string `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -708,7 +736,7 @@ const file_api_tessaly_v1_restore_proto_rawDesc = "" +
 	"\vtarget_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"targetTime\x120\n" +
 	"\x14changed_by_principal\x18\x03 \x01(\tR\x12changedByPrincipal\x12-\n" +
-	"\x12blocked_principals\x18\x04 \x03(\tR\x11blockedPrincipals\"\x86\x04\n" +
+	"\x12blocked_principals\x18\x04 \x03(\tR\x11blockedPrincipals\"\xb5\x05\n" +
 	"\rRestoreReport\x12-\n" +
 	"\x12accounts_recreated\x18\x01 \x01(\x04R\x11accountsRecreated\x12+\n" +
 	"\x11accounts_reverted\x18\x02 \x01(\x04R\x10accountsReverted\x12)\n" +
@@ -723,7 +751,10 @@ const file_api_tessaly_v1_restore_proto_rawDesc = "" +
 	" \x03(\tR\tconflicts\x12(\n" +
 	"\x10kept_write_count\x18\v \x01(\x04R\x0ekeptWriteCount\x126\n" +
 	"\vkept_writes\x18\f \x03(\v2\x15.tessaly.v1.KeptWriteR\n" +
-	"keptWrites\"V\n" +
+	"keptWrites\x124\n" +
+	"\x16overridden_write_count\x18\r \x01(\x04R\x14overriddenWriteCount\x12B\n" +
+	"\x11overridden_writes\x18\x0e \x03(\v2\x15.tessaly.v1.KeptWriteR\x10overriddenWrites\x123\n" +
+	"\x15revocations_reapplied\x18\x0f \x01(\x04R\x14revocationsReapplied\"V\n" +
 	"\tKeptWrite\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x14\n" +
@@ -798,26 +829,27 @@ var file_api_tessaly_v1_restore_proto_depIdxs = []int32{
 	10, // 0: tessaly.v1.RestoreSpecification.range:type_name -> tessaly.v1.KeyRange
 	11, // 1: tessaly.v1.RestoreSpecification.target_time:type_name -> google.protobuf.Timestamp
 	3,  // 2: tessaly.v1.RestoreReport.kept_writes:type_name -> tessaly.v1.KeptWrite
-	1,  // 3: tessaly.v1.RestoreStatus.specification:type_name -> tessaly.v1.RestoreSpecification
-	0,  // 4: tessaly.v1.RestoreStatus.state:type_name -> tessaly.v1.RestoreState
-	11, // 5: tessaly.v1.RestoreStatus.open_time:type_name -> google.protobuf.Timestamp
-	11, // 6: tessaly.v1.RestoreStatus.close_time:type_name -> google.protobuf.Timestamp
-	2,  // 7: tessaly.v1.RestoreStatus.report:type_name -> tessaly.v1.RestoreReport
-	1,  // 8: tessaly.v1.OpenRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	4,  // 9: tessaly.v1.ListRestoresResponse.restores:type_name -> tessaly.v1.RestoreStatus
-	5,  // 10: tessaly.v1.RestoreService.OpenRestore:input_type -> tessaly.v1.OpenRestoreRequest
-	6,  // 11: tessaly.v1.RestoreService.GetRestore:input_type -> tessaly.v1.GetRestoreRequest
-	7,  // 12: tessaly.v1.RestoreService.ListRestores:input_type -> tessaly.v1.ListRestoresRequest
-	9,  // 13: tessaly.v1.RestoreService.CancelRestore:input_type -> tessaly.v1.CancelRestoreRequest
-	4,  // 14: tessaly.v1.RestoreService.OpenRestore:output_type -> tessaly.v1.RestoreStatus
-	4,  // 15: tessaly.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
-	8,  // 16: tessaly.v1.RestoreService.ListRestores:output_type -> tessaly.v1.ListRestoresResponse
-	4,  // 17: tessaly.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 3: tessaly.v1.RestoreReport.overridden_writes:type_name -> tessaly.v1.KeptWrite
+	1,  // 4: tessaly.v1.RestoreStatus.specification:type_name -> tessaly.v1.RestoreSpecification
+	0,  // 5: tessaly.v1.RestoreStatus.state:type_name -> tessaly.v1.RestoreState
+	11, // 6: tessaly.v1.RestoreStatus.open_time:type_name -> google.protobuf.Timestamp
+	11, // 7: tessaly.v1.RestoreStatus.close_time:type_name -> google.protobuf.Timestamp
+	2,  // 8: tessaly.v1.RestoreStatus.report:type_name -> tessaly.v1.RestoreReport
+	1,  // 9: tessaly.v1.OpenRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	4,  // 10: tessaly.v1.ListRestoresResponse.restores:type_name -> tessaly.v1.RestoreStatus
+	5,  // 11: tessaly.v1.RestoreService.OpenRestore:input_type -> tessaly.v1.OpenRestoreRequest
+	6,  // 12: tessaly.v1.RestoreService.GetRestore:input_type -> tessaly.v1.GetRestoreRequest
+	7,  // 13: tessaly.v1.RestoreService.ListRestores:input_type -> tessaly.v1.ListRestoresRequest
+	9,  // 14: tessaly.v1.RestoreService.CancelRestore:input_type -> tessaly.v1.CancelRestoreRequest
+	4,  // 15: tessaly.v1.RestoreService.OpenRestore:output_type -> tessaly.v1.RestoreStatus
+	4,  // 16: tessaly.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
+	8,  // 17: tessaly.v1.RestoreService.ListRestores:output_type -> tessaly.v1.ListRestoresResponse
+	4,  // 18: tessaly.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_restore_proto_init() }

@@ -26,8 +26,10 @@ const (
 type PlanRestoreRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Specification *v1.RestoreSpecification `protobuf:"bytes,1,opt,name=specification,proto3" json:"specification,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Removes the limit on regranted_accounts. The response can then exceed gRPC's default message size.
+	ListAllRegrantedAccounts bool `protobuf:"varint,2,opt,name=list_all_regranted_accounts,json=listAllRegrantedAccounts,proto3" json:"list_all_regranted_accounts,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *PlanRestoreRequest) Reset() {
@@ -67,6 +69,182 @@ func (x *PlanRestoreRequest) GetSpecification() *v1.RestoreSpecification {
 	return nil
 }
 
+func (x *PlanRestoreRequest) GetListAllRegrantedAccounts() bool {
+	if x != nil {
+		return x.ListAllRegrantedAccounts
+	}
+	return false
+}
+
+type FindEarlierWritesRequest struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Specification *v1.RestoreSpecification `protobuf:"bytes,1,opt,name=specification,proto3" json:"specification,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindEarlierWritesRequest) Reset() {
+	*x = FindEarlierWritesRequest{}
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindEarlierWritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindEarlierWritesRequest) ProtoMessage() {}
+
+func (x *FindEarlierWritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindEarlierWritesRequest.ProtoReflect.Descriptor instead.
+func (*FindEarlierWritesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FindEarlierWritesRequest) GetSpecification() *v1.RestoreSpecification {
+	if x != nil {
+		return x.Specification
+	}
+	return nil
+}
+
+// EarlierWrites is derived from counts by second and by the first two components of a name, so it can include
+// writes in the target time's second, and next to the range. It omits revocations, which no restore undoes.
+type EarlierWrites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by first_commit_time.
+	Series []*EarlierWriteSeries `protobuf:"bytes,1,rep,name=series,proto3" json:"series,omitempty"`
+	// Set if the search, which goes back from the target time, reached its time limit before the start of the history.
+	SearchedSince *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=searched_since,json=searchedSince,proto3" json:"searched_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierWrites) Reset() {
+	*x = EarlierWrites{}
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierWrites) ProtoMessage() {}
+
+func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
+func (*EarlierWrites) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EarlierWrites) GetSeries() []*EarlierWriteSeries {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+func (x *EarlierWrites) GetSearchedSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SearchedSince
+	}
+	return nil
+}
+
+type EarlierWriteSeries struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Principal string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	// As in TimelineSeries.
+	Operation       string                 `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	Count           uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	FirstCommitTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_commit_time,json=firstCommitTime,proto3" json:"first_commit_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *EarlierWriteSeries) Reset() {
+	*x = EarlierWriteSeries{}
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierWriteSeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierWriteSeries) ProtoMessage() {}
+
+func (x *EarlierWriteSeries) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierWriteSeries.ProtoReflect.Descriptor instead.
+func (*EarlierWriteSeries) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EarlierWriteSeries) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *EarlierWriteSeries) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *EarlierWriteSeries) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *EarlierWriteSeries) GetFirstCommitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstCommitTime
+	}
+	return nil
+}
+
 // RestorePlan is the difference between the state at the target time and the current state.
 type RestorePlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -86,14 +264,16 @@ type RestorePlan struct {
 	// too low. The other counts are not affected.
 	HistoryIncomplete bool `protobuf:"varint,7,opt,name=history_incomplete,json=historyIncomplete,proto3" json:"history_incomplete,omitempty"`
 	// Set if the live cluster was unreachable: the plan omits the writes after this time.
-	StaleSince    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StaleSince *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
+	// The accounts of regranted_account_count. At most 1,000 are listed, unless the request asks for all.
+	RegrantedAccounts []string `protobuf:"bytes,9,rep,name=regranted_accounts,json=regrantedAccounts,proto3" json:"regranted_accounts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
 	*x = RestorePlan{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[1]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +285,7 @@ func (x *RestorePlan) String() string {
 func (*RestorePlan) ProtoMessage() {}
 
 func (x *RestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[1]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +298,7 @@ func (x *RestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePlan.ProtoReflect.Descriptor instead.
 func (*RestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{1}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestorePlan) GetChanges() *v1.RestoreReport {
@@ -177,6 +357,13 @@ func (x *RestorePlan) GetStaleSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *RestorePlan) GetRegrantedAccounts() []string {
+	if x != nil {
+		return x.RegrantedAccounts
+	}
+	return nil
+}
+
 type ApproveRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -192,7 +379,7 @@ type ApproveRestoreRequest struct {
 
 func (x *ApproveRestoreRequest) Reset() {
 	*x = ApproveRestoreRequest{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[2]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +391,7 @@ func (x *ApproveRestoreRequest) String() string {
 func (*ApproveRestoreRequest) ProtoMessage() {}
 
 func (x *ApproveRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[2]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +404,7 @@ func (x *ApproveRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRestoreRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{2}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ApproveRestoreRequest) GetJobId() string {
@@ -256,7 +443,7 @@ type ApproveRestoreResponse struct {
 
 func (x *ApproveRestoreResponse) Reset() {
 	*x = ApproveRestoreResponse{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[3]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +455,7 @@ func (x *ApproveRestoreResponse) String() string {
 func (*ApproveRestoreResponse) ProtoMessage() {}
 
 func (x *ApproveRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[3]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +468,7 @@ func (x *ApproveRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRestoreResponse.ProtoReflect.Descriptor instead.
 func (*ApproveRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{3}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{6}
 }
 
 type RestoreJobRequest struct {
@@ -293,7 +480,7 @@ type RestoreJobRequest struct {
 
 func (x *RestoreJobRequest) Reset() {
 	*x = RestoreJobRequest{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[4]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +492,7 @@ func (x *RestoreJobRequest) String() string {
 func (*RestoreJobRequest) ProtoMessage() {}
 
 func (x *RestoreJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[4]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +505,7 @@ func (x *RestoreJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreJobRequest.ProtoReflect.Descriptor instead.
 func (*RestoreJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{4}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreJobRequest) GetJobId() string {
@@ -347,7 +534,7 @@ type RestoreApproval struct {
 
 func (x *RestoreApproval) Reset() {
 	*x = RestoreApproval{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +546,7 @@ func (x *RestoreApproval) String() string {
 func (*RestoreApproval) ProtoMessage() {}
 
 func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +559,7 @@ func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreApproval.ProtoReflect.Descriptor instead.
 func (*RestoreApproval) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{5}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreApproval) GetFormatVersion() uint32 {
@@ -436,14 +623,16 @@ type GetApprovalResponse struct {
 	// Absent if the copy has not approved the job.
 	Approval *RestoreApproval `protobuf:"bytes,1,opt,name=approval,proto3" json:"approval,omitempty"`
 	// Why shards are not making progress. The copy keeps trying.
-	Problems      []string `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The shards whose problem is that this copy's history cannot serve the job. Another copy's may.
+	UnservableShards []uint32 `protobuf:"varint,3,rep,packed,name=unservable_shards,json=unservableShards,proto3" json:"unservable_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetApprovalResponse) Reset() {
 	*x = GetApprovalResponse{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +644,7 @@ func (x *GetApprovalResponse) String() string {
 func (*GetApprovalResponse) ProtoMessage() {}
 
 func (x *GetApprovalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +657,7 @@ func (x *GetApprovalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetApprovalResponse.ProtoReflect.Descriptor instead.
 func (*GetApprovalResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{6}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetApprovalResponse) GetApproval() *RestoreApproval {
@@ -485,13 +674,31 @@ func (x *GetApprovalResponse) GetProblems() []string {
 	return nil
 }
 
+func (x *GetApprovalResponse) GetUnservableShards() []uint32 {
+	if x != nil {
+		return x.UnservableShards
+	}
+	return nil
+}
+
 var File_api_tessaly_vault_v1_restore_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\\\n" +
+	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9b\x01\n" +
 	"\x12PlanRestoreRequest\x12F\n" +
-	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\"\xae\x04\n" +
+	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12=\n" +
+	"\x1blist_all_regranted_accounts\x18\x02 \x01(\bR\x18listAllRegrantedAccounts\"b\n" +
+	"\x18FindEarlierWritesRequest\x12F\n" +
+	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\"\x90\x01\n" +
+	"\rEarlierWrites\x12<\n" +
+	"\x06series\x18\x01 \x03(\v2$.tessaly.vault.v1.EarlierWriteSeriesR\x06series\x12A\n" +
+	"\x0esearched_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rsearchedSince\"\xae\x01\n" +
+	"\x12EarlierWriteSeries\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
+	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xdd\x04\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -501,7 +708,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\rundone_writes\x18\x06 \x03(\v2/.tessaly.vault.v1.RestorePlan.UndoneWritesEntryR\fundoneWrites\x12-\n" +
 	"\x12history_incomplete\x18\a \x01(\bR\x11historyIncomplete\x12;\n" +
 	"\vstale_since\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"staleSince\x1a?\n" +
+	"staleSince\x12-\n" +
+	"\x12regranted_accounts\x18\t \x03(\tR\x11regrantedAccounts\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x01\n" +
@@ -522,12 +730,14 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"approvedBy\x12=\n" +
 	"\fapprove_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vapproveTime\x12B\n" +
 	"\x0fplanned_changes\x18\a \x01(\v2\x19.tessaly.v1.RestoreReportR\x0eplannedChanges\x12\x16\n" +
-	"\x06closed\x18\b \x01(\bR\x06closed\"p\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\"\x9d\x01\n" +
 	"\x13GetApprovalResponse\x12=\n" +
 	"\bapproval\x18\x01 \x01(\v2!.tessaly.vault.v1.RestoreApprovalR\bapproval\x12\x1a\n" +
-	"\bproblems\x18\x02 \x03(\tR\bproblems2\xc3\x03\n" +
+	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +
+	"\x11unservable_shards\x18\x03 \x03(\rR\x10unservableShards2\xa5\x04\n" +
 	"\x0eRestoreService\x12R\n" +
-	"\vPlanRestore\x12$.tessaly.vault.v1.PlanRestoreRequest\x1a\x1d.tessaly.vault.v1.RestorePlan\x12c\n" +
+	"\vPlanRestore\x12$.tessaly.vault.v1.PlanRestoreRequest\x1a\x1d.tessaly.vault.v1.RestorePlan\x12`\n" +
+	"\x11FindEarlierWrites\x12*.tessaly.vault.v1.FindEarlierWritesRequest\x1a\x1f.tessaly.vault.v1.EarlierWrites\x12c\n" +
 	"\x0eApproveRestore\x12'.tessaly.vault.v1.ApproveRestoreRequest\x1a(.tessaly.vault.v1.ApproveRestoreResponse\x12Y\n" +
 	"\vGetApproval\x12#.tessaly.vault.v1.RestoreJobRequest\x1a%.tessaly.vault.v1.GetApprovalResponse\x12L\n" +
 	"\n" +
@@ -546,47 +756,56 @@ func file_api_tessaly_vault_v1_restore_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_vault_v1_restore_proto_rawDescData
 }
 
-var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_tessaly_vault_v1_restore_proto_goTypes = []any{
-	(*PlanRestoreRequest)(nil),      // 0: tessaly.vault.v1.PlanRestoreRequest
-	(*RestorePlan)(nil),             // 1: tessaly.vault.v1.RestorePlan
-	(*ApproveRestoreRequest)(nil),   // 2: tessaly.vault.v1.ApproveRestoreRequest
-	(*ApproveRestoreResponse)(nil),  // 3: tessaly.vault.v1.ApproveRestoreResponse
-	(*RestoreJobRequest)(nil),       // 4: tessaly.vault.v1.RestoreJobRequest
-	(*RestoreApproval)(nil),         // 5: tessaly.vault.v1.RestoreApproval
-	(*GetApprovalResponse)(nil),     // 6: tessaly.vault.v1.GetApprovalResponse
-	nil,                             // 7: tessaly.vault.v1.RestorePlan.UndoneWritesEntry
-	(*v1.RestoreSpecification)(nil), // 8: tessaly.v1.RestoreSpecification
-	(*v1.RestoreReport)(nil),        // 9: tessaly.v1.RestoreReport
-	(*timestamppb.Timestamp)(nil),   // 10: google.protobuf.Timestamp
-	(*v1.RestoreStatus)(nil),        // 11: tessaly.v1.RestoreStatus
+	(*PlanRestoreRequest)(nil),       // 0: tessaly.vault.v1.PlanRestoreRequest
+	(*FindEarlierWritesRequest)(nil), // 1: tessaly.vault.v1.FindEarlierWritesRequest
+	(*EarlierWrites)(nil),            // 2: tessaly.vault.v1.EarlierWrites
+	(*EarlierWriteSeries)(nil),       // 3: tessaly.vault.v1.EarlierWriteSeries
+	(*RestorePlan)(nil),              // 4: tessaly.vault.v1.RestorePlan
+	(*ApproveRestoreRequest)(nil),    // 5: tessaly.vault.v1.ApproveRestoreRequest
+	(*ApproveRestoreResponse)(nil),   // 6: tessaly.vault.v1.ApproveRestoreResponse
+	(*RestoreJobRequest)(nil),        // 7: tessaly.vault.v1.RestoreJobRequest
+	(*RestoreApproval)(nil),          // 8: tessaly.vault.v1.RestoreApproval
+	(*GetApprovalResponse)(nil),      // 9: tessaly.vault.v1.GetApprovalResponse
+	nil,                              // 10: tessaly.vault.v1.RestorePlan.UndoneWritesEntry
+	(*v1.RestoreSpecification)(nil),  // 11: tessaly.v1.RestoreSpecification
+	(*timestamppb.Timestamp)(nil),    // 12: google.protobuf.Timestamp
+	(*v1.RestoreReport)(nil),         // 13: tessaly.v1.RestoreReport
+	(*v1.RestoreStatus)(nil),         // 14: tessaly.v1.RestoreStatus
 }
 var file_api_tessaly_vault_v1_restore_proto_depIdxs = []int32{
-	8,  // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	9,  // 1: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
-	7,  // 2: tessaly.vault.v1.RestorePlan.undone_writes:type_name -> tessaly.vault.v1.RestorePlan.UndoneWritesEntry
-	10, // 3: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
-	8,  // 4: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	9,  // 5: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
-	8,  // 6: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
-	10, // 7: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
-	9,  // 8: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
-	5,  // 9: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
-	0,  // 10: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
-	2,  // 11: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
-	4,  // 12: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
-	4,  // 13: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	4,  // 14: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	1,  // 15: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
-	3,  // 16: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
-	6,  // 17: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
-	11, // 18: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
-	11, // 19: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	11, // 1: tessaly.vault.v1.FindEarlierWritesRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	3,  // 2: tessaly.vault.v1.EarlierWrites.series:type_name -> tessaly.vault.v1.EarlierWriteSeries
+	12, // 3: tessaly.vault.v1.EarlierWrites.searched_since:type_name -> google.protobuf.Timestamp
+	12, // 4: tessaly.vault.v1.EarlierWriteSeries.first_commit_time:type_name -> google.protobuf.Timestamp
+	13, // 5: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
+	10, // 6: tessaly.vault.v1.RestorePlan.undone_writes:type_name -> tessaly.vault.v1.RestorePlan.UndoneWritesEntry
+	12, // 7: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
+	11, // 8: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	13, // 9: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
+	11, // 10: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
+	12, // 11: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
+	13, // 12: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
+	8,  // 13: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
+	0,  // 14: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
+	1,  // 15: tessaly.vault.v1.RestoreService.FindEarlierWrites:input_type -> tessaly.vault.v1.FindEarlierWritesRequest
+	5,  // 16: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
+	7,  // 17: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
+	7,  // 18: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	7,  // 19: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	4,  // 20: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
+	2,  // 21: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
+	6,  // 22: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
+	9,  // 23: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
+	14, // 24: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
+	14, // 25: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_restore_proto_init() }
@@ -600,7 +819,7 @@ func file_api_tessaly_vault_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_restore_proto_rawDesc), len(file_api_tessaly_vault_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

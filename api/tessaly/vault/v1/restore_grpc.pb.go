@@ -20,11 +20,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RestoreService_PlanRestore_FullMethodName    = "/tessaly.vault.v1.RestoreService/PlanRestore"
-	RestoreService_ApproveRestore_FullMethodName = "/tessaly.vault.v1.RestoreService/ApproveRestore"
-	RestoreService_GetApproval_FullMethodName    = "/tessaly.vault.v1.RestoreService/GetApproval"
-	RestoreService_GetRestore_FullMethodName     = "/tessaly.vault.v1.RestoreService/GetRestore"
-	RestoreService_CancelRestore_FullMethodName  = "/tessaly.vault.v1.RestoreService/CancelRestore"
+	RestoreService_PlanRestore_FullMethodName       = "/tessaly.vault.v1.RestoreService/PlanRestore"
+	RestoreService_FindEarlierWrites_FullMethodName = "/tessaly.vault.v1.RestoreService/FindEarlierWrites"
+	RestoreService_ApproveRestore_FullMethodName    = "/tessaly.vault.v1.RestoreService/ApproveRestore"
+	RestoreService_GetApproval_FullMethodName       = "/tessaly.vault.v1.RestoreService/GetApproval"
+	RestoreService_GetRestore_FullMethodName        = "/tessaly.vault.v1.RestoreService/GetRestore"
+	RestoreService_CancelRestore_FullMethodName     = "/tessaly.vault.v1.RestoreService/CancelRestore"
 )
 
 // RestoreServiceClient is the client API for RestoreService service.
@@ -37,6 +38,9 @@ type RestoreServiceClient interface {
 	// PlanRestore counts what a restore would change, and writes nothing. It fails with OUT_OF_RANGE, and
 	// names the restorable intervals, if the copy's history does not cover the target time.
 	PlanRestore(ctx context.Context, in *PlanRestoreRequest, opts ...grpc.CallOption) (*RestorePlan, error)
+	// FindEarlierWrites counts the writes in the range that the specification's changed_by_principal and
+	// blocked_principals made at or before the target time, which the restore therefore keeps.
+	FindEarlierWrites(ctx context.Context, in *FindEarlierWritesRequest, opts ...grpc.CallOption) (*EarlierWrites, error)
 	// ApproveRestore durably approves an open job, which the copy then applies. Send it to every copy:
 	// they divide the shards among them, and take over from one that fails.
 	ApproveRestore(ctx context.Context, in *ApproveRestoreRequest, opts ...grpc.CallOption) (*ApproveRestoreResponse, error)
@@ -60,6 +64,16 @@ func (c *restoreServiceClient) PlanRestore(ctx context.Context, in *PlanRestoreR
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestorePlan)
 	err := c.cc.Invoke(ctx, RestoreService_PlanRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *restoreServiceClient) FindEarlierWrites(ctx context.Context, in *FindEarlierWritesRequest, opts ...grpc.CallOption) (*EarlierWrites, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EarlierWrites)
+	err := c.cc.Invoke(ctx, RestoreService_FindEarlierWrites_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +130,9 @@ type RestoreServiceServer interface {
 	// PlanRestore counts what a restore would change, and writes nothing. It fails with OUT_OF_RANGE, and
 	// names the restorable intervals, if the copy's history does not cover the target time.
 	PlanRestore(context.Context, *PlanRestoreRequest) (*RestorePlan, error)
+	// FindEarlierWrites counts the writes in the range that the specification's changed_by_principal and
+	// blocked_principals made at or before the target time, which the restore therefore keeps.
+	FindEarlierWrites(context.Context, *FindEarlierWritesRequest) (*EarlierWrites, error)
 	// ApproveRestore durably approves an open job, which the copy then applies. Send it to every copy:
 	// they divide the shards among them, and take over from one that fails.
 	ApproveRestore(context.Context, *ApproveRestoreRequest) (*ApproveRestoreResponse, error)
@@ -137,6 +154,9 @@ type UnimplementedRestoreServiceServer struct{}
 
 func (UnimplementedRestoreServiceServer) PlanRestore(context.Context, *PlanRestoreRequest) (*RestorePlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlanRestore not implemented")
+}
+func (UnimplementedRestoreServiceServer) FindEarlierWrites(context.Context, *FindEarlierWritesRequest) (*EarlierWrites, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindEarlierWrites not implemented")
 }
 func (UnimplementedRestoreServiceServer) ApproveRestore(context.Context, *ApproveRestoreRequest) (*ApproveRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApproveRestore not implemented")
@@ -185,6 +205,24 @@ func _RestoreService_PlanRestore_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RestoreServiceServer).PlanRestore(ctx, req.(*PlanRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RestoreService_FindEarlierWrites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindEarlierWritesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServiceServer).FindEarlierWrites(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RestoreService_FindEarlierWrites_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServiceServer).FindEarlierWrites(ctx, req.(*FindEarlierWritesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -271,6 +309,10 @@ var RestoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PlanRestore",
 			Handler:    _RestoreService_PlanRestore_Handler,
+		},
+		{
+			MethodName: "FindEarlierWrites",
+			Handler:    _RestoreService_FindEarlierWrites_Handler,
 		},
 		{
 			MethodName: "ApproveRestore",
