@@ -2,6 +2,7 @@ package tests
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,8 @@ type commandRunner struct {
 	ctx         context.Context
 	environment []string
 	stdin       string
+	// binary replaces the test binary unless it is empty.
+	binary string
 }
 
 // commandOutput holds the JSON fields that the tests read from any command.
@@ -71,7 +74,7 @@ func (r commandRunner) withStdin(stdin string) commandRunner {
 func (r commandRunner) buildCommand(args ...string) *exec.Cmd {
 	executable, err := os.Executable()
 	require.NoError(r.t, err)
-	command := exec.CommandContext(r.ctx, executable, args...)
+	command := exec.CommandContext(r.ctx, cmp.Or(r.binary, executable), args...)
 	command.Env = append(os.Environ(), "TESSALY_CONFIG=")
 	command.Env, command.Stdin = append(command.Env, r.environment...), strings.NewReader(r.stdin)
 	return command

@@ -79,7 +79,11 @@ func startRestoreCluster(t *testing.T, options devcluster.Options) *restoreClust
 
 // startIdleRestoreCluster omits the background load, which does not expect a loss of quorum.
 func startIdleRestoreCluster(t *testing.T, options devcluster.Options) *restoreCluster {
-	c := &restoreCluster{testCluster: startClusterWithVault(t, options)}
+	return newRestoreCluster(startClusterWithVault(t, options))
+}
+
+func newRestoreCluster(base *testCluster) *restoreCluster {
+	c := &restoreCluster{testCluster: base}
 	c.liveRunner, c.vaultRunner, c.runner = c.newRunner(), c.newRunner(), c.newRunner()
 	c.liveRunner.environment = append(c.liveRunner.environment, "TESSALY_VAULT_CONFIG=")
 	c.vaultRunner.environment = []string{"TESSALY_VAULT_CONFIG=" + c.VaultClientConfigFile()}

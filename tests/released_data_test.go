@@ -1,0 +1,257 @@
+package tests
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/verify/workload"
+)
+
+const (
+	// releaseDirectory has one archive for each release. TestGenerateReleasedData writes them.
+	releaseDirectory = "testdata/releases"
+	// releasedDataFile is the description in an archive. The other files are the nodes' data directories and keyrings.
+	releasedDataFile = "description.json"
+	// releasedPrefix starts every account name in an archive.
+	releasedPrefix = "released/"
+	// releasedTokenTTL keeps an archive's tokens unexpired.
+	releasedTokenTTL = 50 * 365 * 24 * time.Hour
+)
+
+// releasedData describes the cluster in an archive, as the released binary reported it before every node was killed.
+//
+// An archive stays usable in later years. It has no certificate, its tokens last for releasedTokenTTL, a legal hold
+// keeps its history, and the model accepts the sweep of deleted accounts.
+type releasedData struct {
+	ClusterID  string
+	ShardCount int
+	Model      *registryModel
+	// Intervals are the restorable times, up to the opening of the jobs.
+	Intervals []restorableInterval
+	// ApprovedJob was approved, and the released binary may have been unable to finish it. UnapprovedJob was only opened.
+	ApprovedJob, UnapprovedJob releasedJob
+	// UnissuedTokenID was revoked before its issuance on UnissuedAccount.
+	UnissuedTokenID, UnissuedAccount string
+	// AdminTokenID names a token that may read.
+	AdminTokenID string
+	Policy       vaultPolicy
+}
+
+type restorableInterval struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+type releasedJob struct {
+	ID, Prefix string
+	TargetTime time.Time
+}
+
+type vaultPolicy struct {
+	RetentionDays float64  `json:"retention_days"`
+	LegalHolds    []string `json:"legal_holds"`
+}
+
+// TestReleasedDataOpensWhole starts the current code on the disks of each release.
+func TestReleasedDataOpensWhole(t *testing.T) {
+	t.Parallel()
+	archives, err := filepath.Glob(filepath.Join(releaseDirectory, "*.tar.zst"))
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			c, data := startFromArchive(t, archive)
+			gateways := c.openGatewayClients()
+
+			job := c.runner.runRestoreCommand(exitSuccess, "status", data.ApprovedJob.ID, "--wait")
+			c.model.applyRestore(data.ApprovedJob.Prefix, data.ApprovedJob.TargetTime, job.CloseTime)
+			c.requireModelledContent("after the upgrade", gateways...)
+			job = c.runner.runRestoreCommand(exitSuccess, "approve", data.UnapprovedJob.ID, "--wait", "--yes")
+			c.model.applyRestore(data.UnapprovedJob.Prefix, data.UnapprovedJob.TargetTime, job.CloseTime)
+			c.requireModelledContent("after the approval of the open job", c.operator)
+
+			_, err := c.operator.Write(c.ctx, client.IssueToken{Account: data.UnissuedAccount, TokenID: data.UnissuedTokenID})
+			require.Equal(t, client.OutcomeRejected, client.OutcomeOf(err), "issuance of a revoked ID")
+			admin := c.openClient(func(options *client.Options) {
+				options.TLS.Certificates, options.TLS.GetClientCertificate = nil, nil
+				options.AdminToken = c.model.Issued[data.AdminTokenID].Secret
+			})
+			_, err = admin.GetAccount(c.ctx, data.UnissuedAccount)
+			require.NoError(t, err, "read with an admin token")
+
+			c.waitForArchive(job.CloseTime)
+			c.requireReleasedVaultStatus(data)
+			c.requireEverySecond(data.Intervals)
+			c.runVaultCommand(exitSuccess, "verify")
+
+			// Whatever the upgrade has migrated, or written next to the old formats, must open too.
+			names := devcluster.ListNames(c.Manifest().Nodes)
+			require.NoError(t, c.KillNodes(names...))
+			c.startVaultNodes(names...)
+			c.requireModelledContent("after a crash", gateways...)
+		})
+	}
+}
+
+// startFromArchive starts a cluster on the archive's disks, with new certificates, addresses and runtime directories.
+func startFromArchive(t *testing.T, archive string) (*modelCluster, *releasedData) {
+	acquireClusterSlot(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	files, data := readArchive(t, archive), new(releasedData)
+	require.NoError(t, json.Unmarshal(files[releasedDataFile], data))
+
+	directory, err := os.MkdirTemp("", "tessaly-")
+	require.NoError(t, err)
+	options := devcluster.Options{
+		Directory: directory, ShardCount: data.ShardCount, ZoneRTT: devcluster.DefaultZoneRTT,
+		ConfigOverrides: map[string]any{"store.max_token_lifetime": (releasedTokenTTL + time.Hour).String()},
+	}
+	cluster, err := devcluster.Provision(options, data.ClusterID)
+	require.NoError(t, err)
+	t.Cleanup(func() { inspectAndDestroy(t, cluster) })
+	for name, content := range files {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	started, err := devcluster.Up(ctx, options)
+	require.NoError(t, err)
+	return newModelCluster(&testCluster{Cluster: started, t: t, ctx: ctx}, data.Model), data
+}
+
+func newModelCluster(base *testCluster, model *registryModel) *modelCluster {
+	base.operator = base.openClient(func(*client.Options) {})
+	return &modelCluster{restoreCluster: newRestoreCluster(base), model: model}
+}
+
+// readArchive returns the content of each file by its relative path.
+func readArchive(t *testing.T, archive string) map[string][]byte {
+	compressed, err := os.ReadFile(archive)
+	require.NoError(t, err)
+	decoder, err := zstd.NewReader(bytes.NewReader(compressed))
+	require.NoError(t, err)
+	defer decoder.Close()
+	files, reader := map[string][]byte{}, tar.NewReader(decoder)
+	for {
+		header, err := reader.Next()
+		if err == io.EOF {
+			return files
+		}
+		require.NoError(t, err)
+		require.True(t, fs.ValidPath(header.Name), "path=%q", header.Name)
+		files[header.Name], err = io.ReadAll(reader)
+		require.NoError(t, err)
+	}
+}
+
+// releasedCopyStatus holds the fields of a copy in `tessaly vault status` that an upgrade must preserve.
+type releasedCopyStatus struct {
+	Copy                string               `json:"copy"`
+	RestorableIntervals []restorableInterval `json:"restorable_intervals"`
+	Alarms              []alarmReport        `json:"alarms"`
+	Shards              []vaultPolicy        `json:"shards"`
+}
+
+func (c *modelCluster) listCopyStatuses() []releasedCopyStatus {
+	var status struct {
+		Copies []releasedCopyStatus `json:"copies"`
+	}
+	c.vaultRunner.decodeJSON(&status, exitSuccess, "--timeout", "1m", "vault", "status")
+	require.Len(c.t, status.Copies, len(devcluster.Zones))
+	return status.Copies
+}
+
+func (c *modelCluster) requireReleasedVaultStatus(data *releasedData) {
+	for _, status := range c.listCopyStatuses() {
+		require.Equal(c.t, slices.Repeat([]vaultPolicy{data.Policy}, data.ShardCount), status.Shards, "copy=%s", status.Copy)
+		for _, alarm := range status.Alarms {
+			// A node that starts over an hour after its last manifest asks for a confirmation of its clock.
+			require.Equal(c.t, "clock_unconfirmed", alarm.Type, "copy=%s: %s", status.Copy, alarm.Message)
+		}
+		for _, expected := range data.Intervals {
+			require.True(c.t, slices.ContainsFunc(status.RestorableIntervals, func(actual restorableInterval) bool {
+				return !actual.Start.After(expected.Start) && !actual.End.Before(expected.End)
+			}), "copy=%s: restorable_intervals=%v, expected to include %v", status.Copy, status.RestorableIntervals, expected)
+		}
+	}
+}
+
+// requireEverySecond compares each copy's plan for every second of intervals with the model. It then restores to that
+// second, unless the model expects no change.
+func (c *modelCluster) requireEverySecond(intervals []restorableInterval) {
+	target, err := workload.LoadTarget(c.ClientConfigFile(), c.VaultClientConfigFile())
+	require.NoError(c.t, err)
+	copies := map[string]vaultv1.RestoreServiceClient{}
+	for _, endpoint := range target.VaultCopies {
+		connection, err := grpc.NewClient(endpoint.Address, grpc.WithTransportCredentials(credentials.NewTLS(target.VaultTLS)))
+		require.NoError(c.t, err)
+		defer connection.Close()
+		copies[endpoint.Name] = vaultv1.NewRestoreServiceClient(connection)
+	}
+	var instants []time.Time
+	for _, interval := range intervals {
+		for instant := interval.Start; instant.Before(interval.End); instant = instant.Add(time.Second).Truncate(time.Second) {
+			instants = append(instants, instant)
+		}
+		instants = append(instants, interval.End)
+	}
+	// The oldest state is empty, so the second restore recreates every record.
+	slices.Reverse(instants[1:])
+	for _, instant := range instants {
+		changes := c.model.listRestoreChanges(releasedPrefix, instant)
+		specification := client.Restore{Range: client.KeyRange{Prefix: releasedPrefix}, TargetTime: instant}.BuildSpecification()
+		for name, restores := range copies {
+			plan, err := callUntilAnswered(c.testCluster, func() (*vaultv1.RestorePlan, error) {
+				return restores.PlanRestore(c.ctx, &vaultv1.PlanRestoreRequest{Specification: specification})
+			})
+			require.NoError(c.t, err, "copy=%s, target_time=%s", name, formatTime(instant))
+			report := plan.GetChanges()
+			require.Equal(c.t, c.model.countAccountChanges(changes),
+				[3]uint64{report.GetAccountsRecreated(), report.GetAccountsReverted(), report.GetAccountsRemoved()},
+				"copy=%s, target_time=%s: accounts to recreate, revert and remove", name, formatTime(instant))
+		}
+		if len(changes) > 0 {
+			c.restoreModelled(releasedPrefix, instant)
+			c.requireModelledContent("after the restore to "+formatTime(instant), c.operator)
+		}
+	}
+}
+
+// countAccountChanges returns how many accounts changes recreate, revert and remove.
+func (m *registryModel) countAccountChanges(changes []recordChange) (counts [3]uint64) {
+	state := m.getState()
+	for _, change := range changes {
+		current, exists := state[change.Key]
+		switch _, isToken := m.Issued[change.Key]; {
+		case isToken:
+		case change.Record == nil:
+			counts[2]++
+		case !exists:
+			counts[0]++
+		case current.UID != change.Record.UID:
+			counts[0]++
+			counts[2]++
+		default:
+			counts[1]++
+		}
+	}
+	return counts
+}
