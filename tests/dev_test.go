@@ -79,6 +79,12 @@ func TestDevCommands(t *testing.T) {
 		runDev(exitSuccess, commands[1]...)
 		require.Eventually(t, func() bool { return checker.buildCommand(checkOnA1...).Run() == nil }, testTimeout, pollInterval)
 	}
+	runDev(exitSuccess, "cut", "a1", "b1")
+	runDev(exitSuccess, "cut", "--one-way", "vault-a", "zone-c")
+	runDev(exitUsage, "cut", "a1", "a1")
+	cuts, _ := runner.runText(exitSuccess, "dev", "status", "--dir", directory)
+	require.True(t, strings.HasSuffix(cuts, "Cut: a1 -> b1\nCut: b1 -> a1\nCut: vault-a -> c1,vault-c\n") && strings.Count(cuts, "Cut:") == 3, cuts)
+	runDev(exitSuccess, "heal")
 	runDev(exitSuccess, "delay", "zone-b", "5ms")
 	runDev(exitSuccess, "delay", "--kind", "fsync", "c1", "5ms")
 	status, _ := runner.runText(exitSuccess, "dev", "status", "--dir", directory)

@@ -32,7 +32,7 @@ b1 and c1. DIR/cluster.json lists all nodes with their addresses, PIDs and log f
   tessaly dev heal --dir /tmp/cluster
   tessaly dev down --dir /tmp/cluster`,
 	}
-	command.AddCommand(newDevUpCommand(app), newDevDelayCommand(app), newDevProxyCommand(app))
+	command.AddCommand(newDevUpCommand(app), newDevCutCommand(app), newDevDelayCommand(app), newDevProxyCommand(app))
 	for _, action := range devActions {
 		command.AddCommand(newDevActionCommand(app, action))
 	}
@@ -143,6 +143,32 @@ func newDevActionCommand(app *application, action devAction) *cobra.Command {
 		},
 	}
 	addDirectoryFlag(command, &directory)
+	return command
+}
+
+func newDevCutCommand(app *application) *cobra.Command {
+	var directory string
+	var isOneWay bool
+	command := &cobra.Command{
+		Use:   "cut --dir DIR ZONE|NODE|vault ZONE|NODE|vault",
+		Short: "Cut the links between two targets, and no others",
+		Long: `Cut the links between two targets until 'tessaly dev heal'. Both still reach all other nodes.
+
+With --one-way, only what the first target sends to the second is withheld.`,
+		Example: `  tessaly dev cut --dir /tmp/cluster zone-a zone-b
+  tessaly dev cut --dir /tmp/cluster --one-way a1 zone-c`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return app.runDevAction(directory, func(cluster *devcluster.Cluster) error {
+				if isOneWay {
+					return cluster.CutOneWay(args[0], args[1])
+				}
+				return cluster.CutBothWays(args[0], args[1])
+			})
+		},
+	}
+	addDirectoryFlag(command, &directory)
+	command.Flags().BoolVar(&isOneWay, "one-way", false, "cut only the direction from the first target to the second")
 	return command
 }
 

@@ -47,18 +47,33 @@ func (c *Cluster) Isolate(target string) error {
 // CutOneWay withholds what the target source sends to the target destination. Open connections still
 // carry bytes in the other direction, but no new one can be established.
 func (c *Cluster) CutOneWay(source, destination string) error {
+	return c.updateNetwork(func(manifest *Manifest) error { return manifest.addCut(source, destination) })
+}
+
+// CutBothWays cuts the links between two targets. Both still reach all other nodes.
+func (c *Cluster) CutBothWays(first, second string) error {
 	return c.updateNetwork(func(manifest *Manifest) error {
-		sources, _, err := manifest.resolveTarget(source)
-		if err != nil {
+		if err := manifest.addCut(first, second); err != nil {
 			return err
 		}
-		destinations, _, err := manifest.resolveTarget(destination)
-		if err != nil {
-			return err
-		}
-		manifest.Network.Cuts = append(manifest.Network.Cuts, Cut{sources, destinations})
-		return nil
+		return manifest.addCut(second, first)
 	})
+}
+
+func (m *Manifest) addCut(source, destination string) error {
+	sources, _, err := m.resolveTarget(source)
+	if err != nil {
+		return err
+	}
+	destinations, _, err := m.resolveTarget(destination)
+	if err != nil {
+		return err
+	}
+	if len(sources) == 1 && slices.Equal(sources, destinations) {
+		return fmt.Errorf("%w: both targets select only node=%s, expected two nodes", ErrInvalidArgument, sources[0])
+	}
+	m.Network.Cuts = append(m.Network.Cuts, Cut{sources, destinations})
+	return nil
 }
 
 // SetNetworkDelay adds delay to each direction of every link of target's nodes. Zero removes it.

@@ -26,6 +26,9 @@ type Options struct {
 	Directory string
 	// Binary is the tessaly executable. The default is the current one.
 	Binary string
+	// ConfigureWithBinary lets Binary create and configure the cluster, so that another version runs with its own
+	// keys and defaults. The processes are then detached, and VaultConfigOverrides is not supported.
+	ConfigureWithBinary bool
 	// Detached lets the processes outlive the current process. Otherwise, on Linux, they die with it.
 	Detached bool
 	// Progress, unless nil, receives a line for each step.
@@ -62,6 +65,8 @@ func (o *Options) validate() error {
 	switch {
 	case o.Directory == "":
 		return fmt.Errorf("%w: directory is empty", ErrInvalidArgument)
+	case o.ConfigureWithBinary && len(o.VaultConfigOverrides) > 0:
+		return fmt.Errorf("%w: vault_config_overrides cannot be passed to binary=%s", ErrInvalidArgument, o.Binary)
 	case o.NodesPerZone < 0 || o.NodesPerZone > maxNodesPerZone:
 		return fmt.Errorf("%w: nodes_per_zone=%d, expected 1 to %d", ErrInvalidArgument, o.NodesPerZone, maxNodesPerZone)
 	case o.GatewaysPerZone < 0 || o.GatewaysPerZone > maxNodesPerZone:

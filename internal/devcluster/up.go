@@ -23,6 +23,9 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	if options.ConfigureWithBinary {
+		return upWithBinary(ctx, &options)
+	}
 	c, err := openOrCreate(&options)
 	if err != nil {
 		return nil, err
@@ -145,7 +148,7 @@ func resolveBinary(binary string) (string, error) {
 	}
 	binary, err := exec.LookPath(binary)
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	return filepath.Abs(binary)
 }
