@@ -34,6 +34,21 @@ func TestBenchRestoresDeletionsAndDocumentsInAnExistingCluster(t *testing.T) {
 	require.Positive(t, documents.DiskLimitRatio)
 }
 
+// The range holds every stored format and size boundary, for accounts and for tokens.
+func TestBenchOverwritesAndRestoresVariedDocumentsUnderLoad(t *testing.T) {
+	c := startRestoreCluster(t, devcluster.Options{})
+	for _, flags := range []string{"check --duration 1s --restore-bytes 30MiB", "restore --deleted-accounts 500 --deleted-document-bytes 500"} {
+		var report benchmark.Report
+		c.runner.decodeJSON(&report, exitSuccess, append(strings.Fields("bench "+flags+" --dataset varied --tokens 3000"+smallLoadFlags),
+			"--config", c.ClientConfigFile(), "--vault-config", c.VaultClientConfigFile(), "--timeout", testTimeout.String())...)
+		requireVerifiedTraffic(t, &report)
+		require.Equal(t, loadgen.DatasetVaried, report.Dataset)
+		require.Zero(t, report.MismatchCount)
+		require.Greater(t, report.RestoredBytes, uint64(1<<16), flags)
+		require.NotEqual(t, report.OverwriteTraffic == nil, report.DeleteTraffic == nil)
+	}
+}
+
 func TestBenchMeasuresAVaultOutage(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -1,9 +1,11 @@
 package tests
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli"
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/loadgen"
 	"github.com/tessaly/registry/internal/loadgen/benchmark"
@@ -27,8 +30,8 @@ func requireVerifiedTraffic(t *testing.T, report *benchmark.Report) {
 	require.Positive(t, report.WriteCount)
 }
 
-// Two workers load a dataset each, and then verify it in two runs, the second of which depends on the
-// writes of the first.
+// Two workers load a dataset each, and then verify it in three runs, each of which depends on the
+// writes of the earlier ones.
 func TestBenchReusesDatasetsAndMergesWorkers(t *testing.T) {
 	cluster := startCluster(t, devcluster.Options{})
 	runner, directory := cluster.newRunner(), t.TempDir()
@@ -40,9 +43,9 @@ func TestBenchReusesDatasetsAndMergesWorkers(t *testing.T) {
 			return append(strings.Fields(commandLine), "--config", cluster.ClientConfigFile(), "--timeout", testTimeout.String(),
 				"--state-file", filepath.Join(directory, index), "--worker-index", index, "--worker-count", "2", "--zone", zone)
 		}
-		runner.runText(exitSuccess, buildArgs("bench load --tokens 3000")...)
+		runner.runText(exitSuccess, buildArgs("bench load --tokens 3000 --dataset "+[]string{"uniform", "varied"}[workerIndex])...)
 		var report benchmark.Report
-		for _, protocol := range []string{"client", "grpc"} {
+		for _, protocol := range []string{"client", "grpc", "http"} {
 			runner.decodeJSON(&report, exitSuccess, buildArgs("bench check --duration 1s --protocol "+protocol+smallLoadFlags)...)
 			requireVerifiedTraffic(t, &report)
 		}
@@ -103,6 +106,60 @@ func TestBenchVerifiesAnswersWhileAZoneIsIsolated(t *testing.T) {
 	requireVerifiedTraffic(t, &report)
 	require.Equal(t, []string{"c1"}, report.Fault.FailedGateways)
 	require.NotNil(t, report.Fault.MinorityFirstRefusal)
+}
+
+// The servers come from the test binary's own `dev up`, as they would from another version's.
+func TestBenchReportsAllCallersAndTheOtherZonesOfAFault(t *testing.T) {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	for fault, expectedFailedGateways := range map[string][]string{"delay-node": {}, "flap-gateway --server-binary " + executable: {"c1"}} {
+		t.Run(strings.Fields(fault)[0], func(t *testing.T) {
+			acquireClusterSlot(t)
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			var report benchmark.Report
+			commandLine := "bench check --tokens 3000 --shards 3 --no-vault --duration 4s --failover --time-series --fault-at 1s --fault " + fault + smallLoadFlags
+			commandRunner{t: t, ctx: ctx}.decodeJSON(&report, exitSuccess, strings.Fields(commandLine)...)
+			requireVerifiedTraffic(t, &report)
+			figures, seconds := report.Fault, report.TimeSeries
+			require.Equal(t, expectedFailedGateways, figures.FailedGateways)
+			require.Equal(t, report.CheckCount-seconds[0].CheckCount, figures.All.CheckCount)
+			require.InEpsilon(t, seconds[0].CheckCount*2/3, figures.OtherZonesBefore.CheckCount, 0.2)
+			require.InEpsilon(t, seconds[3].CheckCount*2/3, figures.OtherZones.CheckCount, 0.2)
+			require.Greater(t, figures.All.WriteMax, 60.0, "some write waits for the affected node")
+		})
+	}
+}
+
+// interruptingWriter cancels a command at the first progress line that contains trigger.
+type interruptingWriter struct {
+	trigger   string
+	interrupt context.CancelFunc
+}
+
+func (w interruptingWriter) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.trigger) {
+		w.interrupt()
+	}
+	return len(line), nil
+}
+
+func TestInterruptedBenchReportsItsWrongAnswers(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	flags := []string{"--config", c.ClientConfigFile(), "--timeout", testTimeout.String(), "--state-file", filepath.Join(t.TempDir(), "dataset.json")}
+	c.newRunner().runText(exitSuccess, append(strings.Fields("bench load --tokens 300"), flags...)...)
+	c.commitWrite(client.RevokePrefix{Prefix: "bench/"})
+
+	ctx, interrupt := context.WithCancel(c.ctx)
+	defer interrupt()
+	var stdout bytes.Buffer
+	arguments := append(strings.Fields("bench check --json --duration 1s"+smallLoadFlags), flags...)
+	exitCode := cli.Run(ctx, arguments, strings.NewReader(""), &stdout, interruptingWriter{"measuring CPU per check", interrupt})
+	var report benchmark.Report
+	require.NoError(t, json.Unmarshal(stdout.Bytes(), &report))
+	require.Positive(t, report.WrongCount)
+	require.True(t, report.Incomplete)
+	require.Equal(t, exitFailure, exitCode)
 }
 
 func TestBenchColdStartMeasuresAGatewayWithoutAStore(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/loadgen"
 	"github.com/tessaly/registry/internal/loadgen/benchmark"
@@ -27,7 +28,7 @@ func newBenchCommand(app *application) *cobra.Command {
 		Short: "Measure a cluster under load, and verify every answer",
 		Long: `Without --config, a benchmark starts, loads and removes its own local cluster. With --config it
 drives that cluster, where its accounts stay under the prefix bench/. TESSALY_CONFIG and
-TESSALY_VAULT_CONFIG are ignored.`,
+TESSALY_VAULT_CONFIG apply only together with --state-file.`,
 		Example: `  tessaly bench check --accounts 20000 --tokens 300000 --duration 10s
   tessaly bench write --accounts 20000 --tokens 300000 --duration 10s --rate 0`,
 	}
@@ -47,17 +48,27 @@ func newBenchCheckCommand(app *application) *cobra.Command {
 		Use:   "check",
 		Short: "Measure checks while tokens are issued and revoked",
 		Long: `Sends checks and writes in an open loop, and compares every answer with the writes that were sent.
-The defaults are the standard load. The exit code is 1 if any answer was wrong.`,
+The defaults are the standard load. The exit code is 1 if any answer was wrong, or a restored record differs.`,
 		Example: `  tessaly bench check
   tessaly bench check --accounts 200000 --tokens 3000000 --duration 10s --json
   tessaly bench check --protocol grpc --connections 10000
   tessaly bench check --rate 0 --write-rate 0 --gateway-cores 2
-  tessaly bench check --fault isolate-zone --fault-at 10s --duration 20s
+  tessaly bench check --dataset varied --restore-bytes 1GiB
+  tessaly bench check --failover --fault kill-zone --duration 20s --server-binary ./tessaly-old
   tessaly bench check --tokens 3000000 --document-bytes 1024 --fault isolate-vault --fault-duration 10m
   tessaly bench check --config client.toml --state-file dataset.json`,
 		Args: cobra.NoArgs,
 	}
 	setCheckLoad(app, command, settings)
+	restore := benchmark.StandardRestoreOptions()
+	restore.OverwriteUnderLoad = true
+	command.Flags().TextVar((*config.ByteSize)(&restore.Bytes), "restore-bytes", config.ByteSize(0),
+		"during the load, overwrite and restore a range with documents of this total `size`, and then compare it")
+	command.PreRun = func(*cobra.Command, []string) {
+		if restore.Bytes != 0 {
+			settings.options.Restore = restore
+		}
+	}
 	return command
 }
 
@@ -136,7 +147,7 @@ func classifyBenchError(err error) error {
 func newBenchLoadCommand(app *application) *cobra.Command {
 	settings := newBenchSettings()
 	command := &cobra.Command{
-		Use:   "load --config FILE --state-file FILE",
+		Use:   "load --state-file FILE",
 		Short: "Load a dataset into an existing cluster, for later runs",
 		Long: `Loads accounts and tokens, and creates a state file that describes them. Each later run with that
 file adds its writes to it, so that the next one can verify its answers. The tokens live for 12 hours.
@@ -145,8 +156,8 @@ They are derived from a random secret in the state file, which has mode 0600.`,
   tessaly bench check --config client.toml --state-file dataset.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if app.configPath == "" || settings.options.StateFile == "" {
-				return newUsageError("--config and --state-file are required")
+			if settings.options.StateFile == "" {
+				return newUsageError("--state-file is required")
 			}
 			options, err := settings.buildOptions(app, command)
 			if err != nil {

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,7 +12,7 @@ import (
 )
 
 // localClusterFlags describe the benchmark's own cluster, so they contradict --config.
-var localClusterFlags = []string{"no-vault", "shards", "nodes-per-zone", "gateways-per-zone", "zone-rtt"}
+var localClusterFlags = []string{"no-vault", "shards", "nodes-per-zone", "gateways-per-zone", "zone-rtt", "server-binary"}
 
 // benchSettings holds the flags that the bench commands share.
 type benchSettings struct {
@@ -24,9 +26,10 @@ func newBenchSettings() *benchSettings { return &benchSettings{options: benchmar
 func (s *benchSettings) registerDatasetFlags(command *cobra.Command) {
 	flags, options := command.Flags(), &s.options
 	flags.SortFlags = false
+	flags.StringVar((*string)(&options.Dataset.Kind), "dataset", string(options.Dataset.Kind), "uniform, or varied for names, scopes and documents of many sizes")
 	flags.IntVar(&options.Dataset.AccountCount, "accounts", options.Dataset.AccountCount, "accounts to load")
 	flags.IntVar(&options.Dataset.TokenCount, "tokens", options.Dataset.TokenCount, "tokens to load")
-	flags.Uint64Var(&options.Dataset.Seed, "seed", options.Dataset.Seed, "seed of the documents and the traffic")
+	flags.Uint64Var(&options.Dataset.Seed, "seed", options.Dataset.Seed, "seed of the data and the traffic")
 	flags.IntVar(&options.Dataset.DocumentBytes, "preload-document-bytes", 0, "mean document size of the loaded records; 0 loads none")
 	flags.StringVar(&options.StateFile, "state-file", "", "`file` that describes a dataset from 'bench load'")
 	flags.StringVar(&options.Callers.Zone, "zone", "", "use only this zone's gateways")
@@ -50,6 +53,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.BoolVar(&callers.UseProfileIdentity, "profile-identity", false, "send the load as the profile's identity instead of a new admin token")
 
 	cluster := &options.Cluster
+	flags.StringVar(&cluster.Binary, "server-binary", "", "own cluster: configure and run the servers with this tessaly `executable`, such as another version")
 	flags.BoolVar(&cluster.DisableVault, "no-vault", false, "own cluster: run no vault")
 	flags.IntVar(&cluster.ShardCount, "shards", cluster.ShardCount, "own cluster: number of shards")
 	flags.IntVar(&cluster.NodesPerZone, "nodes-per-zone", cluster.NodesPerZone, "own cluster: nodes that are gateway and store")
@@ -65,13 +69,13 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU profiles of the servers and the generator to this `directory`")
 	s.output.registerFlags(command)
 	command.MarkFlagsMutuallyExclusive("gateway-cores", "no-core-sets")
-	for _, name := range []string{"accounts", "tokens", "seed", "preload-document-bytes"} {
+	for _, name := range []string{"dataset", "accounts", "tokens", "seed", "preload-document-bytes"} {
 		command.MarkFlagsMutuallyExclusive("state-file", name)
 	}
 }
 
-// buildOptions applies the global flags. Only an explicit --config selects an existing cluster, so that
-// an exported TESSALY_CONFIG cannot direct the load at one by accident.
+// buildOptions applies the global flags. Only --config or --state-file selects an existing cluster, so that an
+// exported TESSALY_CONFIG cannot direct the load at one by accident.
 func (s *benchSettings) buildOptions(app *application, command *cobra.Command) (benchmark.Options, error) {
 	options, flags := s.options, command.Flags()
 	options.Progress, options.IsTerminal = app.stderr, isTerminal(app.stderr)
@@ -95,12 +99,16 @@ func (s *benchSettings) buildOptions(app *application, command *cobra.Command) (
 			return options, newUsageError("--start-at=%q, expected an RFC 3339 time with an offset", s.startAt)
 		}
 	}
-	if app.configPath == "" {
+	if app.configPath == "" && options.StateFile == "" {
 		return options, nil
+	}
+	if app.configPath == "" {
+		// The exported vault profile belongs to the exported live profile, but not necessarily to --config.
+		options.VaultProfileFile = cmp.Or(options.VaultProfileFile, os.Getenv(vaultProfileVariable))
 	}
 	for _, name := range localClusterFlags {
 		if flags.Changed(name) {
-			return options, newUsageError("--%s describes the benchmark's own cluster, so it excludes --config", name)
+			return options, newUsageError("--%s describes the benchmark's own cluster, so it excludes --config and --state-file", name)
 		}
 	}
 	profile, err := app.loadClientOptions()

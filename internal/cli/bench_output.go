@@ -62,7 +62,11 @@ func buildBenchFields(report *benchmark.Report) []field {
 	if report.ConnectionCount > 0 {
 		protocol += fmt.Sprintf(", %d connections", report.ConnectionCount)
 	}
-	add("load", "%d accounts, %d tokens, %d s, protocol %s, %s path", report.AccountCount, report.TokenCount, report.DurationSeconds, protocol, report.Path)
+	add("load", "%s data, %d accounts, %d tokens, %d s, protocol %s, %s path",
+		report.Dataset, report.AccountCount, report.TokenCount, report.DurationSeconds, protocol, report.Path)
+	if report.Incomplete {
+		add("incomplete", "the run ended early")
+	}
 	if len(report.CoreSets) > 0 {
 		add("cores", "%s", formatCoreSets(report.CoreSets))
 	}
@@ -88,8 +92,12 @@ func buildBenchFields(report *benchmark.Report) []field {
 		add("preload", "%.1f s", report.PreloadSeconds)
 	}
 	if fault := report.Fault; fault != nil {
-		surviving := fault.Surviving
-		add("fault", "%s, failed gateways %v", fault.Kind, fault.FailedGateways)
+		all, surviving, others, before := fault.All, fault.Surviving, fault.OtherZones, fault.OtherZonesBefore
+		add("fault", "%s, failed gateways %v, --failover=%t", fault.Kind, fault.FailedGateways, report.Failover)
+		add("all checks, next 10 s", "%d failed, %s", all.FailedCheckCount, formatPercentiles(all.CheckP50, all.CheckP99, all.CheckP999))
+		add("all writes, next 10 s", "%d failed, longest %.0f ms, revoke p99 %.2f ms", all.FailedWriteCount, all.WriteMax, all.RevokeP99)
+		add("other zones, from 2 s on", "check p99 %.2f ms (before %.2f), revoke p99 %.2f ms (before %.2f), %d failed",
+			others.CheckP99, before.CheckP99, others.RevokeP99, before.RevokeP99, others.FailedCount)
 		add("surviving checks", "%d failed, %s", surviving.FailedCheckCount, formatPercentiles(surviving.CheckP50, surviving.CheckP99, surviving.CheckP999))
 		add("surviving writes", "%d failed, longest stall %.0f ms, revoke p99 %.2f ms", surviving.FailedWriteCount, fault.LongestWriteStall, surviving.RevokeP99)
 		if fault.MinorityLastAnswer != nil {
@@ -126,6 +134,9 @@ func addVaultFields(report *benchmark.Report, add func(name, format string, args
 	if restore.DeleteTraffic != nil {
 		add("deletions", "%.0f/s", restore.DeletesPerSecond)
 		add("during the deletions", "%s", formatTraffic(*restore.DeleteTraffic))
+	}
+	if restore.OverwriteTraffic != nil {
+		add("during the overwrite", "%s", formatTraffic(*restore.OverwriteTraffic))
 	}
 	add("restore", "%d accounts and %s in %.2f s (plan %.2f s), %s/s, archived after %.2f s", restore.RestoredAccountCount,
 		formatRestoredBytes(float64(restore.RestoredBytes)), restore.RestoreSeconds, restore.PlanSeconds,

@@ -27,17 +27,25 @@ least --duration. An existing cluster needs --config and --vault-config.
 The exit code is 1 if a restored record differs from its state at the target time, a token that was revoked after
 that time is valid, or any other answer was wrong.`,
 		Example: `  tessaly bench restore
-  tessaly bench restore --tokens 3000000 --bytes 2GiB --json
+  tessaly bench restore --tokens 3000000 --dataset varied --bytes 2GiB --json
   tessaly bench restore --config client.toml --vault-config vault-client.toml --tokens 300000 --bytes 500MiB`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
-	flags.TextVar((*config.ByteSize)(&restore.Bytes), "bytes", config.ByteSize(0), "overwrite and restore incompressible documents of this total `size`, such as 2GiB")
-	flags.IntVar(&restore.OverwriteDocumentBytes, "overwrite-document-bytes", restore.OverwriteDocumentBytes, "with --bytes: size of each document that overwrites one")
+	flags.TextVar((*config.ByteSize)(&restore.Bytes), "bytes", config.ByteSize(0), "overwrite and restore documents of this total `size`, such as 2GiB")
+	flags.IntVar(&restore.OverwriteDocumentBytes, "overwrite-document-bytes", restore.OverwriteDocumentBytes, "with --bytes: mean size of the documents that overwrite them")
 	flags.StringVar(&restore.DiskDirectory, "disk-dir", "", "with --bytes: measure the disk's write limit in this `directory` (default the own cluster's)")
 	flags.IntVar(&restore.DeletedAccountCount, "deleted-accounts", restore.DeletedAccountCount, "accounts to delete and restore")
 	flags.IntVar(&restore.DeleteRate, "delete-rate", restore.DeleteRate, "deletions per second")
+	deletedDocumentBytes := flags.Int("deleted-document-bytes", 0,
+		"mean document size of the deleted records (default: uniform --preload-document-bytes, varied 12288)")
+	command.PreRun = func(*cobra.Command, []string) {
+		if flags.Changed("deleted-document-bytes") {
+			restore.DeletedDocumentBytes = deletedDocumentBytes
+		}
+	}
 	setCheckLoad(app, command, settings)
+	command.MarkFlagsMutuallyExclusive("bytes", "deleted-document-bytes")
 	command.MarkFlagsMutuallyExclusive("bytes", "deleted-accounts")
 	command.MarkFlagsMutuallyExclusive("bytes", "delete-rate")
 	return command

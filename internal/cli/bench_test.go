@@ -35,12 +35,29 @@ func TestBenchRejectsBadFlagsBeforeItStartsACluster(t *testing.T) {
 		"restore --bytes 2TB":                       `size="2TB"`,
 		"restore --delete-rate 0":                   "delete_rate=0",
 		"restore --bytes 1MiB --deleted-accounts 5": "deleted-accounts",
-		"load":              "--config and --state-file are required",
-		"merge absent.json": "path=absent.json",
+		"load":                                  "--state-file is required",
+		"check --dataset skewed":                `dataset="skewed"`,
+		"check --restore-bytes 1MiB --no-vault": "need a vault",
+		"check --server-binary absent-binary":   "absent-binary",
+		"restore --deleted-document-bytes -1":   "deleted_document_bytes=-1",
+		"merge absent.json":                     "path=absent.json",
 	} {
 		var stdout, stderr bytes.Buffer
 		exitCode := Run(t.Context(), strings.Fields("bench "+commandLine), strings.NewReader(""), &stdout, &stderr)
 		require.Equal(t, exitUsage, exitCode, commandLine)
+		require.Contains(t, stderr.String(), expectedMessage, commandLine)
+	}
+}
+
+func TestBenchUsesTheExportedProfileOnlyWithAStateFile(t *testing.T) {
+	t.Setenv(profileVariable, "exported.toml")
+	for commandLine, expectedMessage := range map[string]string{
+		"load --state-file state.json":  "exported.toml",
+		"check --state-file state.json": "exported.toml",
+		"check --worker-count 2":        "pass --config",
+	} {
+		var stdout, stderr bytes.Buffer
+		require.Equal(t, exitUsage, Run(t.Context(), strings.Fields("bench "+commandLine), strings.NewReader(""), &stdout, &stderr), commandLine)
 		require.Contains(t, stderr.String(), expectedMessage, commandLine)
 	}
 }

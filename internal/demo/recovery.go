@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/dataset"
 	"github.com/tessaly/registry/internal/loadgen"
 	"github.com/tessaly/registry/internal/loadgen/benchmark"
 )
@@ -20,8 +21,8 @@ import (
 const (
 	billingPrefix       = "billing/"
 	billingAccountCount = 3000
-	// The job deletes one batch per deleteInterval.
-	deleteBatchSize     = 100
+	// The job damages one batch per deleteInterval.
+	batchSize           = 100
 	deleteInterval      = 60 * time.Millisecond
 	archivePollInterval = 100 * time.Millisecond
 	// deniedExitCode is the exit code of a command whose credential is refused.
@@ -35,7 +36,7 @@ var backgroundWorkload = loadgen.Workload{CheckRate: 2000, WriteRate: 50, Docume
 // live operator's reach.
 var recoverySteps = []step{
 	{"Create accounts with tokens, and start background traffic", (*scenario).createBillingAccounts},
-	{"A runaway job with an admin token deletes them", (*scenario).runRunawayJob},
+	{"A runaway job with an admin token overwrites and deletes them", (*scenario).runRunawayJob},
 	{"Revoke a token of a deleted account", (*scenario).revokeLeakedToken},
 	{"The vault's timeline shows when it began", (*scenario).showTimeline},
 	{"Restore the accounts while the traffic continues", (*scenario).restoreAccounts},
@@ -57,34 +58,40 @@ type recoveryState struct {
 	load    *loadgen.Load
 }
 
-func formatBillingName(index int) string { return fmt.Sprintf("%sservice-%04d", billingPrefix, index) }
+// billingData gives every account a name, scopes and a document of its own.
+var billingData = dataset.Generator{Seed: 1, Prefix: billingPrefix}
 
-func buildOperations(first, count int, build func(name string) client.Operation) []client.Operation {
+func buildOperations(first, count int, build func(account int) client.Operation) []client.Operation {
 	operations := make([]client.Operation, count)
 	for offset := range operations {
-		operations[offset] = build(formatBillingName(first + offset))
+		operations[offset] = build(first + offset)
 	}
 	return operations
 }
 
 func (s *scenario) createBillingAccounts(ctx context.Context) (err error) {
-	if _, err := s.gateways["a1"].WriteBatch(ctx, buildOperations(0, billingAccountCount, func(name string) client.Operation {
-		return client.CreateAccount{Name: name, Scopes: []string{"invoice:read"}, Document: []byte(name)}
+	documentBytes := 0
+	for first := 0; first < billingAccountCount; first += batchSize {
+		if _, err := s.gateways["a1"].WriteBatch(ctx, buildOperations(first, batchSize, func(account int) client.Operation {
+			document := billingData.Document(uint64(account))
+			documentBytes += len(document)
+			return client.CreateAccount{Name: billingData.AccountName(account), Scopes: billingData.AccountScopes(account, 0), Document: document}
+		})); err != nil {
+			return err
+		}
+	}
+	if s.recovery.tokens, err = s.gateways["a1"].WriteBatch(ctx, buildOperations(0, billingAccountCount, func(account int) client.Operation {
+		return client.IssueToken{Account: billingData.AccountName(account)}
 	})); err != nil {
 		return err
 	}
-	if s.recovery.tokens, err = s.gateways["a1"].WriteBatch(ctx, buildOperations(0, billingAccountCount, func(name string) client.Operation {
-		return client.IssueToken{Account: name}
-	})); err != nil {
-		return err
-	}
-	s.printObservation("%d accounts under %s, each with a document and a token", billingAccountCount, billingPrefix)
+	s.printObservation("%d accounts under %s, each with a token, and %d MB of documents from JSON to random bytes", billingAccountCount, billingPrefix, documentBytes/1e6)
 	return s.startTraffic(ctx)
 }
 
 func (s *scenario) startTraffic(ctx context.Context) (err error) {
 	r, options := &s.recovery, benchmark.StandardOptions()
-	options.Dataset.AccountCount, options.Dataset.TokenCount = 200, 3000
+	options.Dataset.Kind, options.Dataset.AccountCount, options.Dataset.TokenCount = loadgen.DatasetVaried, 200, 3000
 	if r.target, err = benchmark.OpenLocalTarget(ctx, s.cluster); err != nil {
 		return err
 	}
@@ -102,13 +109,16 @@ func (s *scenario) startTraffic(ctx context.Context) (err error) {
 	return nil
 }
 
-// stopTraffic releases what startTraffic has opened. The result is nil if no load was running.
+// stopTraffic releases what startTraffic has opened. The result is nil if no load was running. A wrong answer
+// is an error, so that it is reported also after an interrupt or a failed step.
 func (r *recoveryState) stopTraffic() (result *loadgen.Result, err error) {
 	if r.load != nil {
-		result = r.load.Stop()
+		if result = r.load.Stop(); len(result.WrongExamples) > 0 {
+			err = fmt.Errorf("background traffic: wrong_count=%d, expected 0: %q", result.Series().Sum().WrongCount, result.WrongExamples)
+		}
 	}
 	if r.callers != nil {
-		err = r.callers.Close()
+		err = errors.Join(err, r.callers.Close())
 	}
 	if r.target != nil {
 		err = errors.Join(err, r.target.Close())
@@ -141,8 +151,13 @@ func (s *scenario) runRunawayJob(ctx context.Context) error {
 	}
 	defer job.Close()
 	startTime := time.Now()
-	for first := 0; first < billingAccountCount; first += deleteBatchSize {
-		results, err := job.WriteBatch(ctx, buildOperations(first, deleteBatchSize, func(name string) client.Operation { return client.DeleteAccount{Name: name} }))
+	for first := 0; first < billingAccountCount; first += batchSize {
+		// Without the overwrite, the shards would still have the documents of the deleted accounts.
+		results, err := job.WriteBatch(ctx, slices.Concat(buildOperations(first, batchSize, func(account int) client.Operation {
+			return client.UpdateAccount{Name: billingData.AccountName(account), Document: new([]byte("{}"))}
+		}), buildOperations(first, batchSize, func(account int) client.Operation {
+			return client.DeleteAccount{Name: billingData.AccountName(account)}
+		})))
 		if err != nil {
 			return err
 		}
@@ -151,7 +166,7 @@ func (s *scenario) runRunawayJob(ctx context.Context) error {
 		}
 		time.Sleep(deleteInterval)
 	}
-	s.printObservation("%s deleted %d accounts in %s", s.recovery.jobPrincipal, billingAccountCount, time.Since(startTime).Round(time.Millisecond))
+	s.printObservation("%s overwrote and deleted %d accounts in %s", s.recovery.jobPrincipal, billingAccountCount, time.Since(startTime).Round(time.Millisecond))
 	return s.verifyChecks(ctx, "ordinary", s.recovery.tokens[1].Token, resultAccountDeleted, "a1", "b1", "c1")
 }
 
@@ -200,9 +215,8 @@ func (s *scenario) restoreAccounts(ctx context.Context) error {
 		return err
 	}
 	traffic := benchmark.ComputeTrafficFigures(result.Series())
-	if traffic.WrongCount > 0 || traffic.CheckCount == traffic.FailedCheckCount {
-		return fmt.Errorf("background traffic: wrong_count=%d, expected 0, and failed_check_count=%d of %d: %q",
-			traffic.WrongCount, traffic.FailedCheckCount, traffic.CheckCount, slices.Concat(result.WrongExamples, result.FailureExamples))
+	if traffic.CheckCount == traffic.FailedCheckCount {
+		return fmt.Errorf("background traffic: all of check_count=%d failed: %q", traffic.CheckCount, result.FailureExamples)
 	}
 	s.printObservation("background traffic: %d checks and %d writes, %d wrong, %d failed, check p99 %.1f ms",
 		traffic.CheckCount, traffic.WriteCount, traffic.WrongCount, traffic.FailedCount, traffic.CheckP99)
@@ -210,24 +224,27 @@ func (s *scenario) restoreAccounts(ctx context.Context) error {
 }
 
 func (s *scenario) checkRestoredTokens(ctx context.Context) error {
-	for index, issued := range s.recovery.tokens[1:] {
-		name := formatBillingName(index + 1)
+	for account, issued := range s.recovery.tokens {
+		name := billingData.AccountName(account)
+		restored, err := s.gateways["a1"].GetAccount(ctx, name)
+		if err != nil {
+			return err
+		} else if !bytes.Equal(restored.Document, billingData.Document(uint64(account))) {
+			return fmt.Errorf("account=%s: the document of size=%d differs from that before the damage", name, len(restored.Document))
+		}
+		if account == 0 {
+			continue
+		}
 		result, err := s.checkUntilAnswered(ctx, "c1", issued.Token)
 		if err != nil {
 			return fmt.Errorf("check the token of account=%s: %w", name, err)
-		} else if !result.Valid || result.Account != name {
-			return fmt.Errorf("check the token of account=%s: valid=%t account=%q reason=%s, expected valid", name, result.Valid, result.Account, result.Reason)
+		} else if !result.Valid || result.Account != name || !slices.Equal(result.Scopes, billingData.AccountScopes(account, 0)) {
+			return fmt.Errorf("check the token of account=%s: valid=%t account=%q scopes=%q reason=%s, expected valid with the account's scopes",
+				name, result.Valid, result.Account, result.Scopes, result.Reason)
 		}
 	}
-	s.printObservation("the other %d tokens are valid again", billingAccountCount-1)
-	name := formatBillingName(0)
-	restored, err := s.gateways["a1"].GetAccount(ctx, name)
-	if err != nil {
-		return err
-	} else if string(restored.Document) != name {
-		return fmt.Errorf("account=%s has document=%q, expected %q", name, restored.Document, name)
-	}
-	s.printObservation("the leaked token's account, %s, is back with its document", name)
+	s.printObservation("all %d accounts are back, and every document is identical", billingAccountCount)
+	s.printObservation("the %d tokens that did not leak are valid again", billingAccountCount-1)
 	return s.verifyChecks(ctx, "leaked", s.recovery.tokens[0].Token, resultRevoked, "a1", "b1", "c1")
 }
 

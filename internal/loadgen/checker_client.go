@@ -15,7 +15,7 @@ func (c ClientChecker) StartCheck(check *Check) { c.CheckAsync(check.Token, (*cl
 type clientHandler Check
 
 func (h *clientHandler) HandleCheck(result client.CheckResult, err error) {
-	answer := Answer{Reason: result.Reason, Account: result.Account, Scopes: result.Scopes, Err: err}
+	answer := Answer{Reason: result.Reason, Account: result.Account, Scopes: result.Scopes, Audiences: result.Audiences, Err: err}
 	switch {
 	case err != nil:
 	case result.Valid:

@@ -228,5 +228,5 @@ func (s *grpcSession) takeAnswer(streamID uint32) Answer {
 	if err := response.UnmarshalVTUnsafe(data[grpcPrefixBytes:]); err != nil {
 		return Answer{Err: fmt.Errorf("decode the response: %w", err)}
 	}
-	return Answer{Result: response.Result, Reason: response.InvalidReason, Account: response.Account, Scopes: response.Scopes}
+	return Answer{Result: response.Result, Reason: response.InvalidReason, Account: response.Account, Scopes: response.Scopes, Audiences: response.Audiences}
 }

@@ -58,6 +58,7 @@ func (s *httpSession) ReadAnswer() (requestIndex uint64, answer Answer, err erro
 	case http.StatusOK:
 		answer.Result = tessalyv1.CheckResult_CHECK_RESULT_VALID
 		answer.Account, answer.Scopes = response.Header.Get("Tessaly-Account"), strings.Fields(response.Header.Get("Tessaly-Scopes"))
+		answer.Audiences = strings.Fields(response.Header.Get("Tessaly-Audiences"))
 	case http.StatusUnauthorized:
 		answer.Result = tessalyv1.CheckResult_CHECK_RESULT_INVALID
 	default:

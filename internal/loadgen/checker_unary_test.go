@@ -41,7 +41,7 @@ func requireCorrectRun(t *testing.T, mock *mockRegistry, model *Model, checker *
 
 func TestHTTPCheckerUsesEveryConnection(t *testing.T) {
 	const connectionCount = 20
-	mock, model := preloadMock(t, 100, 1_000)
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
 	var mutex sync.Mutex
 	remoteAddresses := map[string]bool{}
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -60,6 +60,7 @@ func TestHTTPCheckerUsesEveryConnection(t *testing.T) {
 		}
 		writer.Header().Set("Tessaly-Account", answer.Account)
 		writer.Header().Set("Tessaly-Scopes", strings.Join(answer.Scopes, " "))
+		writer.Header().Set("Tessaly-Audiences", strings.Join(answer.Audiences, " "))
 	}))
 	defer server.Close()
 
@@ -82,11 +83,11 @@ func (s mockCheckService) Check(ctx context.Context, request *tessalyv1.CheckReq
 		return nil, status.Error(codes.Unauthenticated, "unknown caller")
 	}
 	answer := s.mock.computeAnswer(request.Token)
-	return &tessalyv1.CheckResponse{Result: answer.Result, InvalidReason: answer.Reason, Account: answer.Account, Scopes: answer.Scopes}, nil
+	return &tessalyv1.CheckResponse{Result: answer.Result, InvalidReason: answer.Reason, Account: answer.Account, Scopes: answer.Scopes, Audiences: answer.Audiences}, nil
 }
 
 func TestGRPCCheckerAuthenticatesAndReportsAnswers(t *testing.T) {
-	mock, model := preloadMock(t, 100, 1_000)
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
 	certificateSource := httptest.NewTLSServer(http.NotFoundHandler())
 	certificateSource.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

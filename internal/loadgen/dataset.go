@@ -6,13 +6,12 @@
 package loadgen
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"strconv"
-	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/tessaly/registry/internal/dataset"
 	"github.com/tessaly/registry/internal/token"
 )
 
@@ -27,29 +26,32 @@ const (
 	temporaryInfix    = "temporary/"
 	// maxInvalidPoolSize bounds the preloaded revoked tokens, and separately the expired ones.
 	maxInvalidPoolSize = 5_000
-
-	readScope           = "data:read"
-	writeScope          = "data:write"
-	revisionScopePrefix = "revision:"
-	teamScopePrefix     = "team:"
-	teamCount           = 64
 )
+
+// SecretKey is the key from which the tokens of a dataset are derived.
+type SecretKey [sha256.Size]byte
+
+// GenerateSecretKey returns a random key.
+func GenerateSecretKey() (key SecretKey) {
+	_, _ = rand.Read(key[:]) // It always fills the slice.
+	return key
+}
 
 // Dataset defines accounts and tokens. Every name, secret and scope is a function of these fields, so
 // none is stored.
 type Dataset struct {
+	Kind DatasetKind `json:"kind"`
 	// Prefix starts every account name. Datasets whose prefixes differ are disjoint.
 	Prefix       string `json:"prefix"`
 	Seed         uint64 `json:"seed"`
 	AccountCount int    `json:"account_count"`
-	// TokenCount is the number of token positions. Position p belongs to account p mod AccountCount
-	// and holds one valid token at a time.
+	// TokenCount is the number of token positions. Each belongs to one account, and holds one valid token at a time.
 	TokenCount int `json:"token_count"`
 	// Expiry is that of every token outside the expired pool.
 	Expiry token.Expiry `json:"expiry"`
-	// SecretSalt keeps the tokens from following from the other fields, which account names and reports reveal.
+	// SecretKey keeps the tokens from following from the other fields, which account names and reports reveal.
 	// Only the state file stores it.
-	SecretSalt uint64 `json:"-"`
+	SecretKey SecretKey `json:"-"`
 }
 
 // Validate reports the first field that is out of range.
@@ -60,20 +62,14 @@ func (d Dataset) Validate() error {
 	if d.TokenCount < d.AccountCount || d.TokenCount > MaxTokenCount {
 		return fmt.Errorf("tokens=%d, expected accounts=%d to %d", d.TokenCount, d.AccountCount, MaxTokenCount)
 	}
-	return nil
+	return d.Kind.validate()
 }
 
-// AccountName returns the name of an account. Names sort in index order.
-func (d Dataset) AccountName(account int) string {
-	return fmt.Sprintf("%s%s%0*d", d.Prefix, accountInfix, accountDigitCount, account)
-}
+// AccountName returns the name of an account.
+func (d Dataset) AccountName(account int) string { return d.getRecords().buildAccountName(account) }
 
-// isAccountName reports whether name equals AccountName(account), without allocating.
-func (d Dataset) isAccountName(name string, account int) bool {
-	suffix, hasPrefix := strings.CutPrefix(name, d.Prefix)
-	digits, hasInfix := strings.CutPrefix(suffix, accountInfix)
-	parsed, err := strconv.Atoi(digits)
-	return hasPrefix && hasInfix && len(digits) == accountDigitCount && err == nil && parsed == account
+func (d Dataset) getRecords() recordSource {
+	return newRecordSource(d.Kind, d.Seed, d.Prefix+accountInfix)
 }
 
 func (d Dataset) invalidPoolSize() int { return min(d.TokenCount/100+1, maxInvalidPoolSize) }
@@ -105,67 +101,21 @@ type tokenKey struct {
 	serial   uint64
 }
 
-// isNarrow reports whether the token names only readScope, instead of inheriting its account's scopes.
-func (k tokenKey) isNarrow() bool { return hashPair(uint64(k.position), k.serial)%4 == 0 }
-
-func (k tokenKey) scopes() []string {
-	if k.isNarrow() {
-		return []string{readScope}
-	}
-	return nil
+// hash identifies the token among those of its dataset, for package dataset.
+func (k tokenKey) hash() uint64 {
+	return dataset.Hash(dataset.Hash(uint64(k.position), k.serial), uint64(k.class))
 }
 
-// deriveSecret is injective in the key for one salt. It is no cryptographic function: one token
-// reveals the salt, and so all others.
-func deriveSecret(salt uint64, key tokenKey) (secret [token.SecretSize]byte) {
-	binary.LittleEndian.PutUint64(secret[0:], hashPair(salt, uint64(key.class)))
-	binary.LittleEndian.PutUint64(secret[8:], hashPair(salt, uint64(key.position)))
-	binary.LittleEndian.PutUint64(secret[16:], hashPair(salt, key.serial))
-	return secret
+// deriveSecret is a pseudorandom function of the key, so a token reveals neither secretKey nor another token.
+// The input has a fixed length, which rules out length extension.
+func deriveSecret(secretKey *SecretKey, key tokenKey) [token.SecretSize]byte {
+	var buffer [len(secretKey) + 1 + 8 + 8]byte
+	input := append(append(buffer[:0], secretKey[:]...), byte(key.class))
+	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, uint64(key.position)), key.serial))
+	return [token.SecretSize]byte(digest[:])
 }
 
-func (d Dataset) computeSalt() uint64 {
-	return hashPair(d.Seed, xxhash.Sum64String(d.Prefix)) ^ d.SecretSalt
-}
-
-// hashPair is the SplitMix64 output function. It is a bijection in either argument.
-func hashPair(first, second uint64) uint64 {
-	value := first*0xd1342543de82ef95 + (second+1)*0x9e3779b97f4a7c15
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
-}
-
-// An account's state is a function of its version, the number of validity changes since the preload.
-// One change in three disables it, and the others set scopes that name the version, so that a valid
-// answer shows which version it was computed from.
-
-func isDisabledVersion(account int, version uint64) bool {
-	return version > 0 && (version+uint64(account))%3 == 0
-}
-
-// buildAccountScopes returns the sorted scopes of an enabled version.
-func buildAccountScopes(account int, version uint64) []string {
-	return []string{
-		readScope,
-		writeScope,
-		revisionScopePrefix + strconv.FormatUint(version, 10),
-		teamScopePrefix + strconv.Itoa(account%teamCount),
-	}
-}
-
-// parseAccountScopes is the inverse of buildAccountScopes.
-func parseAccountScopes(account int, scopes []string) (version uint64, ok bool) {
-	if len(scopes) != 4 || scopes[0] != readScope || scopes[1] != writeScope {
-		return 0, false
-	}
-	version, hasVersion := parseNumberedScope(scopes[2], revisionScopePrefix)
-	team, hasTeam := parseNumberedScope(scopes[3], teamScopePrefix)
-	return version, hasVersion && hasTeam && team == uint64(account%teamCount)
-}
-
-func parseNumberedScope(scope, prefix string) (uint64, bool) {
-	digits, hasPrefix := strings.CutPrefix(scope, prefix)
-	number, err := strconv.ParseUint(digits, 10, 64)
-	return number, hasPrefix && err == nil
+// deriveKey gives datasets that share a SecretKey different tokens.
+func (d Dataset) deriveKey() SecretKey {
+	return sha256.Sum256(append(binary.LittleEndian.AppendUint64(d.SecretKey[:], d.Seed), d.Prefix...))
 }

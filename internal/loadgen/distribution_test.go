@@ -45,7 +45,7 @@ func TestHotSetMovesGradually(t *testing.T) {
 func TestDocumentsHaveTheStandardSizeAndCompression(t *testing.T) {
 	const documentCount = 500
 	meanBytes := StandardWorkload().DocumentBytes
-	source, random := newDocumentSource(meanBytes, 1), rand.New(rand.NewPCG(1, 2))
+	source, random := newDocumentSource(newRecordSource(DatasetUniform, 1, ""), meanBytes), rand.New(rand.NewPCG(1, 2))
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	require.NoError(t, err)
 	var size, compressedSize float64

@@ -3,6 +3,8 @@ package loadgen
 import (
 	"fmt"
 	"math/rand/v2"
+
+	"github.com/tessaly/registry/internal/dataset"
 )
 
 const (
@@ -11,18 +13,19 @@ const (
 	corpusBytes      = 8 << 20
 )
 
-// documentSource returns documents as slices of one corpus of policy statements, which costs neither
-// CPU nor allocation. The share of random characters makes a 12 KB document compress about 4:1 in zstd.
+// documentSource returns the documents of writes. Uniform ones are slices of one corpus of policy statements, which
+// costs neither CPU nor allocation. The share of random characters makes one of 12 KB compress about 4:1 in zstd.
 type documentSource struct {
+	records   recordSource
 	corpus    []byte
 	meanBytes int
 }
 
-func newDocumentSource(meanBytes int, seed uint64) documentSource {
-	if meanBytes == 0 {
-		return documentSource{}
+func newDocumentSource(records recordSource, meanBytes int) documentSource {
+	if meanBytes == 0 || records.isVaried {
+		return documentSource{records: records, meanBytes: meanBytes}
 	}
-	random := rand.New(rand.NewPCG(seed, 0))
+	random := rand.New(rand.NewPCG(records.generator.Seed, 0))
 	services := []string{"storage", "queue", "compute", "billing", "ledger", "search", "metrics", "secrets"}
 	actions := []string{"get", "list", "create", "update", "delete", "watch"}
 	corpus := make([]byte, 0, corpusBytes+1024)
@@ -35,10 +38,20 @@ func newDocumentSource(meanBytes int, seed uint64) documentSource {
 	return documentSource{corpus: corpus, meanBytes: meanBytes}
 }
 
-// sampleDocument returns a read-only document of 0.5 to 1.5 times the mean size.
+// scaleShape changes the mean size of varied documents from dataset.MeanDocumentSize to about meanBytes.
+func scaleShape(shape dataset.Shape, meanBytes int) dataset.Shape {
+	shape.Size = min(shape.Size*meanBytes/dataset.MeanDocumentSize, dataset.MaxDocumentSize)
+	return shape
+}
+
+// sampleDocument returns a read-only document. A uniform one has 0.5 to 1.5 times the mean size.
 func (s documentSource) sampleDocument(random *rand.Rand) []byte {
 	if s.meanBytes == 0 {
 		return nil
+	}
+	if s.records.isVaried {
+		generator, index := s.records.generator, random.Uint64()
+		return generator.BuildDocument(index, scaleShape(generator.DocumentShape(index), s.meanBytes))
 	}
 	size := s.meanBytes/2 + random.IntN(s.meanBytes+1)
 	start := random.IntN(len(s.corpus) - size)

@@ -2,9 +2,7 @@ package loadgen
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +13,7 @@ import (
 )
 
 const (
-	// One account in revocationPeriod has its token revoked after the target time.
+	// One token in revocationPeriod is revoked after the target time.
 	revocationPeriod = 50
 	// deleteBatchSize is the batch of the job that deletes accounts: 10 ms of work at 50,000 per second.
 	deleteBatchSize = 500
@@ -27,34 +25,16 @@ const (
 	maxClockSkew = 100 * time.Millisecond
 )
 
-// documentKind selects one of the documents that an account's index determines.
-type documentKind uint64
-
-const (
-	accountDocument documentKind = iota
-	tokenDocument
-	damagedAccountDocument
-	damagedTokenDocument
-)
-
-// IncidentOptions describes the records of an Incident.
-type IncidentOptions struct {
-	// Prefix starts every account name. No other writer may use it.
-	Prefix       string
-	Seed         uint64
-	AccountCount int
-	// DocumentBytes is the size of the incompressible document of each account and each token.
-	DocumentBytes int
-}
-
-// Incident is a range of accounts, with one token each, that is damaged and then restored. It keeps the expected
+// Incident is a range of accounts and their tokens that is damaged and then restored. It keeps the expected
 // state from its own requests and their acknowledgements, and reads nothing from the vault.
 //
 // Call Prepare, then DeleteAccounts or OverwriteDocuments, restore the prefix to TargetTime, and call Verify.
 type Incident struct {
-	options  IncidentOptions
-	registry *client.Client
-	records  []incidentRecord
+	options     IncidentOptions
+	registry    *client.Client
+	records     recordSource
+	accountUIDs []uint64
+	tokens      []incidentToken
 	// lateTokens holds the secrets of the tokens issued after the target time, which a restore removes.
 	lateTokens []string
 	targetTime time.Time
@@ -64,14 +44,14 @@ type Incident struct {
 	mismatches     Mismatches
 }
 
-type incidentRecord struct {
-	uid             uint64
-	secret, tokenID string
-}
+type incidentToken struct{ secret, tokenID string }
 
 // NewIncident writes nothing. registry needs every permission on the prefix, and no revocation limit.
 func NewIncident(registry *client.Client, options IncidentOptions) *Incident {
-	return &Incident{options: options, registry: registry, records: make([]incidentRecord, options.AccountCount)}
+	return &Incident{
+		options: options, registry: registry, records: options.getRecords(),
+		accountUIDs: make([]uint64, options.AccountCount), tokens: make([]incidentToken, options.CountTokens()),
+	}
 }
 
 // TargetTime returns the commit time of the last write that a restore must keep.
@@ -87,16 +67,22 @@ func (i *Incident) LastCommitTime() time.Time {
 // Prepare creates the records, which fixes the target time. It then revokes some tokens and issues others, so
 // that a restore has later revocations to keep and later tokens to remove.
 func (i *Incident) Prepare(ctx context.Context) error {
-	count, documentBytes := len(i.records), i.options.DocumentBytes
-	if err := i.writeAll(ctx, batchPlan{count: count, documentBytes: documentBytes}, func(index int) client.Operation {
-		return client.CreateAccount{Name: i.formatName(index), Scopes: buildAccountScopes(index, 0), Document: i.buildDocument(index, accountDocument, documentBytes)}
-	}, func(index int, result client.WriteResult) { i.records[index].uid = result.AccountUID }); err != nil {
+	documentBytes := i.options.DocumentBytes
+	if err := i.writeAll(ctx, batchPlan{count: len(i.accountUIDs), documentBytes: documentBytes}, func(index int) client.Operation {
+		return client.CreateAccount{
+			Name: i.records.buildAccountName(index), Scopes: i.records.buildAccountScopes(index, 0), Document: i.options.buildDocument(index, accountDocument, documentBytes),
+		}
+	}, func(index int, result client.WriteResult) { i.accountUIDs[index] = result.AccountUID }); err != nil {
 		return fmt.Errorf("create accounts: %w", err)
 	}
-	if err := i.writeAll(ctx, batchPlan{count: count, documentBytes: documentBytes}, func(index int) client.Operation {
-		return client.IssueToken{Account: i.formatName(index), TTL: DatasetLifetime, Document: i.buildDocument(index, tokenDocument, documentBytes)}
+	if err := i.writeAll(ctx, batchPlan{count: len(i.tokens), documentBytes: documentBytes}, func(index int) client.Operation {
+		expected := i.options.buildToken(index)
+		return client.IssueToken{
+			Account: i.records.buildAccountName(expected.account), TTL: DatasetLifetime, Scopes: expected.scopes, Audiences: expected.audiences,
+			Document: i.options.buildDocument(index, tokenDocument, documentBytes),
+		}
 	}, func(index int, result client.WriteResult) {
-		i.records[index].secret, i.records[index].tokenID = result.Token, result.TokenID
+		i.tokens[index] = incidentToken{result.Token, result.TokenID}
 	}); err != nil {
 		return fmt.Errorf("issue tokens: %w", err)
 	}
@@ -106,7 +92,7 @@ func (i *Incident) Prepare(ctx context.Context) error {
 
 	i.lateTokens = make([]string, i.countRevokedTokens())
 	if err := i.writeAll(ctx, batchPlan{count: len(i.lateTokens)}, func(index int) client.Operation {
-		return client.IssueToken{Account: i.formatName(index * revocationPeriod), TTL: DatasetLifetime}
+		return client.IssueToken{Account: i.records.buildAccountName(i.options.buildToken(index * revocationPeriod).account), TTL: DatasetLifetime}
 	}, func(index int, result client.WriteResult) { i.lateTokens[index] = result.Token }); err != nil {
 		return fmt.Errorf("issue tokens after the target time: %w", err)
 	}
@@ -117,8 +103,8 @@ func (i *Incident) Prepare(ctx context.Context) error {
 // It then revokes further tokens, whose accounts are deleted at that point.
 func (i *Incident) DeleteAccounts(ctx context.Context, ratePerSecond int) (time.Duration, error) {
 	startTime := time.Now()
-	if err := i.writeAll(ctx, batchPlan{count: len(i.records), ratePerSecond: ratePerSecond}, func(index int) client.Operation {
-		return client.DeleteAccount{Name: i.formatName(index)}
+	if err := i.writeAll(ctx, batchPlan{count: len(i.accountUIDs), ratePerSecond: ratePerSecond}, func(index int) client.Operation {
+		return client.DeleteAccount{Name: i.records.buildAccountName(index)}
 	}, nil); err != nil {
 		return 0, fmt.Errorf("delete accounts: %w", err)
 	}
@@ -127,11 +113,11 @@ func (i *Incident) DeleteAccounts(ctx context.Context, ratePerSecond int) (time.
 
 // OverwriteDocuments replaces every document with one of documentBytes, and then revokes further tokens.
 func (i *Incident) OverwriteDocuments(ctx context.Context, documentBytes int) error {
-	if err := i.writeAll(ctx, batchPlan{count: 2 * len(i.records), documentBytes: documentBytes}, func(index int) client.Operation {
+	if err := i.writeAll(ctx, batchPlan{count: 2 * len(i.accountUIDs), documentBytes: documentBytes}, func(index int) client.Operation {
 		if account := index / 2; index%2 == 0 {
-			return client.UpdateAccount{Name: i.formatName(account), Document: new(i.buildDocument(account, damagedAccountDocument, documentBytes))}
+			return client.UpdateAccount{Name: i.records.buildAccountName(account), Document: new(i.options.buildDocument(account, damagedAccountDocument, documentBytes))}
 		}
-		return client.UpdateToken{TokenID: i.records[index/2].tokenID, Document: i.buildDocument(index/2, damagedTokenDocument, documentBytes)}
+		return client.UpdateToken{TokenID: i.tokens[index/2].tokenID, Document: i.options.buildDocument(index/2, damagedTokenDocument, documentBytes)}
 	}, nil); err != nil {
 		return fmt.Errorf("overwrite documents: %w", err)
 	}
@@ -139,32 +125,17 @@ func (i *Incident) OverwriteDocuments(ctx context.Context, documentBytes int) er
 }
 
 func (i *Incident) countRevokedTokens() int {
-	return (len(i.records) + revocationPeriod - 1) / revocationPeriod
+	return divideRoundingUp(len(i.tokens), revocationPeriod)
 }
 
 // revokeTokens revokes the even (parity 0) or the odd (parity 1) ones among the tokens that get revoked.
 func (i *Incident) revokeTokens(ctx context.Context, parity int) error {
 	if err := i.writeAll(ctx, batchPlan{count: (i.countRevokedTokens() + 1 - parity) / 2}, func(index int) client.Operation {
-		return client.RevokeToken{TokenID: i.records[(2*index+parity)*revocationPeriod].tokenID}
+		return client.RevokeToken{TokenID: i.tokens[(2*index+parity)*revocationPeriod].tokenID}
 	}, nil); err != nil {
 		return fmt.Errorf("revoke tokens: %w", err)
 	}
 	return nil
-}
-
-func (i *Incident) formatName(index int) string {
-	return fmt.Sprintf("%s%0*d", i.options.Prefix, accountDigitCount, index)
-}
-
-// buildDocument returns pseudorandom bytes that depend only on the seed and the arguments.
-func (i *Incident) buildDocument(index int, kind documentKind, size int) []byte {
-	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[0:], i.options.Seed)
-	binary.LittleEndian.PutUint64(seed[8:], uint64(index))
-	binary.LittleEndian.PutUint64(seed[16:], uint64(kind))
-	document := make([]byte, size)
-	_, _ = rand.NewChaCha8(seed).Read(document) // It always fills the slice.
-	return document
 }
 
 // batchPlan describes the operations with indexes 0 to count-1. A ratePerSecond of zero is unlimited.
@@ -192,9 +163,13 @@ func (i *Incident) writeAll(ctx context.Context, plan batchPlan, build func(inde
 				return err
 			}
 		}
-		results, err := i.registry.WriteBatch(ctx, operations)
-		if err != nil {
-			return fmt.Errorf("first_index=%d: %w", first, err)
+		var results []client.BatchResult
+		for offset, part := range splitBatch(operations) {
+			partResults, err := i.registry.WriteBatch(ctx, part)
+			if err != nil {
+				return fmt.Errorf("first_index=%d: %w", first+offset, err)
+			}
+			results = append(results, partResults...)
 		}
 		i.mutex.Lock()
 		defer i.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/dataset"
 )
 
 // RequestTimeout is the latency above which a request has failed.
@@ -99,7 +100,7 @@ func Start(model *Model, workload Workload, callers []Caller, startTime time.Tim
 		workload: workload,
 		callers:  callers,
 		// The last serial differs between the loads of one model, so each has its own hot set.
-		popularity: newPopularity(model.dataset.TokenCount, hashPair(model.dataset.Seed, model.lastSerial.Add(1))),
+		popularity: newPopularity(model.dataset.TokenCount, dataset.Hash(model.dataset.Seed, model.lastSerial.Add(1))),
 	}
 	load.writer = newWriteSender(load)
 	load.senders = newCheckSenders(load)

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,18 +18,23 @@ import (
 // contendedWorkload has a high share of writes, so that many checks overlap one.
 var contendedWorkload = Workload{CheckRate: 5_000, WriteRate: 1_000, DocumentBytes: 100}
 
+var datasetKinds = []DatasetKind{DatasetUniform, DatasetVaried}
+
 func TestCorrectRegistryHasNoWrongAnswer(t *testing.T) {
 	for name, workload := range map[string]Workload{
 		"open loop":   contendedWorkload,
 		"closed loop": {CheckRate: Peak, WriteRate: Peak, Concurrency: 32},
 	} {
-		t.Run(name, func(t *testing.T) {
-			mock, model := preloadMock(t, 500, 2_000)
-			result := runLoadUntil(t, model, workload, mock.getCaller(), hasCounts(8_000, 1_500))
-			require.Empty(t, result.WrongExamples)
-			require.Zero(t, result.Series().Sum().WrongCount)
-			require.Zero(t, mock.writeCounts[rejectedIssueKind])
-		})
+		for _, kind := range datasetKinds {
+			t.Run(name+"/"+string(kind), func(t *testing.T) {
+				t.Parallel()
+				mock, model := preloadMock(t, kind, 500, 2_000)
+				result := runLoadUntil(t, model, workload, mock.getCaller(), hasCounts(8_000, 1_500))
+				require.Empty(t, result.WrongExamples)
+				require.Zero(t, result.Series().Sum().WrongCount)
+				require.Zero(t, mock.writeCounts[rejectedIssueKind])
+			})
+		}
 	}
 }
 
@@ -61,11 +67,12 @@ func TestVerifierDetectsPlantedFaults(t *testing.T) {
 		}), "false invalid: reason=INVALID_REASON_ACCOUNT_DISABLED"},
 		{"narrow token gets all scopes", func(mock *mockRegistry) {
 			mock.corruptAnswer = func(answer *Answer) {
-				if len(answer.Scopes) == 1 {
-					answer.Scopes = []string{readScope, writeScope}
-				}
+				answer.Scopes = mock.accounts[answer.Account].scopes
 			}
 		}, "wrong scopes"},
+		{"additional audience", func(mock *mockRegistry) {
+			mock.corruptAnswer = func(answer *Answer) { answer.Audiences = append(slices.Clip(answer.Audiences), "other") }
+		}, "wrong audiences"},
 		{"other account", func(mock *mockRegistry) {
 			mock.corruptAnswer = func(answer *Answer) { answer.Account = "bench/test/account/00000007" }
 		}, "wrong account"},
@@ -73,16 +80,18 @@ func TestVerifierDetectsPlantedFaults(t *testing.T) {
 			mock.corruptAnswer = func(answer *Answer) { *answer = Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID} }
 		}, "false invalid"},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			mock, model := preloadMock(t, 500, 2_000)
-			test.plantFault(mock)
-			result := runLoadUntil(t, model, contendedWorkload, mock.getCaller(), func(sum *Interval) bool { return sum.WrongCount > 0 })
-			for _, example := range result.WrongExamples {
-				require.Contains(t, example, test.expectedViolation)
-				require.Contains(t, example, token.IDPrefix)
-				require.NotContains(t, example, token.Prefix)
-			}
-		})
+		for _, kind := range datasetKinds {
+			t.Run(test.name+"/"+string(kind), func(t *testing.T) {
+				mock, model := preloadMock(t, kind, 500, 2_000)
+				test.plantFault(mock)
+				result := runLoadUntil(t, model, contendedWorkload, mock.getCaller(), func(sum *Interval) bool { return sum.WrongCount > 0 })
+				for _, example := range result.WrongExamples {
+					require.Contains(t, example, test.expectedViolation)
+					require.Contains(t, example, token.IDPrefix)
+					require.NotContains(t, example, token.Prefix)
+				}
+			})
+		}
 	}
 }
 
@@ -113,7 +122,7 @@ func TestAllowedAnswers(t *testing.T) {
 }
 
 func TestUnknownOutcomesAreAcceptedEitherWayAlsoAfterReuse(t *testing.T) {
-	mock, model := preloadMock(t, 500, 2_000)
+	mock, model := preloadMock(t, DatasetUniform, 500, 2_000)
 	mock.filterWrite = func(client.Operation) (bool, error) {
 		if rand.N(10) == 0 {
 			return rand.N(2) == 0, errUnknownOutcome
@@ -136,7 +145,7 @@ func TestUnknownOutcomesAreAcceptedEitherWayAlsoAfterReuse(t *testing.T) {
 }
 
 func TestRefusalsCountAsTimeouts(t *testing.T) {
-	mock, model := preloadMock(t, 10, 100)
+	mock, model := preloadMock(t, DatasetUniform, 10, 100)
 	mock.corruptAnswer = func(answer *Answer) { *answer = Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE} }
 	sum := runLoadUntil(t, model, Workload{CheckRate: 1_000}, mock.getCaller(), hasCounts(100, 0)).Series().Sum()
 	require.Equal(t, sum.CheckLatency.Count(), sum.FailedCheckCount)
@@ -159,7 +168,7 @@ func TestScheduleOmitsNoArrivalBeforeItsStop(t *testing.T) {
 // The planner and a sender run on a simulated clock, with each write acknowledged at once, so the shares
 // do not depend on the machine's speed.
 func TestStandardShares(t *testing.T) {
-	mock, model := preloadMock(t, 20_000, 200_000)
+	mock, model := preloadMock(t, DatasetUniform, 20_000, 200_000)
 	workload := StandardWorkload()
 	workload.CheckRate, workload.WriteRate = workload.CheckRate/20, workload.WriteRate/20
 	checker := &countingChecker{mock: mock}

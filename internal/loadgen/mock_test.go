@@ -31,8 +31,8 @@ type mockAccount struct {
 }
 
 type mockToken struct {
-	account string
-	scopes  []string
+	account           string
+	scopes, audiences []string
 }
 
 // mockRegistry is a linearizable registry in memory. Its hooks, set before a load starts, plant faults.
@@ -52,7 +52,7 @@ type mockRegistry struct {
 }
 
 // preloadMock returns a mock that holds a dataset, and the dataset's model.
-func preloadMock(t *testing.T, accountCount, tokenCount int) (*mockRegistry, *Model) {
+func preloadMock(t *testing.T, kind DatasetKind, accountCount, tokenCount int) (*mockRegistry, *Model) {
 	mock := &mockRegistry{
 		accounts:    map[string]mockAccount{},
 		tokens:      map[string]mockToken{},
@@ -60,7 +60,7 @@ func preloadMock(t *testing.T, accountCount, tokenCount int) (*mockRegistry, *Mo
 		writeCounts: map[string]int{},
 	}
 	dataset := Dataset{
-		Prefix: "bench/test/", Seed: 1, AccountCount: accountCount, TokenCount: tokenCount,
+		Kind: kind, Prefix: "bench/test/", Seed: 1, AccountCount: accountCount, TokenCount: tokenCount,
 		Expiry: token.ExpiryAt(time.Now().Add(DatasetLifetime)),
 	}
 	model, err := Preload(t.Context(), dataset, PreloadOptions{Writers: []BatchWriteFunc{
@@ -99,7 +99,7 @@ func (m *mockRegistry) applyWrite(operation client.Operation) {
 		if m.accounts[operation.Account].disabled {
 			kind = rejectedIssueKind
 		}
-		m.tokens[operation.TokenID] = mockToken{account: operation.Account, scopes: operation.Scopes}
+		m.tokens[operation.TokenID] = mockToken{account: operation.Account, scopes: operation.Scopes, audiences: operation.Audiences}
 	case client.RevokeToken:
 		m.revocations[operation.TokenID] = time.Now()
 	}
@@ -138,6 +138,7 @@ func (m *mockRegistry) computeAnswer(secret string) Answer {
 	answer := Answer{Result: result, Reason: reason}
 	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		answer.Account, answer.Scopes = record.account, registry.ComputeEffectiveScopes(account.scopes, record.scopes)
+		answer.Audiences = record.audiences
 	}
 	if m.corruptAnswer != nil {
 		m.corruptAnswer(&answer)

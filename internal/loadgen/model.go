@@ -73,8 +73,9 @@ func (s keyStates) clearWriteTimes() {
 //
 // One Load at a time may use a model.
 type Model struct {
-	dataset Dataset
-	salt    uint64
+	dataset   Dataset
+	records   recordSource
+	secretKey SecretKey
 	// expiredPoolExpiry is the expiry of classExpired tokens.
 	expiredPoolExpiry token.Expiry
 	slots             []token.Slot
@@ -87,13 +88,14 @@ type Model struct {
 func newModel(dataset Dataset) *Model {
 	model := &Model{
 		dataset:   dataset,
-		salt:      dataset.computeSalt(),
+		records:   dataset.getRecords(),
+		secretKey: dataset.deriveKey(),
 		slots:     make([]token.Slot, dataset.AccountCount),
 		positions: make(keyStates, dataset.TokenCount),
 		accounts:  make(keyStates, dataset.AccountCount),
 	}
 	for account := range model.slots {
-		model.slots[account] = token.SlotOf(dataset.AccountName(account))
+		model.slots[account] = token.SlotOf(model.records.buildAccountName(account))
 	}
 	return model
 }
@@ -101,14 +103,16 @@ func newModel(dataset Dataset) *Model {
 // Dataset returns the dataset that the model describes.
 func (m *Model) Dataset() Dataset { return m.dataset }
 
-func (m *Model) getAccount(position int) int { return position % m.dataset.AccountCount }
+func (m *Model) getAccount(position int) int {
+	return m.records.getAccount(position, m.dataset.AccountCount)
+}
 
 func (m *Model) buildToken(key tokenKey) (string, token.ID) {
 	expiry := m.dataset.Expiry
 	if key.class == classExpired {
 		expiry = m.expiredPoolExpiry
 	}
-	return token.Build(m.slots[m.getAccount(key.position)], expiry, deriveSecret(m.salt, key))
+	return token.Build(m.slots[m.getAccount(key.position)], expiry, deriveSecret(&m.secretKey, key))
 }
 
 func (m *Model) buildTokenID(key tokenKey) string {

@@ -61,7 +61,7 @@ func newWritePlanner(load *Load) *writePlanner {
 		load:              load,
 		model:             model,
 		random:            load.newRandom(0),
-		documents:         newDocumentSource(workload.DocumentBytes, model.dataset.Seed),
+		documents:         newDocumentSource(model.records, workload.DocumentBytes),
 		replaceable:       make(chan int, target+maxInFlightWrites),
 		replaceableTarget: target,
 		disabledAccounts:  make(chan int, maxInFlightWrites),
@@ -215,7 +215,7 @@ func (p *writePlanner) planDocumentUpdate(now time.Duration) plannedWrite {
 		}
 	}
 	account := p.model.getAccount(p.load.popularity.samplePosition(p.random, now))
-	return plannedWrite{client.UpdateAccount{Name: p.model.dataset.AccountName(account), Document: &document}, ignoreAcknowledgement}
+	return plannedWrite{client.UpdateAccount{Name: p.model.records.buildAccountName(account), Document: &document}, ignoreAcknowledgement}
 }
 
 // planAccountChange enables a disabled account if there is one, else moves a popular one to its next version.
@@ -230,12 +230,12 @@ func (p *writePlanner) planAccountChange(now time.Duration) (plannedWrite, bool)
 	}
 	version := p.model.accounts.get(account).step()/stepsPerVersion + 1
 	isDisabled := isDisabledVersion(account, version)
-	operation := client.UpdateAccount{Name: p.model.dataset.AccountName(account)}
+	operation := client.UpdateAccount{Name: p.model.records.buildAccountName(account)}
 	if isDisabled || wasDisabled {
 		operation.Disabled = &isDisabled
 	}
 	if !isDisabled {
-		operation.Scopes = new(buildAccountScopes(account, version))
+		operation.Scopes = new(p.model.records.buildAccountScopes(account, version))
 	}
 	p.model.accounts.advance(account, now)
 	return plannedWrite{operation, func(now time.Duration) {
@@ -258,8 +258,11 @@ func (p *writePlanner) planTemporaryAccount() plannedWrite {
 func ignoreAcknowledgement(time.Duration) {}
 
 func (m *Model) buildIssue(key tokenKey, document []byte) client.Operation {
-	account := m.dataset.AccountName(m.getAccount(key.position))
-	return client.IssueToken{Account: account, TokenID: m.buildTokenID(key), Scopes: key.scopes(), Document: document}
+	account := m.getAccount(key.position)
+	return client.IssueToken{
+		Account: m.records.buildAccountName(account), TokenID: m.buildTokenID(key), Document: document,
+		Scopes: m.records.appendTokenScopes(nil, account, key), Audiences: m.records.appendAudiences(nil, key),
+	}
 }
 
 func (m *Model) buildRevocation(key tokenKey) client.Operation {

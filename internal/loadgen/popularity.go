@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tessaly/registry/internal/dataset"
 )
 
 const (
@@ -65,7 +67,7 @@ func (p popularity) samplePosition(random *rand.Rand, now time.Duration) int {
 }
 
 func (p popularity) locateRank(rank uint64, now time.Duration) int {
-	rankHash := hashPair(p.seed, rank)
+	rankHash := dataset.Hash(p.seed, rank)
 	epoch := (uint64(now) + rankHash%uint64(hotSetPeriod)) / uint64(hotSetPeriod)
-	return int(hashPair(rankHash, epoch) % p.positionCount)
+	return int(dataset.Hash(rankHash, epoch) % p.positionCount)
 }

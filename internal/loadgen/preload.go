@@ -21,8 +21,6 @@ const (
 	// expiredPoolLifetime must cover the issue of that pool on an idle cluster.
 	expiredPoolLifetime = 5 * time.Second
 
-	maxBatchOperationCount = 8_000
-	maxBatchDocumentBytes  = 4 << 20
 	// batchesPerWriter is the number of batches in flight through each BatchWriteFunc.
 	batchesPerWriter = 4
 	// documentBatchesPerWriter replaces it for a preload with documents, whose batches have far fewer operations.
@@ -56,9 +54,9 @@ func Preload(ctx context.Context, dataset Dataset, options PreloadOptions) (*Mod
 		return nil, fmt.Errorf("preload_document_bytes=%d, expected 0 to %d", options.DocumentBytes, MaxDocumentBytes)
 	}
 	model := newModel(dataset)
-	loader := preloader{options: options, seed: dataset.Seed, documents: newDocumentSource(options.DocumentBytes, dataset.Seed)}
+	loader := preloader{options: options, seed: dataset.Seed, documents: newDocumentSource(model.records, options.DocumentBytes)}
 	if err := loader.writeAll(ctx, dataset.AccountCount, func(account int, document []byte) client.Operation {
-		return client.CreateAccount{Name: dataset.AccountName(account), Scopes: buildAccountScopes(account, 0), Document: document}
+		return client.CreateAccount{Name: dataset.AccountName(account), Scopes: model.records.buildAccountScopes(account, 0), Document: document}
 	}); err != nil {
 		return nil, fmt.Errorf("preload accounts: %w", err)
 	}
@@ -114,8 +112,10 @@ func (p preloader) writeAll(ctx context.Context, count int, buildOperation func(
 				for offset := range operations {
 					operations[offset] = buildOperation(first+offset, p.documents.sampleDocument(random))
 				}
-				if err := p.options.Writers[workerIndex%len(p.options.Writers)](ctx, operations); err != nil {
-					return fmt.Errorf("first_index=%d: %w", first, err)
+				for offset, part := range splitBatch(operations) {
+					if err := p.options.Writers[workerIndex%len(p.options.Writers)](ctx, part); err != nil {
+						return fmt.Errorf("first_index=%d: %w", first+offset, err)
+					}
 				}
 				if p.options.ReportProgress != nil {
 					p.options.ReportProgress(len(operations))

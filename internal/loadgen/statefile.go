@@ -10,7 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/token"
 )
 
-const stateFileVersion = 2
+const stateFileVersion = 3
 
 // stateFile lets a later process continue with a model. It lists only the keys that have changed.
 // Its content yields every token of the dataset.
@@ -19,7 +19,7 @@ type stateFile struct {
 	// InUse is true while a load may be writing, so the steps may be behind the cluster.
 	InUse             bool           `json:"in_use"`
 	Dataset           Dataset        `json:"dataset"`
-	SecretSalt        uint64         `json:"secret_salt,string"`
+	SecretKey         SecretKey      `json:"secret_key"`
 	ExpiredPoolExpiry token.Expiry   `json:"expired_pool_expiry"`
 	LastSerial        uint64         `json:"last_serial"`
 	PositionSteps     map[int]uint32 `json:"position_steps"`
@@ -31,7 +31,7 @@ func (m *Model) Save(path string) error {
 	return writeStateFile(path, &stateFile{
 		Version:           stateFileVersion,
 		Dataset:           m.dataset,
-		SecretSalt:        m.dataset.SecretSalt,
+		SecretKey:         m.dataset.SecretKey,
 		ExpiredPoolExpiry: m.expiredPoolExpiry,
 		LastSerial:        m.lastSerial.Load(),
 		PositionSteps:     m.positions.exportSteps(),
@@ -61,7 +61,7 @@ func AcquireModel(path string) (*Model, error) {
 
 func (s *stateFile) buildModel() (*Model, error) {
 	if s.Version != stateFileVersion {
-		return nil, fmt.Errorf("version=%d, expected %d", s.Version, stateFileVersion)
+		return nil, fmt.Errorf("version=%d, expected %d; load a new dataset", s.Version, stateFileVersion)
 	}
 	if s.InUse {
 		return nil, errors.New("another run is using it or did not finish; load a new dataset")
@@ -69,7 +69,7 @@ func (s *stateFile) buildModel() (*Model, error) {
 	if err := s.Dataset.Validate(); err != nil {
 		return nil, err
 	}
-	s.Dataset.SecretSalt = s.SecretSalt
+	s.Dataset.SecretKey = s.SecretKey
 	model := newModel(s.Dataset)
 	model.expiredPoolExpiry = s.ExpiredPoolExpiry
 	model.lastSerial.Store(s.LastSerial)

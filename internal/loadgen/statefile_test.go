@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStateFileKeepsTheSecretSaltPrivate(t *testing.T) {
-	saved := newModel(Dataset{Prefix: "bench/", AccountCount: 1, TokenCount: 1, SecretSalt: math.MaxUint64 - 1})
+func TestStateFileKeepsTheSecretKeyPrivate(t *testing.T) {
+	saved := newModel(Dataset{Kind: DatasetVaried, Prefix: "bench/", AccountCount: 1, TokenCount: 1, SecretKey: GenerateSecretKey()})
 	path := filepath.Join(t.TempDir(), "dataset.json")
 	require.NoError(t, saved.Save(path))
 	require.NoError(t, os.Chmod(path, 0o644))

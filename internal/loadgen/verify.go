@@ -2,8 +2,10 @@ package loadgen
 
 import (
 	"fmt"
+	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/dataset"
 )
 
 // Answer is the outcome of one check.
@@ -11,10 +13,11 @@ type Answer struct {
 	// Result is unavailable for every failure, which Err then describes.
 	Result tessalyv1.CheckResult
 	// Reason is unspecified if the protocol does not report it.
-	Reason  tessalyv1.InvalidReason
-	Account string
-	Scopes  []string
-	Err     error
+	Reason    tessalyv1.InvalidReason
+	Account   string
+	Scopes    []string
+	Audiences []string
+	Err       error
 }
 
 // observation is the model's steps for a token's position and account at one moment.
@@ -96,12 +99,17 @@ func (s allowedStates) allowsInvalid(account int, reason tessalyv1.InvalidReason
 	}
 }
 
-func (s allowedStates) allowsScopes(key tokenKey, account int, scopes []string) bool {
-	if key.isNarrow() {
-		return len(scopes) == 1 && scopes[0] == readScope
+func (m *Model) allowsScopes(allowed allowedStates, key tokenKey, account int, scopes []string) bool {
+	var buffer [dataset.MaxScopeCount]string
+	if tokenScopes := m.records.appendTokenScopes(buffer[:0], account, key); len(tokenScopes) > 0 {
+		return slices.Equal(scopes, tokenScopes)
 	}
-	version, ok := parseAccountScopes(account, scopes)
-	return ok && version >= s.oldestVersion && version <= s.newestVersion && !isDisabledVersion(account, version)
+	for version := allowed.oldestVersion; version <= allowed.newestVersion; version++ {
+		if !isDisabledVersion(account, version) && m.records.areAccountScopes(scopes, account, version) {
+			return true
+		}
+	}
+	return false
 }
 
 // verifyAnswer returns an error if no allowed state explains a valid or invalid answer. before was
@@ -110,6 +118,7 @@ func (m *Model) verifyAnswer(key tokenKey, before observation, answer *Answer) e
 	account := m.getAccount(key.position)
 	allowed := computeAllowedStates(key, before, m.observe(key))
 	var violation string
+	var audiences [dataset.MaxAudienceCount]string
 	switch {
 	case answer.Result == tessalyv1.CheckResult_CHECK_RESULT_INVALID:
 		if allowed.allowsInvalid(account, answer.Reason) {
@@ -118,10 +127,12 @@ func (m *Model) verifyAnswer(key tokenKey, before observation, answer *Answer) e
 		violation = "false invalid: reason=" + answer.Reason.String()
 	case !allowed.allowsValid(account):
 		violation = "false valid"
-	case !m.dataset.isAccountName(answer.Account, account):
+	case !m.records.isAccountName(answer.Account, account):
 		violation = fmt.Sprintf("wrong account: answer=%q", answer.Account)
-	case !allowed.allowsScopes(key, account, answer.Scopes):
+	case !m.allowsScopes(allowed, key, account, answer.Scopes):
 		violation = fmt.Sprintf("wrong scopes: answer=%q", answer.Scopes)
+	case !slices.Equal(answer.Audiences, m.records.appendAudiences(audiences[:0], key)):
+		violation = fmt.Sprintf("wrong audiences: answer=%q", answer.Audiences)
 	default:
 		return nil
 	}

@@ -53,11 +53,11 @@ func measureChecks(ctx context.Context, o *options) error {
 	}
 	cpuSeconds, err := measureCPU(o, load.StartTime().Add(warmUp))
 	result := load.Stop()
-	if err != nil {
-		return err
-	}
 	if isPeer := o.system == "postgresql" || o.system == "valkey"; isPeer && len(result.WrongExamples) > 0 {
 		return fmt.Errorf("system=%s gave a wrong answer: %s", o.system, result.WrongExamples[0])
+	}
+	if err != nil {
+		return err
 	}
 	sum := result.Series().Slice(warmUp, warmUp+o.duration).Sum()
 	answerCount := float64(sum.CheckLatency.Count() - sum.FailedCheckCount)

@@ -60,6 +60,9 @@ func (t *Target) OpenCallers(ctx context.Context, dataset loadgen.Dataset, optio
 	return set, nil
 }
 
+// getLastGateway returns the gateway that faults and the cold start affect.
+func (s *CallerSet) getLastGateway() *tessalyv1.Endpoint { return s.Gateways[len(s.Gateways)-1] }
+
 func (s *CallerSet) createAdminIdentity(ctx context.Context, prefix string) (client.Options, error) {
 	// The name is outside the prefix, so a restore of the dataset does not remove it.
 	name := "bench-caller/" + strings.ToLower(rand.Text())

@@ -2,6 +2,7 @@ package benchmark
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,30 +19,50 @@ type Fault string
 
 // The faults.
 const (
-	FaultKillZone     Fault = "kill-zone"
-	FaultIsolateZone  Fault = "isolate-zone"
-	FaultKillGateway  Fault = "kill-gateway"
-	FaultPauseGateway Fault = "pause-gateway"
-	FaultDelayApply   Fault = "delay-apply"
-	FaultSlowDisk     Fault = "slow-disk"
-	FaultIsolateVault Fault = "isolate-vault"
+	FaultKillZone       Fault = "kill-zone"
+	FaultIsolateZone    Fault = "isolate-zone"
+	FaultKillGateway    Fault = "kill-gateway"
+	FaultPauseGateway   Fault = "pause-gateway"
+	FaultIsolateGateway Fault = "isolate-gateway"
+	FaultFlapGateway    Fault = "flap-gateway"
+	FaultDelayNode      Fault = "delay-node"
+	FaultDelayApply     Fault = "delay-apply"
+	FaultSlowDisk       Fault = "slow-disk"
+	FaultIsolateVault   Fault = "isolate-vault"
 )
 
 // Faults lists every fault.
-var Faults = []Fault{FaultKillZone, FaultIsolateZone, FaultKillGateway, FaultPauseGateway, FaultDelayApply, FaultSlowDisk, FaultIsolateVault}
+var Faults = []Fault{
+	FaultKillZone, FaultIsolateZone, FaultKillGateway, FaultPauseGateway, FaultIsolateGateway, FaultFlapGateway,
+	FaultDelayNode, FaultDelayApply, FaultSlowDisk, FaultIsolateVault,
+}
 
 const (
 	applyDelay = 2 * time.Second
 	syncDelay  = 100 * time.Millisecond
+	// nodeDelay is added to each round trip between the delayed node and another.
+	nodeDelay = 60 * time.Millisecond
+	// A flapping gateway is cut off for flapDownDuration at the start of each flapPeriod.
+	flapDownDuration = time.Second
+	flapPeriod       = 2 * time.Second
+
 	// faultWindow is the period after the fault that FaultFigures describes.
 	faultWindow = 10 * time.Second
+	// detectionDuration is the time that the cluster gets to detect a lasting fault, before FaultFigures.OtherZones.
+	detectionDuration = 2 * time.Second
 )
 
 // FaultFigures describes the requests scheduled in the 10 s after a fault, or until the end of the run.
 type FaultFigures struct {
 	Kind Fault `json:"kind"`
-	// FailedGateways are those that cannot answer any more. A slow store fails none.
+	// FailedGateways are those that cannot answer any more. A slow node fails none.
 	FailedGateways []string `json:"failed_gateways"`
+	// All describes all callers, those of the failed gateways included. Its WriteMax is the longest write.
+	All TrafficFigures `json:"all"`
+	// OtherZones describes the callers outside the fault's zone, from 2 s after the fault to the end of the measured
+	// period. OtherZonesBefore describes the same callers from the start of that period to the fault.
+	OtherZones       TrafficFigures `json:"other_zones"`
+	OtherZonesBefore TrafficFigures `json:"other_zones_before"`
 	// Surviving describes the callers of all other gateways.
 	Surviving TrafficFigures `json:"surviving"`
 	// LongestWriteStall is the longest latency of a write from those callers.
@@ -55,7 +76,7 @@ type FaultFigures struct {
 
 // injectFault returns the names of the nodes that the fault stops or cuts off.
 func (t *Target) injectFault(ctx context.Context, fault Fault, callers *CallerSet) ([]string, error) {
-	gateway := callers.Gateways[len(callers.Gateways)-1]
+	gateway := callers.getLastGateway()
 	zoneNodes := slices.DeleteFunc(slices.Clone(t.cluster.Manifest().Nodes), func(node devcluster.Node) bool { return node.Zone != gateway.Zone })
 	zoneNames := devcluster.ListNames(zoneNodes)
 	setStoreFaults := func(request *nodepb.SetFaultsRequest) error {
@@ -74,6 +95,10 @@ func (t *Target) injectFault(ctx context.Context, fault Fault, callers *CallerSe
 		return []string{gateway.Name}, t.cluster.KillNodes(gateway.Name)
 	case FaultPauseGateway:
 		return []string{gateway.Name}, t.cluster.PauseNode(gateway.Name)
+	case FaultIsolateGateway, FaultFlapGateway:
+		return []string{gateway.Name}, t.cluster.Isolate(gateway.Name)
+	case FaultDelayNode:
+		return nil, t.cluster.SetNetworkDelay(gateway.Name, nodeDelay/2)
 	case FaultDelayApply:
 		return nil, setStoreFaults(&nodepb.SetFaultsRequest{ApplyDelay: new(int64(applyDelay))})
 	case FaultSlowDisk:
@@ -85,20 +110,45 @@ func (t *Target) injectFault(ctx context.Context, fault Fault, callers *CallerSe
 	}
 }
 
-// computeFaultFigures takes the offsets of the fault and of the end of the measured period from the
-// start of the load.
-func computeFaultFigures(fault Fault, failedNodes []string, callers *CallerSet, result *loadgen.Result, faultOffset, end time.Duration) *FaultFigures {
-	figures := &FaultFigures{Kind: fault, FailedGateways: []string{}}
-	var surviving, failed loadgen.Series
-	for index, gateway := range callers.Gateways {
-		window := result.SeriesByCaller[index].Slice(faultOffset, min(faultOffset+faultWindow, end))
-		if slices.Contains(failedNodes, gateway.Name) {
+// flapGateway heals and repeats the cut that injectFault has made, and leaves it healed after the measured period.
+func (m *measurement) flapGateway(ctx context.Context) error {
+	for cutOffset := m.getFaultOffset(); ; cutOffset += flapPeriod {
+		if err := m.sleepUntilOffset(ctx, cutOffset+flapDownDuration); err != nil {
+			return err
+		}
+		if err := errors.Join(m.target.cluster.Heal(), m.sleepUntilOffset(ctx, cutOffset+flapPeriod)); err != nil {
+			return err
+		}
+		select {
+		case <-m.measuredDone:
+			return nil
+		default:
+		}
+		if err := m.target.cluster.Isolate(m.callers.getLastGateway().Name); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *measurement) computeFaultFigures(result *loadgen.Result) *FaultFigures {
+	figures, faultOffset := &FaultFigures{Kind: m.options.Fault, FailedGateways: []string{}}, m.getFaultOffset()
+	var all, surviving, failed, otherZones loadgen.Series
+	for index, gateway := range m.callers.Gateways {
+		window := result.SeriesByCaller[index].Slice(faultOffset, min(faultOffset+faultWindow, m.measured.end))
+		all.Merge(window)
+		if slices.Contains(m.failedNodes, gateway.Name) {
 			figures.FailedGateways = append(figures.FailedGateways, gateway.Name)
 			failed.Merge(window)
 		} else {
 			surviving.Merge(window)
 		}
+		if gateway.Zone != m.callers.getLastGateway().Zone {
+			otherZones.Merge(result.SeriesByCaller[index])
+		}
 	}
+	figures.All = ComputeTrafficFigures(all)
+	figures.OtherZones = ComputeTrafficFigures(otherZones.Slice(faultOffset+detectionDuration, m.measured.end))
+	figures.OtherZonesBefore = ComputeTrafficFigures(otherZones.Slice(m.measured.start, faultOffset))
 	figures.Surviving = ComputeTrafficFigures(surviving)
 	figures.LongestWriteStall = figures.Surviving.WriteMax
 	convertTime := func(offset time.Duration) *float64 {

@@ -20,6 +20,7 @@ const (
 type period struct {
 	start, end time.Duration
 	cpuTime    CPUTime
+	isComplete bool
 }
 
 // measurement is one load: a warm-up, the measured period and, if that had writes, a check-only period
@@ -31,14 +32,19 @@ type measurement struct {
 	// restore is nil unless the options have one.
 	restore *restoreRun
 
-	load        *loadgen.Load
-	measured    period
-	checkOnly   period
-	failedNodes []string
-	outage      *vaultOutage
-	lagSamples  []lagSample
+	load     *loadgen.Load
+	measured period
+	// measuredDone is closed at the end of the measured period.
+	measuredDone chan struct{}
+	checkOnly    period
+	// isFaultInjected is set with failedNodes, the names of the nodes that the fault stops or cuts off.
+	isFaultInjected bool
+	failedNodes     []string
+	outage          *vaultOutage
+	lagSamples      []lagSample
 }
 
+// run returns a report whenever the load has started, also with an error, so that no wrong answer goes unreported.
 func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, error) {
 	options := m.options
 	workload := options.Workload
@@ -57,20 +63,23 @@ func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, e
 	options.printProgress("warming up for %s from %s, then measuring for at least %s",
 		m.measured.start, m.load.StartTime().Format(time.RFC3339), m.measured.end-m.measured.start)
 	err = m.observePeriods(ctx)
+	stopOffset := roundUpToSecond(time.Since(m.load.StartTime()))
 	result := m.load.Stop()
-	if err != nil {
-		return nil, err
+	if err != nil && !m.measured.isComplete {
+		m.measured.end = max(stopOffset, m.measured.start)
 	}
-	return m.buildReport(model.Dataset(), result), nil
+	return m.buildReport(model.Dataset(), result), err
 }
 
 func (m *measurement) observePeriods(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
+	m.measuredDone = make(chan struct{})
 	group.Go(func() error {
 		if err := m.measurePeriod(groupContext, &m.measured, m.runProcedure); err != nil {
 			return err
 		}
 		m.load.StopWrites()
+		close(m.measuredDone)
 		if workload := m.options.Workload; workload.WriteRate == 0 || workload.CheckRate == 0 {
 			return nil
 		}
@@ -129,7 +138,7 @@ func (m *measurement) measurePeriod(ctx context.Context, interval *period, proce
 		interval.end = max(interval.end, roundUpToSecond(time.Since(m.load.StartTime())))
 	}
 	last, err := readCPUAt(interval.end)
-	interval.cpuTime = last.subtract(first)
+	interval.cpuTime, interval.isComplete = last.subtract(first), err == nil
 	return err
 }
 
@@ -143,6 +152,10 @@ func (m *measurement) injectFault(ctx context.Context) (err error) {
 	}
 	if m.failedNodes, err = m.target.injectFault(ctx, m.options.Fault, m.callers); err != nil {
 		return fmt.Errorf("inject fault=%s: %w", m.options.Fault, err)
+	}
+	m.isFaultInjected = true
+	if m.options.Fault == FaultFlapGateway {
+		return m.flapGateway(ctx)
 	}
 	return nil
 }
@@ -163,6 +176,8 @@ func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Resul
 	report := &Report{
 		Version: reportVersion,
 		Settings: Settings{
+			Dataset:         dataset.Kind,
+			Failover:        options.Callers.Failover,
 			Protocol:        options.Callers.Protocol,
 			Path:            options.Callers.Path,
 			Seed:            dataset.Seed,
@@ -194,8 +209,8 @@ func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Resul
 	if m.outage != nil {
 		report.VaultOutage = m.outage.completeFigures(series)
 	}
-	if options.Fault != "" {
-		report.Fault = computeFaultFigures(options.Fault, m.failedNodes, m.callers, result, m.getFaultOffset(), m.measured.end)
+	if m.isFaultInjected {
+		report.Fault = m.computeFaultFigures(result)
 	}
 	return report
 }

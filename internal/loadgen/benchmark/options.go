@@ -61,6 +61,7 @@ type CallerOptions struct {
 
 // DatasetOptions describes the data to load.
 type DatasetOptions struct {
+	Kind         loadgen.DatasetKind
 	Seed         uint64
 	AccountCount int
 	TokenCount   int
@@ -119,7 +120,7 @@ type Options struct {
 func StandardOptions() Options {
 	return Options{
 		Cluster:       devcluster.Options{NodesPerZone: 1, ShardCount: devcluster.DefaultShardCount, ZoneRTT: devcluster.DefaultZoneRTT},
-		Dataset:       DatasetOptions{Seed: 1, AccountCount: 2_000_000, TokenCount: 30_000_000},
+		Dataset:       DatasetOptions{Kind: loadgen.DatasetUniform, Seed: 1, AccountCount: 2_000_000, TokenCount: 30_000_000},
 		Callers:       CallerOptions{Protocol: ProtocolClient, Path: PathLease},
 		Workload:      loadgen.StandardWorkload(),
 		WarmUp:        5 * time.Second,
@@ -170,7 +171,7 @@ func (o *Options) validateSizes() error {
 	case o.CoresPerGateway < 0:
 		return fmt.Errorf("gateway_cores=%d, expected 0 or more", o.CoresPerGateway)
 	}
-	return loadgen.Dataset{AccountCount: o.computeShare(o.Dataset.AccountCount), TokenCount: o.computeShare(o.Dataset.TokenCount)}.Validate()
+	return loadgen.Dataset{Kind: o.Dataset.Kind, AccountCount: o.computeShare(o.Dataset.AccountCount), TokenCount: o.computeShare(o.Dataset.TokenCount)}.Validate()
 }
 
 func (o *Options) validateCluster() error {

@@ -2,8 +2,6 @@ package benchmark
 
 import (
 	"context"
-	cryptorand "crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,20 +19,19 @@ import (
 const progressLinePeriod = 5 * time.Second
 
 // Preload writes this worker's share of options.Dataset with the profile's identity. In an existing
-// cluster the dataset's prefix is random, so that it collides with no earlier run, and so are its tokens.
+// cluster the dataset's prefix is random, so that it collides with no earlier run. Its tokens are always random.
 func (t *Target) Preload(ctx context.Context, options *Options) (*loadgen.Model, error) {
 	dataset := loadgen.Dataset{
+		Kind:         options.Dataset.Kind,
 		Prefix:       "bench/",
 		Seed:         options.Dataset.Seed + uint64(options.WorkerIndex)<<32,
 		AccountCount: options.computeShare(options.Dataset.AccountCount),
 		TokenCount:   options.computeShare(options.Dataset.TokenCount),
 		Expiry:       token.ExpiryAt(time.Now().Add(loadgen.DatasetLifetime)),
+		SecretKey:    loadgen.GenerateSecretKey(),
 	}
 	if t.cluster == nil {
 		dataset.Prefix = fmt.Sprintf("bench/%08x/%d/", rand.Uint32(), options.WorkerIndex)
-		var salt [8]byte
-		_, _ = cryptorand.Read(salt[:]) // It always fills the slice.
-		dataset.SecretSalt = binary.LittleEndian.Uint64(salt[:])
 	}
 	gateways, err := t.selectGateways(options.Callers)
 	if err != nil {

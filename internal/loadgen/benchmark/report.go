@@ -15,6 +15,8 @@ const reportVersion = 1
 // Report is the result of a benchmark. Its JSON field names are a stable interface.
 type Report struct {
 	Version int `json:"version"`
+	// Incomplete is set if the run was interrupted or failed. The figures then cover what it had measured.
+	Incomplete bool `json:"incomplete,omitempty"`
 	Settings
 	TrafficFigures
 	CPUFigures
@@ -39,15 +41,17 @@ type Report struct {
 
 // Settings repeats the parameters that the figures depend on. Counts are those of the reporting workers.
 type Settings struct {
-	Protocol        Protocol `json:"protocol"`
-	Path            Path     `json:"path"`
-	Seed            uint64   `json:"seed"`
-	AccountCount    int      `json:"account_count"`
-	TokenCount      int      `json:"token_count"`
-	ConnectionCount int      `json:"connection_count,omitempty"`
-	DocumentBytes   int      `json:"document_bytes"`
-	DurationSeconds int      `json:"duration_seconds"`
-	WorkerIndexes   []int    `json:"worker_indexes"`
+	Dataset         loadgen.DatasetKind `json:"dataset"`
+	Failover        bool                `json:"failover"`
+	Protocol        Protocol            `json:"protocol"`
+	Path            Path                `json:"path"`
+	Seed            uint64              `json:"seed"`
+	AccountCount    int                 `json:"account_count"`
+	TokenCount      int                 `json:"token_count"`
+	ConnectionCount int                 `json:"connection_count,omitempty"`
+	DocumentBytes   int                 `json:"document_bytes"`
+	DurationSeconds int                 `json:"duration_seconds"`
+	WorkerIndexes   []int               `json:"worker_indexes"`
 	// CoreSets maps "generator", "proxy" and each node's name to its logical cores, such as "0-5".
 	CoreSets map[string]string `json:"core_sets,omitempty"`
 }
@@ -265,6 +269,7 @@ func (r *Report) checkMergeable(other *Report) error {
 }
 
 func (r *Report) addSettingsAndExamples(other *Report) {
+	r.Incomplete = r.Incomplete || other.Incomplete
 	r.AccountCount += other.AccountCount
 	r.TokenCount += other.TokenCount
 	r.ConnectionCount += other.ConnectionCount

@@ -84,18 +84,28 @@ func TestReportHasTheStableFields(t *testing.T) {
 }
 
 func TestFaultFiguresSeparateSurvivingGateways(t *testing.T) {
-	callers := &CallerSet{Gateways: []*tessalyv1.Endpoint{{Name: "a1"}, {Name: "c1"}}}
+	callers := &CallerSet{Gateways: []*tessalyv1.Endpoint{{Name: "a1", Zone: "zone-a"}, {Name: "c1", Zone: "zone-c"}}}
 	result := &loadgen.Result{SeriesByCaller: []loadgen.Series{
 		{
 			{WriteLatency: buildHistogram(t, 9*time.Second, 1)}, // Before the fault.
 			{CheckLatency: buildHistogram(t, time.Millisecond, 100), WriteLatency: buildHistogram(t, time.Second, 1)},
+			{},
+			{CheckLatency: buildHistogram(t, 500*time.Microsecond, 7)},
 		},
 		{{}, {
 			CheckLatency: buildHistogram(t, 2*time.Second, 100), FailedCheckCount: 30,
 			LastAnswerTime: 1700 * time.Millisecond, FirstFailureTime: 1900 * time.Millisecond,
 		}},
 	}}
-	figures := computeFaultFigures(FaultIsolateZone, []string{"c1", "vault-c"}, callers, result, time.Second, 2*time.Second)
+	m := &measurement{
+		options: &Options{Fault: FaultIsolateZone, FaultOffset: time.Second}, callers: callers,
+		failedNodes: []string{"c1", "vault-c"}, measured: period{end: 4 * time.Second},
+	}
+	figures := m.computeFaultFigures(result)
+	require.EqualValues(t, 207, figures.All.CheckCount)
+	require.EqualValues(t, 30, figures.All.FailedCheckCount)
+	require.EqualValues(t, 7, figures.OtherZones.CheckCount)
+	require.InEpsilon(t, 9000, figures.OtherZonesBefore.WriteMax, 0.01)
 	require.Equal(t, []string{"c1"}, figures.FailedGateways)
 	require.Zero(t, figures.Surviving.FailedCount)
 	require.InEpsilon(t, 1, figures.Surviving.CheckP999, 0.01)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// restoredDocumentBytes is the size of each document of RestoreOptions.Bytes.
+	// restoredDocumentBytes is the mean size of the documents of RestoreOptions.Bytes.
 	restoredDocumentBytes = 12 << 10
 	restorePollPeriod     = 20 * time.Millisecond
 	// writesPerRestoredByte counts every copy of a restored byte: in each of three zones, the Raft log, the state
@@ -25,13 +25,18 @@ const (
 
 // RestoreOptions describes the damage that a restore undoes.
 type RestoreOptions struct {
-	// Bytes, unless zero, is the total size of the documents to overwrite, before the load starts. Otherwise
-	// DeletedAccountCount accounts are deleted at DeleteRate per second, under the load.
+	// Bytes, unless zero, is the total size of the documents to overwrite. Otherwise DeletedAccountCount accounts
+	// are deleted at DeleteRate per second, under the load.
 	Bytes int64
-	// OverwriteDocumentBytes is the size of the document that replaces each one.
+	// OverwriteUnderLoad overwrites the documents after the warm-up, instead of before the load starts.
+	OverwriteUnderLoad bool
+	// OverwriteDocumentBytes is the mean size of the document that replaces each one.
 	OverwriteDocumentBytes int
-	DeletedAccountCount    int
-	DeleteRate             int
+	// DeletedDocumentBytes is the mean size of the documents of the deleted accounts and their tokens. If it is
+	// nil, they have the preload's size in a uniform dataset, and the standard size in a varied one.
+	DeletedDocumentBytes *int
+	DeletedAccountCount  int
+	DeleteRate           int
 	// DiskDirectory is where the disk's write limit is measured. The default is the directory of the benchmark's
 	// own cluster. For an existing cluster there is none, and the limit is not measured.
 	DiskDirectory string
@@ -49,6 +54,8 @@ func (o *RestoreOptions) validate() error {
 		return fmt.Errorf("bytes=%d, expected 0 to %d", o.Bytes, int64(maxBytes))
 	case o.OverwriteDocumentBytes < 0 || o.OverwriteDocumentBytes > loadgen.MaxDocumentBytes:
 		return fmt.Errorf("overwrite_document_bytes=%d, expected 0 to %d", o.OverwriteDocumentBytes, loadgen.MaxDocumentBytes)
+	case o.DeletedDocumentBytes != nil && (*o.DeletedDocumentBytes < 0 || *o.DeletedDocumentBytes > loadgen.MaxDocumentBytes):
+		return fmt.Errorf("deleted_document_bytes=%d, expected 0 to %d", *o.DeletedDocumentBytes, loadgen.MaxDocumentBytes)
 	case o.DeletedAccountCount < 1 || o.DeletedAccountCount > loadgen.MaxAccountCount:
 		return fmt.Errorf("deleted_accounts=%d, expected 1 to %d", o.DeletedAccountCount, loadgen.MaxAccountCount)
 	case o.DeleteRate < 1:
@@ -75,6 +82,9 @@ type RestoreFigures struct {
 	DeletesPerSecond float64         `json:"deletes_per_second,omitempty"`
 	DeleteTraffic    *TrafficFigures `json:"delete_traffic,omitempty"`
 
+	// OverwriteTraffic is set if documents were overwritten under the load.
+	OverwriteTraffic *TrafficFigures `json:"overwrite_traffic,omitempty"`
+
 	// These are set if the disk was measured. DiskLimitRatio is RestoredBytesPerSecond, times WritesPerRestoredByte,
 	// over DiskBytesPerSecond.
 	DiskBytesPerSecond    float64 `json:"disk_write_bytes_per_second,omitempty"`
@@ -95,7 +105,7 @@ type restoreRun struct {
 	incident *loadgen.Incident
 
 	figures                              RestoreFigures
-	deleteOffset, startOffset, endOffset time.Duration
+	damageOffset, startOffset, endOffset time.Duration
 }
 
 // prepareRestore writes the records, and overwrites them if the options say so. It returns once the vault has
@@ -104,34 +114,47 @@ func prepareRestore(ctx context.Context, options *Options, target *Target, opera
 	// A dataset from a state file may have seen earlier incidents.
 	r := &restoreRun{options: options, target: target, operator: operator, prefix: fmt.Sprintf("%sincident/%08x/", dataset.Prefix, rand.Uint32())}
 	records := loadgen.IncidentOptions{
-		Prefix: r.prefix, Seed: dataset.Seed, AccountCount: options.Restore.DeletedAccountCount, DocumentBytes: options.Dataset.DocumentBytes,
+		Kind: dataset.Kind, Prefix: r.prefix, Seed: dataset.Seed, AccountCount: options.Restore.DeletedAccountCount, DocumentBytes: restoredDocumentBytes,
 	}
-	if options.Restore.Bytes > 0 {
-		// An account and its token have one document each.
-		records.AccountCount, records.DocumentBytes = int((options.Restore.Bytes-1)/(2*restoredDocumentBytes)+1), restoredDocumentBytes
+	switch damage := options.Restore; {
+	case damage.Bytes > 0:
+		records.AccountCount = records.CountAccountsForBytes(damage.Bytes)
+	case damage.DeletedDocumentBytes != nil:
+		records.DocumentBytes = *damage.DeletedDocumentBytes
+	case dataset.Kind != loadgen.DatasetVaried:
+		records.DocumentBytes = options.Dataset.DocumentBytes
 	}
 	if err := r.measureDisk(ctx); err != nil {
 		return nil, err
 	}
-	options.printProgress("loading %d accounts with one token each under %s", records.AccountCount, r.prefix)
+	options.printProgress("loading %d accounts and %d tokens under %s", records.AccountCount, records.CountTokens(), r.prefix)
 	r.incident = loadgen.NewIncident(operator, records)
 	if err := r.incident.Prepare(ctx); err != nil {
 		return nil, err
 	}
-	if options.Restore.Bytes > 0 {
-		options.printProgress("overwriting %d documents", 2*records.AccountCount)
-		if err := r.incident.OverwriteDocuments(ctx, options.Restore.OverwriteDocumentBytes); err != nil {
+	if options.Restore.Bytes > 0 && !options.Restore.OverwriteUnderLoad {
+		if err := r.overwriteDocuments(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return r, target.waitForArchive(ctx, r.incident.LastCommitTime())
 }
 
-// run deletes the accounts, unless documents were overwritten, and restores the range.
+func (r *restoreRun) overwriteDocuments(ctx context.Context) error {
+	r.options.printProgress("overwriting the documents under %s", r.prefix)
+	return r.incident.OverwriteDocuments(ctx, r.options.Restore.OverwriteDocumentBytes)
+}
+
+// run does the damage, unless prepareRestore has done it, and restores the range.
 func (r *restoreRun) run(ctx context.Context, origin time.Time) error {
-	if damage := r.options.Restore; damage.Bytes == 0 {
+	r.damageOffset = time.Since(origin)
+	switch damage := r.options.Restore; {
+	case damage.OverwriteUnderLoad:
+		if err := r.overwriteDocuments(ctx); err != nil {
+			return err
+		}
+	case damage.Bytes == 0:
 		r.options.printProgress("deleting %d accounts at %d/s", damage.DeletedAccountCount, damage.DeleteRate)
-		r.deleteOffset = time.Since(origin)
 		duration, err := r.incident.DeleteAccounts(ctx, damage.DeleteRate)
 		if err != nil {
 			return err
@@ -189,14 +212,20 @@ func (r *restoreRun) restoreRange(ctx context.Context) (*client.RestoreStatus, e
 	return job, nil
 }
 
-// completeFigures returns the figures, which verify and measureDisk add to.
+// completeFigures returns the figures, which verify and measureDisk add to. An unfinished restore has no times.
 func (r *restoreRun) completeFigures(series loadgen.Series) *RestoreFigures {
+	r.figures.Mismatches = r.incident.Mismatches()
+	if r.endOffset == 0 {
+		return &r.figures
+	}
 	duration := r.endOffset - r.startOffset
 	r.figures.RestoreSeconds = convertToSeconds(duration)
 	r.figures.RestoredBytesPerSecond = divide(float64(r.figures.RestoredBytes), duration.Seconds())
 	r.figures.RestoreTraffic = computeOverlappingFigures(series, r.startOffset, r.endOffset)
 	if r.options.Restore.Bytes == 0 {
-		r.figures.DeleteTraffic = new(computeOverlappingFigures(series, r.deleteOffset, r.startOffset))
+		r.figures.DeleteTraffic = new(computeOverlappingFigures(series, r.damageOffset, r.startOffset))
+	} else if r.options.Restore.OverwriteUnderLoad {
+		r.figures.OverwriteTraffic = new(computeOverlappingFigures(series, r.damageOffset, r.startOffset))
 	}
 	return &r.figures
 }
@@ -215,7 +244,7 @@ func (r *restoreRun) measureDisk(ctx context.Context) error {
 	if r.target.cluster != nil {
 		directory = cmp.Or(directory, r.target.cluster.Directory())
 	}
-	if directory == "" || r.options.Restore.Bytes == 0 {
+	if directory == "" || r.options.Restore.Bytes == 0 || r.options.Restore.OverwriteUnderLoad {
 		return nil
 	}
 	r.options.printProgress("measuring the sequential write limit of %s", directory)

@@ -15,7 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/memory"
 )
 
-// Run runs one benchmark. A report may accompany an error, if a step after the measurement failed.
+// Run runs one benchmark. Once the load has started it returns a report, also with an error or after an interrupt.
 // Wrong answers and mismatches are not an error; the report counts them.
 func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
@@ -102,6 +102,7 @@ func openSelectedTarget(ctx context.Context, options *Options) (target *Target, 
 	}
 	clusterOptions := options.Cluster
 	clusterOptions.DisableLeases, clusterOptions.Progress = options.Callers.Path == PathBarrier, options.Progress
+	clusterOptions.ConfigureWithBinary = clusterOptions.Binary != ""
 	clusterOptions.Environment = options.buildNodeEnvironment()
 	// A local cluster's own default is smaller than that of production.
 	clusterOptions.ConfigOverrides = map[string]any{"heap_headroom": config.DefaultNode().HeapHeadroom.String()}
@@ -142,12 +143,17 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 	defer func() { err = errors.Join(err, restoreAffinity()) }()
 
 	m.callers = callers
+	defer func() {
+		if report != nil {
+			report.Incomplete = err != nil
+		}
+	}()
 	if report, err = m.run(ctx, model); err != nil {
 		return report, err
 	}
 	if m.restore != nil {
 		if err := m.restore.verify(ctx); err != nil {
-			return nil, err
+			return report, err
 		}
 		if err := m.restore.measureDisk(ctx); err != nil {
 			return report, err
@@ -157,7 +163,7 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 		return report, err
 	}
 	if options.ColdStart {
-		name := callers.Gateways[len(callers.Gateways)-1].Name
+		name := callers.getLastGateway().Name
 		options.printProgress("restarting %s", name)
 		report.ColdStart, err = target.measureColdStart(ctx, name)
 	}
