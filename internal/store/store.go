@@ -34,6 +34,9 @@ const (
 	minStartBytes = 16 << 20
 	// maintenanceInterval is the period of flush checks, truncation limits and bucket eviction.
 	maintenanceInterval = time.Second
+	// scrubPeriod is the longest time of one pass over the state database's files, and scrubPause separates two passes.
+	scrubPeriod = 24 * time.Hour
+	scrubPause  = time.Hour
 )
 
 var errStopped = errors.New("store is shutting down")
@@ -196,6 +199,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() { s.rounds.run(s.running, s.host) })
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
+	group.Go(s.runScrub)
 	// Maintenance cannot watch the database, because its flush can block behind a stalled write.
 	select {
 	case <-s.db.Failed():
@@ -235,6 +239,19 @@ func (s *Store) runMaintenance() error {
 		}
 		s.advanceTruncationLimits()
 		s.revocationLimiter.evictFullBuckets(now)
+	}
+}
+
+// runScrub verifies the state database's files until the store stops. Damage fails the database.
+func (s *Store) runScrub() {
+	for s.running.Err() == nil {
+		if err := s.db.Scrub(s.running, scrubPeriod); err != nil && s.running.Err() == nil {
+			s.options.Logger.Error("state database was not scrubbed", "error", err)
+		}
+		select {
+		case <-s.running.Done():
+		case <-time.After(scrubPause):
+		}
 	}
 }
 

@@ -46,8 +46,11 @@ type Options struct {
 
 // DB is safe for concurrent use, but the calls that change one shard must not overlap.
 type DB struct {
-	pebble           *pebble.DB
-	pebbleOptions    *pebble.Options
+	pebble        *pebble.DB
+	pebbleOptions *pebble.Options
+	// fs lacks the blobGuard of pebbleOptions.FS.
+	fs               vfs.FS
+	directory        string
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
 	// usable ends when fail is called.
@@ -59,10 +62,14 @@ type DB struct {
 func Open(options Options) (*DB, error) { return openPebble(options, buildPebbleOptions(options)) }
 
 func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
-	db := &DB{pebbleOptions: pebbleOptions, stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	db := &DB{pebbleOptions: pebbleOptions, fs: options.FS, directory: options.Directory, stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
 	db.watchFailures()
-	var err error
-	if db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions); err != nil {
+	db.installBlobGuard()
+	err := db.checkFilesExist()
+	if err == nil {
+		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open state database: directory=%s: %w", options.Directory, markCorruption(err))
 	}
 	if err := errors.Join(db.checkFormatVersion(), db.resetStagingDirectory(), db.Err()); err != nil {
@@ -165,6 +172,8 @@ func (db *DB) GetStatistics() Statistics {
 		ReadAmplification:   metrics.ReadAmp(),
 	}
 }
+
+func (db *DB) getPath(file dataFile) string { return db.fs.PathJoin(db.directory, file.getName()) }
 
 func appendKey(buffer []byte, shard uint32, rowKey []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(buffer, uint16(shard)), rowKey...)

@@ -14,10 +14,6 @@ import (
 // ErrCorrupt reports that a file of the database is damaged or missing.
 var ErrCorrupt = errors.New("state database is corrupt")
 
-// unreadableBlobPanic is the value with which Pebble v2.1.7 panics if it cannot open a blob file. It has released
-// its references by then, and fails only to describe the file to the DataCorruption listener.
-const unreadableBlobPanic = "unknown metadata type: <nil>"
-
 // diskErrors do not end without an operator. Pebble would repeat the flush or compaction forever, and block
 // every write once its memtables are full.
 var diskErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EROFS}
@@ -55,16 +51,18 @@ func (db *DB) failIfCorrupt(err error) {
 	}
 }
 
-// readValue is iterator.ValueAndErr, but a damaged or missing blob file closes Failed.
+// failIfDamaged closes Failed if err reports damage of the file at path. Pebble does not take the result for
+// corruption, which it could not report without a panic.
+func (db *DB) failIfDamaged(path string, err error) error {
+	if isDamage(err) {
+		err = fmt.Errorf("%w: file=%s: %s", ErrCorrupt, path, err.Error())
+		db.fail(err)
+	}
+	return err
+}
+
+// readValue is iterator.ValueAndErr, but a damaged block of a blob file closes Failed.
 func (db *DB) readValue(iterator *pebble.Iterator) (value []byte, err error) {
-	defer func() {
-		if cause := recover(); cause == unreadableBlobPanic {
-			err = fmt.Errorf("%w: a blob file is missing or has a damaged footer", ErrCorrupt)
-			db.fail(err)
-		} else if cause != nil {
-			panic(cause)
-		}
-	}()
 	if value, err = iterator.ValueAndErr(); err != nil {
 		db.failIfCorrupt(err)
 	}

@@ -3,6 +3,7 @@ package statedb
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,27 +12,36 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// openDamagedDB returns a database with the rows of index 1, after damage has changed its only blob file.
-func openDamagedDB(t *testing.T, damage func(path string) error) *DB {
+// createDB returns the options of a closed database with the rows of index 1.
+func createDB(t *testing.T) Options {
 	options := buildOptions(vfs.Default)
 	options.Directory = t.TempDir()
 	db, err := Open(options)
 	require.NoError(t, err)
 	writeIndex(t, db, 1, 1)
 	require.NoError(t, db.Close())
-	paths, err := filepath.Glob(filepath.Join(options.Directory, "*.blob"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
-	require.NoError(t, damage(paths[0]))
+	return options
+}
 
+// findNewestFile returns the path of the file with the given suffix and the highest number.
+func findNewestFile(t *testing.T, options Options, suffix string) string {
+	paths, err := filepath.Glob(filepath.Join(options.Directory, "*"+suffix))
+	require.NoError(t, err)
+	return slices.Max(paths)
+}
+
+// openDamagedDB returns an open database with the rows of index 1, after damage has changed its only blob file.
+func openDamagedDB(t *testing.T, damage func(path string) error) *DB {
+	options := createDB(t)
 	// With this depth, a compaction of two flushes copies their values.
 	pebbleOptions := buildPebbleOptions(options)
 	policy := pebbleOptions.Experimental.ValueSeparationPolicy()
 	policy.MaxBlobReferenceDepth = 1
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
-	db, err = openPebble(options, pebbleOptions)
+	db, err := openPebble(options, pebbleOptions)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.pebble.Close()) })
+	require.NoError(t, damage(findNewestFile(t, options, ".blob")))
 	return db
 }
 
@@ -45,13 +55,15 @@ func invertByte(path string, offset int) error {
 	return os.WriteFile(path, content, 0o600)
 }
 
+var damages = map[string]func(path string) error{
+	"value":   func(path string) error { return invertByte(path, 100) },
+	"footer":  func(path string) error { return invertByte(path, -1) },
+	"empty":   func(path string) error { return os.Truncate(path, 0) },
+	"missing": os.Remove,
+}
+
 func TestReadOfDamagedBlobFileFailsTheDatabase(t *testing.T) {
-	for damageName, damage := range map[string]func(path string) error{
-		"value":   func(path string) error { return invertByte(path, 100) },
-		"footer":  func(path string) error { return invertByte(path, -1) },
-		"empty":   func(path string) error { return os.Truncate(path, 0) },
-		"missing": os.Remove,
-	} {
+	for damageName, damage := range damages {
 		for readName, read := range map[string]func(*View) error{
 			"get": func(view *View) error {
 				_, _, err := view.Get([]byte(buildKey(1)))
@@ -70,15 +82,57 @@ func TestReadOfDamagedBlobFileFailsTheDatabase(t *testing.T) {
 	}
 }
 
-func TestCompactionOfDamagedBlobFileFailsTheDatabase(t *testing.T) {
-	db := openDamagedDB(t, func(path string) error { return invertByte(path, 100) })
-	writeIndex(t, db, 1, 2)
-	require.NoError(t, db.Flush())
-	span := getShardSpan(1)
-	require.Error(t, db.pebble.Compact(t.Context(), span.Start, span.End, false))
+func requireCorruptionFailure(t *testing.T, db *DB) {
 	select {
 	case <-db.Failed():
-	case <-time.After(10 * time.Second):
+	case <-time.After(time.Minute):
 	}
 	require.ErrorIs(t, db.Err(), ErrCorrupt)
+}
+
+func compactShard(t *testing.T, db *DB, shard uint32) error {
+	span := getShardSpan(shard)
+	return db.pebble.Compact(t.Context(), span.Start, span.End, false)
+}
+
+func TestCompactionOfDamagedBlobFileFailsTheDatabase(t *testing.T) {
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			db := openDamagedDB(t, damage)
+			writeIndex(t, db, 1, 2)
+			require.NoError(t, db.Flush())
+			require.Error(t, compactShard(t, db, 1))
+			requireCorruptionFailure(t, db)
+		})
+	}
+}
+
+// Once most values of a blob file are deleted, Pebble copies the others to a new file.
+func TestRewriteOfDamagedBlobFileFailsTheDatabase(t *testing.T) {
+	options := buildOptions(vfs.Default)
+	options.Directory = t.TempDir()
+	pebbleOptions := buildPebbleOptions(options)
+	policy := pebbleOptions.Experimental.ValueSeparationPolicy()
+	policy.RewriteMinimumAge = 0
+	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
+	db, err := openPebble(options, pebbleOptions)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.pebble.Close()) })
+	for index := range uint64(10) {
+		writeIndex(t, db, 1, index+1)
+	}
+	require.NoError(t, db.Flush())
+	require.NoError(t, invertByte(findNewestFile(t, options, ".blob"), 100))
+	for index := range uint64(9) {
+		require.NoError(t, db.pebble.Delete(appendKey(nil, 1, []byte(buildKey(index+2))), pebble.NoSync))
+	}
+	require.NoError(t, compactShard(t, db, 1))
+	requireCorruptionFailure(t, db)
+}
+
+func TestOpenReportsAMissingBlobFile(t *testing.T) {
+	options := createDB(t)
+	require.NoError(t, os.Remove(findNewestFile(t, options, ".blob")))
+	_, err := Open(options)
+	require.ErrorIs(t, err, ErrCorrupt)
 }
