@@ -180,3 +180,41 @@ func TestCallersWithWrongClocksCanRevoke(t *testing.T) {
 	c.startNodes("b1")
 	revoke("b1", tokens[2])
 }
+
+// The same attempt has no attempt time, and waits in the socket of a frozen gateway.
+func TestAttemptInTheSocketOfAFrozenGatewayHasNoEffect(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	const documentBytes = 8 << 10
+	enable := &tessalyv1.UpdateAccountRequest{Name: ledgerAccount, Disabled: new(false), Document: generateDocument(documentBytes)}
+	proxy := startHoldingProxy(t, c.getNode("a1").GRPCAddress)
+	delayed := tessalyv1.NewRegistryServiceClient(c.openClient(func(options *client.Options) {
+		options.Endpoints = []client.Endpoint{{Address: proxy.address}}
+	}).Connection())
+	update := func(service tessalyv1.RegistryServiceClient) error {
+		_, err := service.UpdateAccount(c.ctx, enable)
+		return err
+	}
+	c.waitUntil(func() error { return update(delayed) })
+
+	// The proxy stands for the socket, since the gateway has to run in order to have its clock stepped.
+	enable.RequestId = "enable"
+	proxy.gate.Lock()
+	result, expectedBytes := make(chan error, 1), proxy.receivedBytes.Load()+documentBytes
+	go func() { result <- update(delayed) }()
+	c.waitUntil(func() error {
+		return checkCount("received_bytes", int(min(proxy.receivedBytes.Load(), expectedBytes)), int(expectedBytes))
+	})
+	other := tessalyv1.NewRegistryServiceClient(c.dialGateway("b1"))
+	c.waitUntil(func() error { return update(other) })
+	c.commitWrite(client.UpdateAccount{Name: ledgerAccount, Disabled: new(true)})
+	c.stepClocks(requestExpiryStep)
+	proxy.gate.Unlock()
+
+	err := <-result
+	c.requireLedgerDisabled()
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err), "error=%v", err)
+	// The caller's next connection accepts writes.
+	enable.RequestId = "later"
+	c.waitUntil(func() error { return update(delayed) })
+}

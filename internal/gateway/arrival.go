@@ -25,9 +25,17 @@ type shardCommitTimes struct {
 
 type commitTimeList []int64
 
+// countShards returns a bound on the numbers of the shards with a commit time. l may be nil.
+func (l *commitTimeList) countShards() int {
+	if l == nil {
+		return 0
+	}
+	return len(*l)
+}
+
 // getTime returns zero for a shard without a commit time. l may be nil.
 func (l *commitTimeList) getTime(shard uint32) int64 {
-	if l == nil || int(shard) >= len(*l) {
+	if int(shard) >= l.countShards() {
 		return 0
 	}
 	return (*l)[shard]

@@ -82,6 +82,7 @@ type Gateway struct {
 	// observedCommitTime is the highest plausible commit time that the gateway has seen.
 	observedCommitTime atomic.Int64
 	commitTimes        shardCommitTimes
+	pauses             pauseDetector
 
 	snapshotSlots *semaphore.Weighted
 	admission     admission
@@ -227,6 +228,7 @@ func (g *Gateway) tick(rotateSamples bool) {
 	probedTime := g.options.ReadMajorityTime()
 	g.majorityClock.update(offsetsByZone, probedTime-int64(g.options.Clock.Monotonic()), now)
 	g.allowances.removeExpired(now.Monotonic)
+	g.pauses.recordTick(g.stampWrite(0))
 
 	isReady := true
 	for _, ticked := range g.getShards() {

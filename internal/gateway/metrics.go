@@ -23,6 +23,7 @@ type metrics struct {
 	refusedRequests     *prometheus.CounterVec
 	// refusedByBacklog is the series of refusedRequests for the writes to a slow shard.
 	refusedByBacklog prometheus.Counter
+	denials          *denialCounter
 }
 
 func newMetrics(gateway *Gateway) *metrics {
@@ -58,6 +59,11 @@ func newMetrics(gateway *Gateway) *metrics {
 		snapshotLoads: factory.NewCounter(prometheus.CounterOpts(describe("snapshot_loads_total", "Shard snapshots loaded into the index."))),
 		refusedRequests: factory.NewCounterVec(prometheus.CounterOpts(describe("refused_requests_total", "Requests refused as overloaded, by class.")),
 			[]string{"class"}),
+		denials: &denialCounter{
+			counters: factory.NewCounterVec(prometheus.CounterOpts(describe("denied_operations_total", "Operations that were not permitted, by principal.")),
+				[]string{"principal"}),
+			logger: gateway.options.Logger, readMonotonic: gateway.options.Clock.Monotonic, series: make(map[string]*denialSeries),
+		},
 	}
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_VALID] = checks.WithLabelValues("valid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_INVALID] = checks.WithLabelValues("invalid")

@@ -88,7 +88,7 @@ func (r *admittedRead) readShard(ctx context.Context, target *shard, request *no
 	if _, err := release.wait(ctx); err != nil {
 		return nil, err
 	}
-	return response, apierror.FromProto(response.GetError())
+	return response, g.metrics.denials.recordError(r.principal.GetName(), apierror.FromProto(response.GetError()))
 }
 
 // fetchWithinBudget calls fetch, which sends request, until the reservation holds the response. A replica
@@ -139,7 +139,7 @@ func (g *Gateway) beginRead(ctx context.Context, shardCount int) (*admittedRead,
 	}
 	access := registry.NewAccess(principal)
 	if err := access.RequireAny(registry.PermissionRead); err != nil {
-		return nil, err
+		return nil, g.metrics.denials.recordError(principal.GetName(), err)
 	}
 	release, err := g.admit(ctx, g.admission.reads, shardCount*readSize)
 	if err != nil {

@@ -62,7 +62,7 @@ func (s restoreService) authorize(ctx context.Context) (*nodepb.Principal, error
 	}
 	access := registry.NewAccess(principal)
 	if err := access.RequireOperator("manage restores"); err != nil {
-		return nil, err
+		return nil, s.gateway.metrics.denials.recordError(principal.GetName(), err)
 	}
 	if len(s.gateway.getShards()) == 0 {
 		return nil, errNotFresh

@@ -33,8 +33,12 @@ func (g *Gateway) write(
 	if err := registry.ValidateRequestID(requestID); err != nil {
 		return nil, err
 	}
+	if err := g.checkConnectionAge(ctx, arrival); err != nil {
+		return nil, err
+	}
 	class, size, err := g.classifyWrite(principal, operations)
 	if err != nil {
+		g.metrics.denials.recordDenials(principal.GetName(), len(operations), err.Error())
 		return nil, err
 	}
 	release, err := g.admit(ctx, class, size)
@@ -68,12 +72,13 @@ func (g *Gateway) write(
 			share = backlogShare{byteCount: int64(size+requestOverhead) * int64(len(part.operations)) / int64(len(operations)), isSingle: len(operations) == 1}
 		}
 		part.results = g.forwardWrite(ctx, part.shard, share, &nodepb.WriteRequest{
-			Shard:       part.shard.number,
-			Principal:   principal,
-			RequestId:   requestID,
-			Fingerprint: fingerprint,
-			Operations:  part.operations,
-			ArrivalTime: arrival.computeTime(part.shard.number),
+			Shard:        part.shard.number,
+			Principal:    principal,
+			RequestId:    requestID,
+			Fingerprint:  fingerprint,
+			Operations:   part.operations,
+			ArrivalTime:  arrival.computeTime(part.shard.number),
+			FirstAttempt: true,
 		})
 	})
 
@@ -87,11 +92,11 @@ func (g *Gateway) write(
 		g.metrics.countOperation(operation, results[index])
 		attachSecret(results[index], prepared[index])
 	}
+	g.metrics.denials.recordResults(principal.GetName(), results)
 	return results, nil
 }
 
-// classifyWrite returns the arguments of admit. It refuses a caller that can write nothing before its request
-// costs a log entry.
+// classifyWrite returns the arguments of admit. It denies a caller that can write nothing without asking a shard.
 func (g *Gateway) classifyWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (class budget, size int, err error) {
 	isRevocation := true
 	for _, operation := range operations {
@@ -169,6 +174,7 @@ func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlog
 	err := g.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) (err error) {
 		request.ObservedCommitTime = g.observedCommitTime.Load()
 		results, err = leader.write(ctx, request)
+		request.FirstAttempt = false
 		return err
 	})
 	latency := time.Since(start)

@@ -60,6 +60,9 @@ func NewAccess(principal *nodepb.Principal) Access {
 	return access
 }
 
+// GetPrincipalName returns the name of the principal.
+func (a *Access) GetPrincipalName() string { return a.principalName }
+
 // AllowsAll reports whether the permission covers every name.
 func (a *Access) AllowsAll(permission Permission) bool {
 	return a.isOperator || a.coversAll[permission]

@@ -28,6 +28,8 @@ type Outcome struct {
 	Operations []*logentry.OperationRecord
 	// Results has one element for each operation of a write request.
 	Results []*tessalyv1.WriteResult
+	// NeedsNoEntry is set for a refusal or a repeated request, which leave nothing in the history.
+	NeedsNoEntry bool
 }
 
 // evaluator holds the state of one request. Each of its operation methods checks every precondition
@@ -72,6 +74,7 @@ func Evaluate(reader Reader, environment Environment, request *nodepb.WriteReque
 	// A principal that can write nothing is refused the same way each time, and gets no request row.
 	if request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)) {
 		outcome = e.evaluateOperations(request.GetOperations())
+		outcome.NeedsNoEntry = areAllRefused(outcome.Results)
 	} else {
 		outcome = e.evaluateOnce(request)
 	}

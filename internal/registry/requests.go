@@ -1,7 +1,9 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -18,6 +20,8 @@ const (
 	quotaBucketWidth   = 24 * time.Hour
 	keyDigestSize      = 16
 )
+
+const replayedRefusalMessage = "an earlier attempt with this request_id was refused; use a new request_id to learn the permission or limit"
 
 func computeBucket(commitTime int64, width time.Duration) uint32 {
 	return uint32(max(commitTime, 0) / int64(width))
@@ -36,7 +40,8 @@ func computeKeyDigest(principalName, requestID string) [keyDigestSize]byte {
 
 // evaluateOnce returns the stored results of a repeated request, or evaluates it and stores them.
 // Rejections are stored too: otherwise a delayed first attempt could commit after the caller was told
-// that its retry was rejected.
+// that its retry was rejected. A refusal makes no such promise to the caller, so it is stored only if the
+// gateway itself has sent an earlier attempt.
 func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
 	// The ID's own prefix precedes the digest, so that the rows of time-ordered IDs are neighbors.
 	var suffix [requestid.OrderedPrefixLength + keyDigestSize]byte
@@ -49,12 +54,24 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
 		if value, found := e.getValue(key); found {
 			var row logentry.RequestRow
 			e.decodeRow(key, value, &row)
-			return Outcome{Results: replayResults(&row, request)}
+			return Outcome{Results: replayResults(&row, request), NeedsNoEntry: true}
 		}
 	}
 	outcome := e.evaluateOperations(request.GetOperations())
-	e.putRow(key, buildRequestRow(request, outcome.Results, e.CommitTime))
+	if outcome.NeedsNoEntry = request.GetFirstAttempt() && areAllRefused(outcome.Results); !outcome.NeedsNoEntry {
+		e.putRow(key, buildRequestRow(request, outcome.Results, e.CommitTime))
+	}
 	return outcome
+}
+
+// isRefusal reports whether an operation was rejected for its principal's permissions or limits.
+func isRefusal(result *tessalyv1.WriteResult) bool {
+	reason := result.GetError().GetReason()
+	return reason == reasonPermissionDenied || reason == reasonLimitExceeded
+}
+
+func areAllRefused(results []*tessalyv1.WriteResult) bool {
+	return !slices.ContainsFunc(results, func(result *tessalyv1.WriteResult) bool { return !isRefusal(result) })
 }
 
 func buildRequestRow(request *nodepb.WriteRequest, results []*tessalyv1.WriteResult, commitTime int64) *logentry.RequestRow {
@@ -63,7 +80,10 @@ func buildRequestRow(request *nodepb.WriteRequest, results []*tessalyv1.WriteRes
 	for index, result := range results {
 		stored := &block[index]
 		stored.Revision, stored.AccountUid = result.GetRevision(), result.GetAccountUid()
-		stored.ErrorReason, stored.ErrorMessage = int32(result.GetError().GetReason()), result.GetError().GetMessage()
+		// One permitted operation must not let a batch store the text of many refusals.
+		if stored.ErrorReason = int32(result.GetError().GetReason()); !isRefusal(result) {
+			stored.ErrorMessage = result.GetError().GetMessage()
+		}
 		if _, isServerGenerated := getNewTokenID(request.GetOperations()[index]); isServerGenerated {
 			stored.TokenId = result.GetTokenId()
 		}
@@ -85,7 +105,7 @@ func replayResults(row *logentry.RequestRow, request *nodepb.WriteRequest) []*te
 	for index, stored := range row.GetResults() {
 		result := results[index]
 		if stored.GetErrorReason() != 0 {
-			result.Error = &tessalyv1.Error{Reason: tessalyv1.ErrorReason(stored.GetErrorReason()), Message: stored.GetErrorMessage()}
+			result.Error = &tessalyv1.Error{Reason: tessalyv1.ErrorReason(stored.GetErrorReason()), Message: cmp.Or(stored.GetErrorMessage(), replayedRefusalMessage)}
 			continue
 		}
 		result.CommitTime, result.Revision, result.AccountUid = commitTime, stored.GetRevision(), stored.GetAccountUid()

@@ -38,7 +38,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 			ByteCount:          part.SizeVT() + len(part.GetOperations())*operationOverheadBytes,
 			Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
 				if reused != nil {
-					return registry.Outcome{Results: slices.Repeat([]*tessalyv1.WriteResult{reused}, len(part.GetOperations()))}, nil
+					return registry.Outcome{Results: slices.Repeat([]*tessalyv1.WriteResult{reused}, len(part.GetOperations())), NeedsNoEntry: true}, nil
 				}
 				// The shard may have forgotten an earlier attempt. A gateway does not repeat a call after this code.
 				if err := registry.CheckWriteDelay(request.GetArrivalTime(), environment.CommitTime); err != nil {
@@ -71,16 +71,14 @@ func selectPriority(request *nodepb.WriteRequest) Priority {
 	return PriorityRevocation
 }
 
-// splitRequest gives each later part a request ID with a space, which no caller's ID contains.
+// splitRequest gives each later part a request ID with a space, which no caller's ID contains. The parts are
+// copies, because a gateway in this process changes the request for its next attempt.
 func splitRequest(request *nodepb.WriteRequest) []*nodepb.WriteRequest {
-	if len(request.GetOperations()) <= maxPartOperations {
-		return []*nodepb.WriteRequest{request}
-	}
 	var parts []*nodepb.WriteRequest
 	for operations := range slices.Chunk(request.GetOperations(), maxPartOperations) {
 		part := &nodepb.WriteRequest{
 			Shard: request.GetShard(), Principal: request.GetPrincipal(), RequestId: request.GetRequestId(),
-			Fingerprint: request.GetFingerprint(), Operations: operations,
+			Fingerprint: request.GetFingerprint(), Operations: operations, FirstAttempt: request.GetFirstAttempt(),
 		}
 		if len(parts) > 0 && part.GetRequestId() != "" {
 			part.RequestId = fmt.Sprintf("%s %d", request.GetRequestId(), len(parts))

@@ -30,7 +30,7 @@ type Task struct {
 }
 
 // Submit evaluates a task on the shard's leader and returns its outcome once the entry is released. An
-// outcome without mutations gets an entry too: its release proves that the evaluation saw current state.
+// outcome without mutations gets an entry too, unless it sets NeedsNoEntry. Either way the evaluation saw current state.
 //
 // The error is RESOURCE_EXHAUSTED if the task was refused and has no effect. After UNAVAILABLE or the end
 // of ctx, the entry may still commit.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // An anonymous connection is charged these estimates and its inputPeak.
@@ -53,6 +54,7 @@ func (l *Limiter) GetStatistics() Statistics {
 type Ticket struct {
 	limiter         *Limiter
 	closeConnection func()
+	acceptTime      time.Time
 	isRecognized    atomic.Bool
 
 	// The limiter's mutex guards the remaining fields. element is nil once the ticket is recognized or released.
@@ -75,7 +77,7 @@ func (l *Limiter) Admit(closeConnection func()) (ticket *Ticket, isAdmitted bool
 		l.mutex.Unlock()
 		return nil, false
 	}
-	ticket = &Ticket{limiter: l, closeConnection: closeConnection}
+	ticket = &Ticket{limiter: l, closeConnection: closeConnection, acceptTime: time.Now()}
 	ticket.element = l.anonymous.PushBack(ticket)
 	l.statistics.ConnectionCount++
 	ticket.chargeAndUnlock(connectionBytes)
@@ -100,6 +102,18 @@ func (l *Limiter) selectVictim() *Ticket {
 
 // IsAnonymous reports whether the connection is still charged for its input and calls.
 func (t *Ticket) IsAnonymous() bool { return t != nil && !t.isRecognized.Load() }
+
+// IsAcceptedBefore reports whether the connection is older than limit.
+func (t *Ticket) IsAcceptedBefore(limit time.Time) bool {
+	return t != nil && t.acceptTime.Before(limit)
+}
+
+// CloseConnection closes the connection without waiting for its calls.
+func (t *Ticket) CloseConnection() {
+	if t != nil {
+		t.closeConnection()
+	}
+}
 
 // AddInput charges an anonymous connection for bytes that were read from it.
 func (t *Ticket) AddInput(byteCount int) {
