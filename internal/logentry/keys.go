@@ -61,6 +61,9 @@ const (
 	// KindFencedWrite is keyed by a fence's 8-byte sequence and the key of an account or token that was
 	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion.
 	KindFencedWrite Kind = 0x29
+	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
+	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
+	KindOrigin Kind = 0x40
 )
 
 // FirstNonValidityKind bounds the kinds that a check reads: they are exactly those below it.

@@ -246,6 +246,9 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 	if outcome, err = task.Evaluate(l.overlay.NewReader(l.view), environment); err != nil {
 		return registry.Outcome{}, err
 	}
+	if environment.Sequence == 1 {
+		outcome.Mutations = append(outcome.Mutations, logentry.NewOriginMutation(environment.CommitTime))
+	}
 	entry := &logentry.Entry{
 		Sequence:     environment.Sequence,
 		CommitTime:   environment.CommitTime,

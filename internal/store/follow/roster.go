@@ -40,5 +40,5 @@ func encodeRoster(roster freshness.Roster) *logentry.Mutation {
 
 func isRosterEntry(entry *logentry.Entry) bool {
 	mutations := entry.GetMutations()
-	return len(mutations) == 1 && logentry.KindOf(mutations[0].GetKey()) == logentry.KindRoster
+	return len(mutations) > 0 && logentry.KindOf(mutations[0].GetKey()) == logentry.KindRoster
 }

@@ -384,6 +384,12 @@ type ShardState struct {
 	HeadForked bool `protobuf:"varint,15,opt,name=head_forked,json=headForked,proto3" json:"head_forked,omitempty"`
 	// The first sequence of a gap whose entries, as a store has them, do not connect its two ends. Zero if none.
 	ForkedGapSequence uint64 `protobuf:"varint,16,opt,name=forked_gap_sequence,json=forkedGapSequence,proto3" json:"forked_gap_sequence,omitempty"`
+	// Disjoint, in time order.
+	ClockMismatches []*ClockMismatch `protobuf:"bytes,17,rep,name=clock_mismatches,json=clockMismatches,proto3" json:"clock_mismatches,omitempty"`
+	// An operator has accepted the commit times before this one, whatever clock_mismatches says.
+	CommitTimesAcceptedUntil int64 `protobuf:"varint,18,opt,name=commit_times_accepted_until,json=commitTimesAcceptedUntil,proto3" json:"commit_times_accepted_until,omitempty"`
+	// From this manifest on, objects may have the object store's legal hold. Zero if none has.
+	FirstHeldManifest uint64 `protobuf:"varint,19,opt,name=first_held_manifest,json=firstHeldManifest,proto3" json:"first_held_manifest,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -530,6 +536,97 @@ func (x *ShardState) GetForkedGapSequence() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetClockMismatches() []*ClockMismatch {
+	if x != nil {
+		return x.ClockMismatches
+	}
+	return nil
+}
+
+func (x *ShardState) GetCommitTimesAcceptedUntil() int64 {
+	if x != nil {
+		return x.CommitTimesAcceptedUntil
+	}
+	return 0
+}
+
+func (x *ShardState) GetFirstHeldManifest() uint64 {
+	if x != nil {
+		return x.FirstHeldManifest
+	}
+	return 0
+}
+
+// ClockMismatch says that the commit times of a run of entries do not tell which of them had committed at a time
+// strictly between start_time and end_time.
+type ClockMismatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	LastSequence  uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	StartTime     int64                  `protobuf:"varint,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       int64                  `protobuf:"varint,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockMismatch) Reset() {
+	*x = ClockMismatch{}
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockMismatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockMismatch) ProtoMessage() {}
+
+func (x *ClockMismatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockMismatch.ProtoReflect.Descriptor instead.
+func (*ClockMismatch) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClockMismatch) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ClockMismatch) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *ClockMismatch) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *ClockMismatch) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
 // Extent says that the vault has every entry in (after, last]. An image alone forms an empty extent.
 type Extent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -541,7 +638,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[5]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +650,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[5]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +663,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{5}
+	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Extent) GetAfter() *logentry.Position {
@@ -598,7 +695,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[6]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +707,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[6]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +720,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{6}
+	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Image) GetId() uint64 {
@@ -675,7 +772,7 @@ type PermanentGap struct {
 
 func (x *PermanentGap) Reset() {
 	*x = PermanentGap{}
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[7]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +784,7 @@ func (x *PermanentGap) String() string {
 func (*PermanentGap) ProtoMessage() {}
 
 func (x *PermanentGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[7]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +797,7 @@ func (x *PermanentGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermanentGap.ProtoReflect.Descriptor instead.
 func (*PermanentGap) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{7}
+	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PermanentGap) GetAfter() *logentry.Position {
@@ -741,7 +838,7 @@ type NumberRange struct {
 
 func (x *NumberRange) Reset() {
 	*x = NumberRange{}
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[8]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +850,7 @@ func (x *NumberRange) String() string {
 func (*NumberRange) ProtoMessage() {}
 
 func (x *NumberRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[8]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +863,7 @@ func (x *NumberRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumberRange.ProtoReflect.Descriptor instead.
 func (*NumberRange) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{8}
+	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NumberRange) GetFirst() uint64 {
@@ -796,7 +893,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[9]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +905,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[9]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +918,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{9}
+	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Epoch) GetOperator() string {
@@ -858,7 +955,7 @@ type CommitTimeFlags struct {
 
 func (x *CommitTimeFlags) Reset() {
 	*x = CommitTimeFlags{}
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[10]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +967,7 @@ func (x *CommitTimeFlags) String() string {
 func (*CommitTimeFlags) ProtoMessage() {}
 
 func (x *CommitTimeFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[10]
+	mi := &file_internal_vault_vaultpb_manifest_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +980,7 @@ func (x *CommitTimeFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimeFlags.ProtoReflect.Descriptor instead.
 func (*CommitTimeFlags) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{10}
+	return file_internal_vault_vaultpb_manifest_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitTimeFlags) GetFutureCount() uint64 {
@@ -933,7 +1030,7 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x05 \x01(\rR\tendOffset\x121\n" +
 	"\x04last\x18\x06 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x19\n" +
-	"\bimage_id\x18\a \x01(\x06R\aimageId\"\xaa\x06\n" +
+	"\bimage_id\x18\a \x01(\x06R\aimageId\"\xee\a\n" +
 	"\n" +
 	"ShardState\x12\x1d\n" +
 	"\n" +
@@ -957,7 +1054,16 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x05flags\x18\x0e \x01(\v2*.tessaly.vault.internal.v1.CommitTimeFlagsR\x05flags\x12\x1f\n" +
 	"\vhead_forked\x18\x0f \x01(\bR\n" +
 	"headForked\x12.\n" +
-	"\x13forked_gap_sequence\x18\x10 \x01(\x04R\x11forkedGapSequence\"p\n" +
+	"\x13forked_gap_sequence\x18\x10 \x01(\x04R\x11forkedGapSequence\x12S\n" +
+	"\x10clock_mismatches\x18\x11 \x03(\v2(.tessaly.vault.internal.v1.ClockMismatchR\x0fclockMismatches\x12=\n" +
+	"\x1bcommit_times_accepted_until\x18\x12 \x01(\x03R\x18commitTimesAcceptedUntil\x12.\n" +
+	"\x13first_held_manifest\x18\x13 \x01(\x04R\x11firstHeldManifest\"\x95\x01\n" +
+	"\rClockMismatch\x12%\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x04 \x01(\x03R\aendTime\"p\n" +
 	"\x06Extent\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\xb4\x01\n" +
@@ -998,44 +1104,46 @@ func file_internal_vault_vaultpb_manifest_proto_rawDescGZIP() []byte {
 	return file_internal_vault_vaultpb_manifest_proto_rawDescData
 }
 
-var file_internal_vault_vaultpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_vault_vaultpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_vault_vaultpb_manifest_proto_goTypes = []any{
 	(*SignedManifest)(nil),    // 0: tessaly.vault.internal.v1.SignedManifest
 	(*Manifest)(nil),          // 1: tessaly.vault.internal.v1.Manifest
 	(*SegmentHeader)(nil),     // 2: tessaly.vault.internal.v1.SegmentHeader
 	(*Segment)(nil),           // 3: tessaly.vault.internal.v1.Segment
 	(*ShardState)(nil),        // 4: tessaly.vault.internal.v1.ShardState
-	(*Extent)(nil),            // 5: tessaly.vault.internal.v1.Extent
-	(*Image)(nil),             // 6: tessaly.vault.internal.v1.Image
-	(*PermanentGap)(nil),      // 7: tessaly.vault.internal.v1.PermanentGap
-	(*NumberRange)(nil),       // 8: tessaly.vault.internal.v1.NumberRange
-	(*Epoch)(nil),             // 9: tessaly.vault.internal.v1.Epoch
-	(*CommitTimeFlags)(nil),   // 10: tessaly.vault.internal.v1.CommitTimeFlags
-	(*logentry.Position)(nil), // 11: tessaly.logentry.v1.Position
+	(*ClockMismatch)(nil),     // 5: tessaly.vault.internal.v1.ClockMismatch
+	(*Extent)(nil),            // 6: tessaly.vault.internal.v1.Extent
+	(*Image)(nil),             // 7: tessaly.vault.internal.v1.Image
+	(*PermanentGap)(nil),      // 8: tessaly.vault.internal.v1.PermanentGap
+	(*NumberRange)(nil),       // 9: tessaly.vault.internal.v1.NumberRange
+	(*Epoch)(nil),             // 10: tessaly.vault.internal.v1.Epoch
+	(*CommitTimeFlags)(nil),   // 11: tessaly.vault.internal.v1.CommitTimeFlags
+	(*logentry.Position)(nil), // 12: tessaly.logentry.v1.Position
 }
 var file_internal_vault_vaultpb_manifest_proto_depIdxs = []int32{
 	3,  // 0: tessaly.vault.internal.v1.Manifest.segment:type_name -> tessaly.vault.internal.v1.Segment
 	4,  // 1: tessaly.vault.internal.v1.Manifest.state:type_name -> tessaly.vault.internal.v1.ShardState
-	11, // 2: tessaly.vault.internal.v1.SegmentHeader.after:type_name -> tessaly.logentry.v1.Position
+	12, // 2: tessaly.vault.internal.v1.SegmentHeader.after:type_name -> tessaly.logentry.v1.Position
 	2,  // 3: tessaly.vault.internal.v1.Segment.header:type_name -> tessaly.vault.internal.v1.SegmentHeader
-	11, // 4: tessaly.vault.internal.v1.Segment.last:type_name -> tessaly.logentry.v1.Position
-	5,  // 5: tessaly.vault.internal.v1.ShardState.extents:type_name -> tessaly.vault.internal.v1.Extent
-	6,  // 6: tessaly.vault.internal.v1.ShardState.images:type_name -> tessaly.vault.internal.v1.Image
-	7,  // 7: tessaly.vault.internal.v1.ShardState.permanent_gaps:type_name -> tessaly.vault.internal.v1.PermanentGap
-	8,  // 8: tessaly.vault.internal.v1.ShardState.lost_manifests:type_name -> tessaly.vault.internal.v1.NumberRange
-	9,  // 9: tessaly.vault.internal.v1.ShardState.epochs:type_name -> tessaly.vault.internal.v1.Epoch
-	9,  // 10: tessaly.vault.internal.v1.ShardState.pending_epoch:type_name -> tessaly.vault.internal.v1.Epoch
-	10, // 11: tessaly.vault.internal.v1.ShardState.flags:type_name -> tessaly.vault.internal.v1.CommitTimeFlags
-	11, // 12: tessaly.vault.internal.v1.Extent.after:type_name -> tessaly.logentry.v1.Position
-	11, // 13: tessaly.vault.internal.v1.Extent.last:type_name -> tessaly.logentry.v1.Position
-	11, // 14: tessaly.vault.internal.v1.Image.position:type_name -> tessaly.logentry.v1.Position
-	11, // 15: tessaly.vault.internal.v1.PermanentGap.after:type_name -> tessaly.logentry.v1.Position
-	11, // 16: tessaly.vault.internal.v1.PermanentGap.last:type_name -> tessaly.logentry.v1.Position
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 4: tessaly.vault.internal.v1.Segment.last:type_name -> tessaly.logentry.v1.Position
+	6,  // 5: tessaly.vault.internal.v1.ShardState.extents:type_name -> tessaly.vault.internal.v1.Extent
+	7,  // 6: tessaly.vault.internal.v1.ShardState.images:type_name -> tessaly.vault.internal.v1.Image
+	8,  // 7: tessaly.vault.internal.v1.ShardState.permanent_gaps:type_name -> tessaly.vault.internal.v1.PermanentGap
+	9,  // 8: tessaly.vault.internal.v1.ShardState.lost_manifests:type_name -> tessaly.vault.internal.v1.NumberRange
+	10, // 9: tessaly.vault.internal.v1.ShardState.epochs:type_name -> tessaly.vault.internal.v1.Epoch
+	10, // 10: tessaly.vault.internal.v1.ShardState.pending_epoch:type_name -> tessaly.vault.internal.v1.Epoch
+	11, // 11: tessaly.vault.internal.v1.ShardState.flags:type_name -> tessaly.vault.internal.v1.CommitTimeFlags
+	5,  // 12: tessaly.vault.internal.v1.ShardState.clock_mismatches:type_name -> tessaly.vault.internal.v1.ClockMismatch
+	12, // 13: tessaly.vault.internal.v1.Extent.after:type_name -> tessaly.logentry.v1.Position
+	12, // 14: tessaly.vault.internal.v1.Extent.last:type_name -> tessaly.logentry.v1.Position
+	12, // 15: tessaly.vault.internal.v1.Image.position:type_name -> tessaly.logentry.v1.Position
+	12, // 16: tessaly.vault.internal.v1.PermanentGap.after:type_name -> tessaly.logentry.v1.Position
+	12, // 17: tessaly.vault.internal.v1.PermanentGap.last:type_name -> tessaly.logentry.v1.Position
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_vault_vaultpb_manifest_proto_init() }
@@ -1049,7 +1157,7 @@ func file_internal_vault_vaultpb_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vault_vaultpb_manifest_proto_rawDesc), len(file_internal_vault_vaultpb_manifest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ const (
 	GapReason_GAP_REASON_EPOCH_BOUNDARY GapReason = 4
 	// The node that archives the shard did not answer, so nothing is known about it.
 	GapReason_GAP_REASON_NODE_UNREACHABLE GapReason = 5
+	// The vault has the entries, but their commit times contradict the times at which it received them.
+	GapReason_GAP_REASON_CLOCK_MISMATCH GapReason = 6
 )
 
 // Enum value maps for GapReason.
@@ -47,6 +49,7 @@ var (
 		3: "GAP_REASON_IMAGE_MISSING",
 		4: "GAP_REASON_EPOCH_BOUNDARY",
 		5: "GAP_REASON_NODE_UNREACHABLE",
+		6: "GAP_REASON_CLOCK_MISMATCH",
 	}
 	GapReason_value = map[string]int32{
 		"GAP_REASON_UNSPECIFIED":      0,
@@ -55,6 +58,7 @@ var (
 		"GAP_REASON_IMAGE_MISSING":    3,
 		"GAP_REASON_EPOCH_BOUNDARY":   4,
 		"GAP_REASON_NODE_UNREACHABLE": 5,
+		"GAP_REASON_CLOCK_MISMATCH":   6,
 	}
 )
 
@@ -102,21 +106,24 @@ const (
 	AlarmType_ALARM_TYPE_EPOCH_PENDING     AlarmType = 8
 	// Someone other than the vault has written to its object store.
 	AlarmType_ALARM_TYPE_FOREIGN_OBJECT AlarmType = 9
+	// A read has found a damaged segment, whose loss is not signed yet.
+	AlarmType_ALARM_TYPE_DAMAGE AlarmType = 10
 )
 
 // Enum value maps for AlarmType.
 var (
 	AlarmType_name = map[int32]string{
-		0: "ALARM_TYPE_UNSPECIFIED",
-		1: "ALARM_TYPE_FORK",
-		2: "ALARM_TYPE_DISK_FULL",
-		3: "ALARM_TYPE_INGEST_FAILING",
-		4: "ALARM_TYPE_MAINTENANCE_FAILING",
-		5: "ALARM_TYPE_CLOCK_UNCONFIRMED",
-		6: "ALARM_TYPE_NODE_UNREACHABLE",
-		7: "ALARM_TYPE_COMMIT_TIME_AHEAD",
-		8: "ALARM_TYPE_EPOCH_PENDING",
-		9: "ALARM_TYPE_FOREIGN_OBJECT",
+		0:  "ALARM_TYPE_UNSPECIFIED",
+		1:  "ALARM_TYPE_FORK",
+		2:  "ALARM_TYPE_DISK_FULL",
+		3:  "ALARM_TYPE_INGEST_FAILING",
+		4:  "ALARM_TYPE_MAINTENANCE_FAILING",
+		5:  "ALARM_TYPE_CLOCK_UNCONFIRMED",
+		6:  "ALARM_TYPE_NODE_UNREACHABLE",
+		7:  "ALARM_TYPE_COMMIT_TIME_AHEAD",
+		8:  "ALARM_TYPE_EPOCH_PENDING",
+		9:  "ALARM_TYPE_FOREIGN_OBJECT",
+		10: "ALARM_TYPE_DAMAGE",
 	}
 	AlarmType_value = map[string]int32{
 		"ALARM_TYPE_UNSPECIFIED":         0,
@@ -129,6 +136,7 @@ var (
 		"ALARM_TYPE_COMMIT_TIME_AHEAD":   7,
 		"ALARM_TYPE_EPOCH_PENDING":       8,
 		"ALARM_TYPE_FOREIGN_OBJECT":      9,
+		"ALARM_TYPE_DAMAGE":              10,
 	}
 )
 
@@ -1038,6 +1046,42 @@ func (x *ConfirmClockRequest) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type AcceptCommitTimesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptCommitTimesRequest) Reset() {
+	*x = AcceptCommitTimesRequest{}
+	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptCommitTimesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptCommitTimesRequest) ProtoMessage() {}
+
+func (x *AcceptCommitTimesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptCommitTimesRequest.ProtoReflect.Descriptor instead.
+func (*AcceptCommitTimesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_vault_proto_rawDescGZIP(), []int{13}
+}
+
 type OpenEpochRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every shard.
@@ -1048,7 +1092,7 @@ type OpenEpochRequest struct {
 
 func (x *OpenEpochRequest) Reset() {
 	*x = OpenEpochRequest{}
-	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[13]
+	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1104,7 @@ func (x *OpenEpochRequest) String() string {
 func (*OpenEpochRequest) ProtoMessage() {}
 
 func (x *OpenEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[13]
+	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1117,7 @@ func (x *OpenEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpochRequest.ProtoReflect.Descriptor instead.
 func (*OpenEpochRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_vault_proto_rawDescGZIP(), []int{13}
+	return file_api_tessaly_vault_v1_vault_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenEpochRequest) GetShards() []uint32 {
@@ -1093,7 +1137,7 @@ type PolicyResponse struct {
 
 func (x *PolicyResponse) Reset() {
 	*x = PolicyResponse{}
-	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[14]
+	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1149,7 @@ func (x *PolicyResponse) String() string {
 func (*PolicyResponse) ProtoMessage() {}
 
 func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[14]
+	mi := &file_api_tessaly_vault_v1_vault_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1162,7 @@ func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyResponse.ProtoReflect.Descriptor instead.
 func (*PolicyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_vault_proto_rawDescGZIP(), []int{14}
+	return file_api_tessaly_vault_v1_vault_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PolicyResponse) GetShardCount() uint32 {
@@ -1199,19 +1243,21 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x10LegalHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
 	"\x13ConfirmClockRequest\x12.\n" +
-	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"*\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x1a\n" +
+	"\x18AcceptCommitTimesRequest\"*\n" +
 	"\x10OpenEpochRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"1\n" +
 	"\x0ePolicyResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
-	"shardCount*\xc1\x01\n" +
+	"shardCount*\xe0\x01\n" +
 	"\tGapReason\x12\x1a\n" +
 	"\x16GAP_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16GAP_REASON_FEED_BEHIND\x10\x01\x12\x1e\n" +
 	"\x1aGAP_REASON_ENTRIES_MISSING\x10\x02\x12\x1c\n" +
 	"\x18GAP_REASON_IMAGE_MISSING\x10\x03\x12\x1d\n" +
 	"\x19GAP_REASON_EPOCH_BOUNDARY\x10\x04\x12\x1f\n" +
-	"\x1bGAP_REASON_NODE_UNREACHABLE\x10\x05*\xbb\x02\n" +
+	"\x1bGAP_REASON_NODE_UNREACHABLE\x10\x05\x12\x1d\n" +
+	"\x19GAP_REASON_CLOCK_MISMATCH\x10\x06*\xd2\x02\n" +
 	"\tAlarmType\x12\x1a\n" +
 	"\x16ALARM_TYPE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fALARM_TYPE_FORK\x10\x01\x12\x18\n" +
@@ -1222,14 +1268,17 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x1bALARM_TYPE_NODE_UNREACHABLE\x10\x06\x12 \n" +
 	"\x1cALARM_TYPE_COMMIT_TIME_AHEAD\x10\a\x12\x1c\n" +
 	"\x18ALARM_TYPE_EPOCH_PENDING\x10\b\x12\x1d\n" +
-	"\x19ALARM_TYPE_FOREIGN_OBJECT\x10\t2\xec\x04\n" +
+	"\x19ALARM_TYPE_FOREIGN_OBJECT\x10\t\x12\x15\n" +
+	"\x11ALARM_TYPE_DAMAGE\x10\n" +
+	"2\xcf\x05\n" +
 	"\fVaultService\x12T\n" +
 	"\tGetStatus\x12\".tessaly.vault.v1.GetStatusRequest\x1a#.tessaly.vault.v1.GetStatusResponse\x12K\n" +
 	"\x06Verify\x12\x1f.tessaly.vault.v1.VerifyRequest\x1a .tessaly.vault.v1.VerifyResponse\x12]\n" +
 	"\x0fExtendRetention\x12(.tessaly.vault.v1.ExtendRetentionRequest\x1a .tessaly.vault.v1.PolicyResponse\x12T\n" +
 	"\fAddLegalHold\x12\".tessaly.vault.v1.LegalHoldRequest\x1a .tessaly.vault.v1.PolicyResponse\x12X\n" +
 	"\x10ReleaseLegalHold\x12\".tessaly.vault.v1.LegalHoldRequest\x1a .tessaly.vault.v1.PolicyResponse\x12W\n" +
-	"\fConfirmClock\x12%.tessaly.vault.v1.ConfirmClockRequest\x1a .tessaly.vault.v1.PolicyResponse\x12Q\n" +
+	"\fConfirmClock\x12%.tessaly.vault.v1.ConfirmClockRequest\x1a .tessaly.vault.v1.PolicyResponse\x12a\n" +
+	"\x11AcceptCommitTimes\x12*.tessaly.vault.v1.AcceptCommitTimesRequest\x1a .tessaly.vault.v1.PolicyResponse\x12Q\n" +
 	"\tOpenEpoch\x12\".tessaly.vault.v1.OpenEpochRequest\x1a .tessaly.vault.v1.PolicyResponseB:Z8github.com/tessaly/registry/api/tessaly/vault/v1;vaultv1b\x06proto3"
 
 var (
@@ -1245,65 +1294,68 @@ func file_api_tessaly_vault_v1_vault_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_vault_v1_vault_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tessaly_vault_v1_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_tessaly_vault_v1_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_tessaly_vault_v1_vault_proto_goTypes = []any{
-	(GapReason)(0),                 // 0: tessaly.vault.v1.GapReason
-	(AlarmType)(0),                 // 1: tessaly.vault.v1.AlarmType
-	(*GetStatusRequest)(nil),       // 2: tessaly.vault.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 3: tessaly.vault.v1.GetStatusResponse
-	(*ShardStatus)(nil),            // 4: tessaly.vault.v1.ShardStatus
-	(*Interval)(nil),               // 5: tessaly.vault.v1.Interval
-	(*Gap)(nil),                    // 6: tessaly.vault.v1.Gap
-	(*Alarm)(nil),                  // 7: tessaly.vault.v1.Alarm
-	(*VerifyRequest)(nil),          // 8: tessaly.vault.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 9: tessaly.vault.v1.VerifyResponse
-	(*ShardVerification)(nil),      // 10: tessaly.vault.v1.ShardVerification
-	(*Damage)(nil),                 // 11: tessaly.vault.v1.Damage
-	(*ExtendRetentionRequest)(nil), // 12: tessaly.vault.v1.ExtendRetentionRequest
-	(*LegalHoldRequest)(nil),       // 13: tessaly.vault.v1.LegalHoldRequest
-	(*ConfirmClockRequest)(nil),    // 14: tessaly.vault.v1.ConfirmClockRequest
-	(*OpenEpochRequest)(nil),       // 15: tessaly.vault.v1.OpenEpochRequest
-	(*PolicyResponse)(nil),         // 16: tessaly.vault.v1.PolicyResponse
-	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 18: google.protobuf.Duration
+	(GapReason)(0),                   // 0: tessaly.vault.v1.GapReason
+	(AlarmType)(0),                   // 1: tessaly.vault.v1.AlarmType
+	(*GetStatusRequest)(nil),         // 2: tessaly.vault.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 3: tessaly.vault.v1.GetStatusResponse
+	(*ShardStatus)(nil),              // 4: tessaly.vault.v1.ShardStatus
+	(*Interval)(nil),                 // 5: tessaly.vault.v1.Interval
+	(*Gap)(nil),                      // 6: tessaly.vault.v1.Gap
+	(*Alarm)(nil),                    // 7: tessaly.vault.v1.Alarm
+	(*VerifyRequest)(nil),            // 8: tessaly.vault.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 9: tessaly.vault.v1.VerifyResponse
+	(*ShardVerification)(nil),        // 10: tessaly.vault.v1.ShardVerification
+	(*Damage)(nil),                   // 11: tessaly.vault.v1.Damage
+	(*ExtendRetentionRequest)(nil),   // 12: tessaly.vault.v1.ExtendRetentionRequest
+	(*LegalHoldRequest)(nil),         // 13: tessaly.vault.v1.LegalHoldRequest
+	(*ConfirmClockRequest)(nil),      // 14: tessaly.vault.v1.ConfirmClockRequest
+	(*AcceptCommitTimesRequest)(nil), // 15: tessaly.vault.v1.AcceptCommitTimesRequest
+	(*OpenEpochRequest)(nil),         // 16: tessaly.vault.v1.OpenEpochRequest
+	(*PolicyResponse)(nil),           // 17: tessaly.vault.v1.PolicyResponse
+	(*timestamppb.Timestamp)(nil),    // 18: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 19: google.protobuf.Duration
 }
 var file_api_tessaly_vault_v1_vault_proto_depIdxs = []int32{
-	17, // 0: tessaly.vault.v1.GetStatusResponse.archived_through:type_name -> google.protobuf.Timestamp
-	18, // 1: tessaly.vault.v1.GetStatusResponse.lag:type_name -> google.protobuf.Duration
+	18, // 0: tessaly.vault.v1.GetStatusResponse.archived_through:type_name -> google.protobuf.Timestamp
+	19, // 1: tessaly.vault.v1.GetStatusResponse.lag:type_name -> google.protobuf.Duration
 	6,  // 2: tessaly.vault.v1.GetStatusResponse.gaps:type_name -> tessaly.vault.v1.Gap
 	5,  // 3: tessaly.vault.v1.GetStatusResponse.restorable_intervals:type_name -> tessaly.vault.v1.Interval
 	7,  // 4: tessaly.vault.v1.GetStatusResponse.alarms:type_name -> tessaly.vault.v1.Alarm
 	4,  // 5: tessaly.vault.v1.GetStatusResponse.shards:type_name -> tessaly.vault.v1.ShardStatus
-	17, // 6: tessaly.vault.v1.ShardStatus.archived_through:type_name -> google.protobuf.Timestamp
+	18, // 6: tessaly.vault.v1.ShardStatus.archived_through:type_name -> google.protobuf.Timestamp
 	5,  // 7: tessaly.vault.v1.ShardStatus.restorable_intervals:type_name -> tessaly.vault.v1.Interval
-	18, // 8: tessaly.vault.v1.ShardStatus.retention:type_name -> google.protobuf.Duration
-	17, // 9: tessaly.vault.v1.Interval.start:type_name -> google.protobuf.Timestamp
-	17, // 10: tessaly.vault.v1.Interval.end:type_name -> google.protobuf.Timestamp
+	19, // 8: tessaly.vault.v1.ShardStatus.retention:type_name -> google.protobuf.Duration
+	18, // 9: tessaly.vault.v1.Interval.start:type_name -> google.protobuf.Timestamp
+	18, // 10: tessaly.vault.v1.Interval.end:type_name -> google.protobuf.Timestamp
 	0,  // 11: tessaly.vault.v1.Gap.reason:type_name -> tessaly.vault.v1.GapReason
-	17, // 12: tessaly.vault.v1.Gap.start:type_name -> google.protobuf.Timestamp
-	17, // 13: tessaly.vault.v1.Gap.end:type_name -> google.protobuf.Timestamp
+	18, // 12: tessaly.vault.v1.Gap.start:type_name -> google.protobuf.Timestamp
+	18, // 13: tessaly.vault.v1.Gap.end:type_name -> google.protobuf.Timestamp
 	1,  // 14: tessaly.vault.v1.Alarm.type:type_name -> tessaly.vault.v1.AlarmType
 	10, // 15: tessaly.vault.v1.VerifyResponse.shards:type_name -> tessaly.vault.v1.ShardVerification
 	11, // 16: tessaly.vault.v1.ShardVerification.damage:type_name -> tessaly.vault.v1.Damage
 	6,  // 17: tessaly.vault.v1.ShardVerification.gaps:type_name -> tessaly.vault.v1.Gap
-	18, // 18: tessaly.vault.v1.ExtendRetentionRequest.retention:type_name -> google.protobuf.Duration
-	17, // 19: tessaly.vault.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	19, // 18: tessaly.vault.v1.ExtendRetentionRequest.retention:type_name -> google.protobuf.Duration
+	18, // 19: tessaly.vault.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
 	2,  // 20: tessaly.vault.v1.VaultService.GetStatus:input_type -> tessaly.vault.v1.GetStatusRequest
 	8,  // 21: tessaly.vault.v1.VaultService.Verify:input_type -> tessaly.vault.v1.VerifyRequest
 	12, // 22: tessaly.vault.v1.VaultService.ExtendRetention:input_type -> tessaly.vault.v1.ExtendRetentionRequest
 	13, // 23: tessaly.vault.v1.VaultService.AddLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
 	13, // 24: tessaly.vault.v1.VaultService.ReleaseLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
 	14, // 25: tessaly.vault.v1.VaultService.ConfirmClock:input_type -> tessaly.vault.v1.ConfirmClockRequest
-	15, // 26: tessaly.vault.v1.VaultService.OpenEpoch:input_type -> tessaly.vault.v1.OpenEpochRequest
-	3,  // 27: tessaly.vault.v1.VaultService.GetStatus:output_type -> tessaly.vault.v1.GetStatusResponse
-	9,  // 28: tessaly.vault.v1.VaultService.Verify:output_type -> tessaly.vault.v1.VerifyResponse
-	16, // 29: tessaly.vault.v1.VaultService.ExtendRetention:output_type -> tessaly.vault.v1.PolicyResponse
-	16, // 30: tessaly.vault.v1.VaultService.AddLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
-	16, // 31: tessaly.vault.v1.VaultService.ReleaseLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
-	16, // 32: tessaly.vault.v1.VaultService.ConfirmClock:output_type -> tessaly.vault.v1.PolicyResponse
-	16, // 33: tessaly.vault.v1.VaultService.OpenEpoch:output_type -> tessaly.vault.v1.PolicyResponse
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
+	15, // 26: tessaly.vault.v1.VaultService.AcceptCommitTimes:input_type -> tessaly.vault.v1.AcceptCommitTimesRequest
+	16, // 27: tessaly.vault.v1.VaultService.OpenEpoch:input_type -> tessaly.vault.v1.OpenEpochRequest
+	3,  // 28: tessaly.vault.v1.VaultService.GetStatus:output_type -> tessaly.vault.v1.GetStatusResponse
+	9,  // 29: tessaly.vault.v1.VaultService.Verify:output_type -> tessaly.vault.v1.VerifyResponse
+	17, // 30: tessaly.vault.v1.VaultService.ExtendRetention:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 31: tessaly.vault.v1.VaultService.AddLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 32: tessaly.vault.v1.VaultService.ReleaseLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 33: tessaly.vault.v1.VaultService.ConfirmClock:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 34: tessaly.vault.v1.VaultService.AcceptCommitTimes:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 35: tessaly.vault.v1.VaultService.OpenEpoch:output_type -> tessaly.vault.v1.PolicyResponse
+	28, // [28:36] is the sub-list for method output_type
+	20, // [20:28] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1321,7 +1373,7 @@ func file_api_tessaly_vault_v1_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_vault_proto_rawDesc), len(file_api_tessaly_vault_v1_vault_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	VaultService_GetStatus_FullMethodName        = "/tessaly.vault.v1.VaultService/GetStatus"
-	VaultService_Verify_FullMethodName           = "/tessaly.vault.v1.VaultService/Verify"
-	VaultService_ExtendRetention_FullMethodName  = "/tessaly.vault.v1.VaultService/ExtendRetention"
-	VaultService_AddLegalHold_FullMethodName     = "/tessaly.vault.v1.VaultService/AddLegalHold"
-	VaultService_ReleaseLegalHold_FullMethodName = "/tessaly.vault.v1.VaultService/ReleaseLegalHold"
-	VaultService_ConfirmClock_FullMethodName     = "/tessaly.vault.v1.VaultService/ConfirmClock"
-	VaultService_OpenEpoch_FullMethodName        = "/tessaly.vault.v1.VaultService/OpenEpoch"
+	VaultService_GetStatus_FullMethodName         = "/tessaly.vault.v1.VaultService/GetStatus"
+	VaultService_Verify_FullMethodName            = "/tessaly.vault.v1.VaultService/Verify"
+	VaultService_ExtendRetention_FullMethodName   = "/tessaly.vault.v1.VaultService/ExtendRetention"
+	VaultService_AddLegalHold_FullMethodName      = "/tessaly.vault.v1.VaultService/AddLegalHold"
+	VaultService_ReleaseLegalHold_FullMethodName  = "/tessaly.vault.v1.VaultService/ReleaseLegalHold"
+	VaultService_ConfirmClock_FullMethodName      = "/tessaly.vault.v1.VaultService/ConfirmClock"
+	VaultService_AcceptCommitTimes_FullMethodName = "/tessaly.vault.v1.VaultService/AcceptCommitTimes"
+	VaultService_OpenEpoch_FullMethodName         = "/tessaly.vault.v1.VaultService/OpenEpoch"
 )
 
 // VaultServiceClient is the client API for VaultService service.
@@ -48,6 +49,9 @@ type VaultServiceClient interface {
 	// ConfirmClock resumes expiry after a clock jump. It fails with FAILED_PRECONDITION on a node whose clock
 	// is more than a minute from the given time.
 	ConfirmClock(ctx context.Context, in *ConfirmClockRequest, opts ...grpc.CallOption) (*PolicyResponse, error)
+	// AcceptCommitTimes lets restores select by the commit times archived so far, although they contradict the
+	// vault's clock.
+	AcceptCommitTimes(ctx context.Context, in *AcceptCommitTimesRequest, opts ...grpc.CallOption) (*PolicyResponse, error)
 	// OpenEpoch lets shards start a new hash chain from a store's image, after a forced recovery or a rebuild.
 	OpenEpoch(ctx context.Context, in *OpenEpochRequest, opts ...grpc.CallOption) (*PolicyResponse, error)
 }
@@ -120,6 +124,16 @@ func (c *vaultServiceClient) ConfirmClock(ctx context.Context, in *ConfirmClockR
 	return out, nil
 }
 
+func (c *vaultServiceClient) AcceptCommitTimes(ctx context.Context, in *AcceptCommitTimesRequest, opts ...grpc.CallOption) (*PolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PolicyResponse)
+	err := c.cc.Invoke(ctx, VaultService_AcceptCommitTimes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *vaultServiceClient) OpenEpoch(ctx context.Context, in *OpenEpochRequest, opts ...grpc.CallOption) (*PolicyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PolicyResponse)
@@ -150,6 +164,9 @@ type VaultServiceServer interface {
 	// ConfirmClock resumes expiry after a clock jump. It fails with FAILED_PRECONDITION on a node whose clock
 	// is more than a minute from the given time.
 	ConfirmClock(context.Context, *ConfirmClockRequest) (*PolicyResponse, error)
+	// AcceptCommitTimes lets restores select by the commit times archived so far, although they contradict the
+	// vault's clock.
+	AcceptCommitTimes(context.Context, *AcceptCommitTimesRequest) (*PolicyResponse, error)
 	// OpenEpoch lets shards start a new hash chain from a store's image, after a forced recovery or a rebuild.
 	OpenEpoch(context.Context, *OpenEpochRequest) (*PolicyResponse, error)
 	mustEmbedUnimplementedVaultServiceServer()
@@ -179,6 +196,9 @@ func (UnimplementedVaultServiceServer) ReleaseLegalHold(context.Context, *LegalH
 }
 func (UnimplementedVaultServiceServer) ConfirmClock(context.Context, *ConfirmClockRequest) (*PolicyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmClock not implemented")
+}
+func (UnimplementedVaultServiceServer) AcceptCommitTimes(context.Context, *AcceptCommitTimesRequest) (*PolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptCommitTimes not implemented")
 }
 func (UnimplementedVaultServiceServer) OpenEpoch(context.Context, *OpenEpochRequest) (*PolicyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenEpoch not implemented")
@@ -312,6 +332,24 @@ func _VaultService_ConfirmClock_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _VaultService_AcceptCommitTimes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptCommitTimesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VaultServiceServer).AcceptCommitTimes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VaultService_AcceptCommitTimes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VaultServiceServer).AcceptCommitTimes(ctx, req.(*AcceptCommitTimesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _VaultService_OpenEpoch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OpenEpochRequest)
 	if err := dec(in); err != nil {
@@ -360,6 +398,10 @@ var VaultService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmClock",
 			Handler:    _VaultService_ConfirmClock_Handler,
+		},
+		{
+			MethodName: "AcceptCommitTimes",
+			Handler:    _VaultService_AcceptCommitTimes_Handler,
 		},
 		{
 			MethodName: "OpenEpoch",

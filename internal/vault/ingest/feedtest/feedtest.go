@@ -2,6 +2,7 @@
 package feedtest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -38,6 +39,8 @@ type Cluster struct {
 	truncated    map[replica]uint64
 	isCut        func(store, copyName string) bool
 	acknowledged map[acknowledgement]uint64
+	// reportedShardCounts overrides what a store describes, by its name.
+	reportedShardCounts map[string]uint32
 }
 
 type replica struct {
@@ -52,7 +55,9 @@ type acknowledgement struct {
 
 // NewCluster returns a cluster of empty shards without stores.
 func NewCluster(shardCount uint32) *Cluster {
-	cluster := &Cluster{Addresses: map[string]string{}, truncated: map[replica]uint64{}, acknowledged: map[acknowledgement]uint64{}}
+	cluster := &Cluster{
+		Addresses: map[string]string{}, truncated: map[replica]uint64{}, acknowledged: map[acknowledgement]uint64{}, reportedShardCounts: map[string]uint32{},
+	}
 	for shard := range shardCount {
 		cluster.logs = append(cluster.logs, historytest.NewLog(shard))
 	}
@@ -106,6 +111,20 @@ func (c *Cluster) GetAcknowledged(store, copyName string, shard uint32) uint64 {
 	return c.acknowledged[acknowledgement{store, copyName, shard}]
 }
 
+// ClearAcknowledgements makes the stores forget every acknowledgement, as a restart does.
+func (c *Cluster) ClearAcknowledgements() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clear(c.acknowledged)
+}
+
+// SetReportedShardCount makes a store describe the cluster as having shardCount shards.
+func (c *Cluster) SetReportedShardCount(store string, shardCount uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reportedShardCounts[store] = shardCount
+}
+
 type store struct {
 	nodepb.UnimplementedFeedServiceServer
 	cluster     *Cluster
@@ -131,6 +150,7 @@ func (s *store) getFirstSequence(shard uint32) uint64 {
 func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest) (*nodepb.DescribeFeedResponse, error) {
 	response := &nodepb.DescribeFeedResponse{ClusterId: historytest.ClusterID, ShardCount: uint32(len(s.cluster.logs))}
 	return response, s.serve(ctx, func(string) error {
+		response.ShardCount = cmp.Or(s.cluster.reportedShardCounts[s.credentials.Identity().Name], response.GetShardCount())
 		for name, address := range s.cluster.Addresses {
 			response.Stores = append(response.Stores, &nodepb.FeedStore{Name: name, Zone: name, NodeAddress: address})
 		}
