@@ -20,6 +20,10 @@ type modelAccount struct {
 	document string
 }
 
+func (a modelAccount) isWithin(other modelAccount) bool {
+	return a.disabled || !other.disabled && !slices.ContainsFunc(a.scopes, func(scope string) bool { return !slices.Contains(other.scopes, scope) })
+}
+
 type modelOwner struct {
 	name string
 	uid  uint64
@@ -42,7 +46,7 @@ type model struct {
 	uidsByName    map[string][]uint64
 	revokedUIDs   map[uint64]bool
 	revokedTokens map[string]bool
-	// written holds each token ID, name and "name field" that was written after the last fence.
+	// written holds each token ID, name, "ID document" and "name field" that was written after the last fence.
 	written map[string]bool
 	// fencedUIDs holds the UID of each name at the last fence.
 	fencedUIDs map[string]uint64
@@ -117,7 +121,7 @@ func (m *model) applyOperation(operation *tessalyv1.Operation, actual *tessalyv1
 		if !m.hasToken(id, actual, now) {
 			return notFound
 		}
-		m.tokens[id], m.written[id] = string(kind.UpdateToken.GetDocument()), true
+		m.tokens[id], m.written[id+" document"] = string(kind.UpdateToken.GetDocument()), true
 	case *tessalyv1.Operation_DeleteToken:
 		id := kind.DeleteToken.GetTokenId()
 		if !m.hasToken(id, actual, now) {
@@ -167,7 +171,7 @@ func (m *model) issueToken(name, id, document string) tessalyv1.ErrorReason {
 		return failedPrecondition
 	}
 	m.tokens[id], m.owners[id] = document, modelOwner{name, m.accounts[name].uid}
-	m.written[name], m.written[id] = true, true
+	m.written[id] = true
 	return committed
 }
 
@@ -221,6 +225,12 @@ func (m *model) restoreName(name string, target modelState) {
 	if m.written[name+" document"] {
 		restored.document = live.document
 	}
+	// A mix that grants more than both states do loses the difference to the live one.
+	if !restored.isWithin(live) && !restored.isWithin(target.accounts[name]) {
+		if restored.disabled = live.disabled; !live.disabled {
+			restored.scopes = live.scopes // Of any two lists of the test, one includes the other.
+		}
+	}
 	m.accounts[name] = restored
 }
 
@@ -230,7 +240,13 @@ func (m *model) restoreTokens(name string, target modelState) {
 		if owner.name != name || m.written[id] {
 			continue
 		}
-		if document, existed := target.tokens[id]; existed {
+		document, existed := target.tokens[id]
+		live := m.accounts[name]
+		mayBecomeValid := !existed && owner.uid == target.accounts[name].uid && (live.uid != owner.uid || live.disabled)
+		if m.written[id+" document"] && !mayBecomeValid {
+			continue
+		}
+		if existed {
 			m.tokens[id] = document
 		} else {
 			delete(m.tokens, id)

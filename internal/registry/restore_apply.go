@@ -29,6 +29,8 @@ type stepApplier struct {
 	report    *tessalyv1.RestoreReport
 	fence     *logentry.RestoreFence
 	watermark token.Expiry
+	// blockedIDs are the tokens among the job's blocked principals. The job gives none of them access back.
+	blockedIDs []token.ID
 
 	// name is the current account. live is its row and written its write after the fence, or nil.
 	name    string
@@ -46,19 +48,16 @@ func ApplyRestoreSteps(reader Reader, environment Environment, request *nodepb.A
 		return r.buildOutcome(rejection, job)
 	}
 	steps := request.GetSteps()
-	for _, step := range steps {
-		if err := checkStepAgainstFence(step, fence); err != nil {
-			return r.buildOutcome(err, job)
-		}
+	if err := CheckStepsAgainstFence(steps, getFenceRange(fence), fence.GetSequence()); err != nil {
+		return r.buildOutcome(err, job)
 	}
 	for len(steps) > 0 && !isAfterCursor(steps[0], job) {
 		steps = steps[1:]
 	}
 	r.reserveMutations(len(steps))
-	if job.GetReport() == nil {
-		job.Report = new(tessalyv1.RestoreReport)
+	applier := &stepApplier{
+		restorer: r, job: job, report: getReport(job), fence: fence, watermark: r.getWatermark(), blockedIDs: ListBlockedTokenIDs(fence.GetBlockedPrincipals()),
 	}
-	applier := &stepApplier{restorer: r, job: job, report: job.GetReport(), fence: fence, watermark: r.getWatermark()}
 	for len(steps) > 0 {
 		count := 1
 		for count < len(steps) && steps[count].GetAccount() == steps[0].GetAccount() {
@@ -90,7 +89,7 @@ func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
 	for _, step := range steps {
 		switch {
 		case step.GetRemoveToken() != nil:
-			a.removeToken(step.GetRemoveToken())
+			a.removeToken(step.GetTargetUid(), step.GetRemoveToken())
 		case step.GetRestoreAccount() != nil:
 			a.restoreAccount(step.GetRestoreAccount())
 		default:
@@ -100,8 +99,8 @@ func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
 	for _, mutation := range a.mutations[firstMutation:] {
 		a.report.RestoredBytes += uint64(len(mutation.GetKey()) + len(mutation.GetValue()))
 	}
-	if count := len(a.mutations) - firstMutation; count > 0 {
-		a.operations = append(a.operations, &logentry.OperationRecord{Type: logentry.OperationType_OPERATION_TYPE_RESTORE, Name: a.name, MutationCount: uint32(count)})
+	if len(a.mutations) > firstMutation {
+		a.recordOperation(a.name, firstMutation)
 	}
 }
 
@@ -130,17 +129,67 @@ func (a *stepApplier) reportKeptWrite(tokenID, field string) {
 	a.report.KeptWrites = appendEntries(a.report.GetKeptWrites(), &tessalyv1.KeptWrite{Account: a.name, TokenId: tokenID, Field: field})
 }
 
-func (a *stepApplier) removeToken(action *nodepb.TokenRemoval) {
+func (a *stepApplier) reportOverriddenWrite(tokenID, field string) {
+	a.report.OverriddenWriteCount++
+	a.report.OverriddenWrites = appendEntries(a.report.GetOverriddenWrites(), &tessalyv1.KeptWrite{Account: a.name, TokenId: tokenID, Field: field})
+}
+
+func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval) {
 	id, uid := token.ID(action.GetTokenId()), action.GetAccountUid()
 	var row logentry.TokenRow
-	switch found := a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row); {
-	case !found || row.GetCreatedSequence() > a.fence.GetSequence():
-	case row.GetRevision() > a.fence.GetSequence():
-		a.reportKeptWrite(id.String(), keptToken)
-	default:
-		a.deleteTokenRows(a.name, uid, id)
-		a.report.TokensRemoved++
+	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || row.GetCreatedSequence() > a.fence.GetSequence() {
+		return
 	}
+	if row.GetRevision() > a.fence.GetSequence() {
+		// A write to its document keeps the token, unless restoring the account could make it valid or an admin token.
+		if uid != targetUID || !GetAccountAccess(a.live, uid).Disabled && !HasReservedScope(row.GetScopes()) {
+			a.reportKeptWrite(id.String(), keptToken)
+			return
+		}
+		a.reportOverriddenWrite(id.String(), keptDocument)
+	}
+	a.deleteTokenRows(a.name, uid, id)
+	a.report.TokensRemoved++
+}
+
+// reportRemovedIssuances reports the tokens that the live UID received after the fence. They end with it.
+func (a *stepApplier) reportRemovedIssuances() {
+	var row logentry.FencedIssuanceRow
+	a.getRow(buildFencedIssuanceKey(a.fence, a.name, a.live.GetUid()), &row)
+	for _, id := range row.GetTokenIds() {
+		a.reportOverriddenWrite(token.ID(id).String(), keptToken)
+	}
+	a.report.OverriddenWriteCount += row.GetTokenCount() - uint64(len(row.GetTokenIds()))
+	a.report.TokensRemoved += row.GetTokenCount()
+}
+
+// resolveAccess returns the scopes and the disabled flag that the target UID gets, and reports where they differ from
+// the target time, or from a write after the fence.
+func (a *stepApplier) resolveAccess(row *logentry.AccountRow) AccountAccess {
+	live, target := GetAccountAccess(a.live, row.GetUid()), GetAccountAccess(row, row.GetUid())
+	result := mergeAccountAccess(live, target, a.written)
+	if slices.ContainsFunc(a.blockedIDs, func(id token.ID) bool {
+		return id.Slot() == token.SlotOf(a.name) && a.isIssuedTo(id, row.GetUid())
+	}) {
+		result = result.RestrictTo(live)
+	}
+	reportField := func(field string, isTarget, isLive, isWritten bool) {
+		if !isTarget {
+			a.reportKeptWrite("", field)
+		}
+		if isWritten && !isLive {
+			a.reportOverriddenWrite("", field)
+		}
+	}
+	reportField(keptScopes, slices.Equal(result.Scopes, target.Scopes), slices.Equal(result.Scopes, live.Scopes), a.written.GetScopes())
+	reportField(keptDisabled, result.Disabled == target.Disabled, result.Disabled == live.Disabled, a.written.GetDisabled())
+	return result
+}
+
+// isIssuedTo reports whether the shard has a record of the token's issuance to one UID of the current name.
+func (a *stepApplier) isIssuedTo(id token.ID, uid uint64) bool {
+	marker := a.getMarker(id)
+	return marker.GetAccount() == a.name && marker.GetAccountUid() == uid
 }
 
 func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
@@ -157,6 +206,7 @@ func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
 	}
 	if a.live != nil {
 		a.scheduleSweep(a.CommitTime, a.name, a.live.GetUid())
+		a.reportRemovedIssuances()
 		a.report.AccountsRemoved++
 	}
 	if target == nil {
@@ -164,33 +214,24 @@ func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
 		a.deleteRow(logentry.NameKey(logentry.KindAccount, a.name))
 		return
 	}
+	access := a.resolveAccess(target)
 	a.live = &logentry.AccountRow{
-		Uid: target.GetUid(), Scopes: target.GetScopes(), Disabled: target.GetDisabled(),
+		Uid: target.GetUid(), Scopes: access.Scopes, Disabled: access.Disabled,
 		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(),
 	}
 	a.putAccount(action.Document)
 	a.report.AccountsRecreated++
 }
 
-// revertAccount restores each field of the live UID that no client has written after the fence.
+// revertAccount restores the fields of the live UID.
 func (a *stepApplier) revertAccount(action *nodepb.AccountRestoration) {
-	// mergeField reports whether a field is restored.
-	mergeField := func(field string, differs, isWritten bool) bool {
-		if differs && isWritten {
-			a.reportKeptWrite("", field)
-		}
-		return differs && !isWritten
-	}
-	target, isValidityUnchanged := action.GetRow(), true
-	if mergeField(keptScopes, !slices.Equal(a.live.GetScopes(), target.GetScopes()), a.written.GetScopes()) {
-		a.live.Scopes, isValidityUnchanged = target.GetScopes(), false
-	}
-	if mergeField(keptDisabled, a.live.GetDisabled() != target.GetDisabled(), a.written.GetDisabled()) {
-		a.live.Disabled, isValidityUnchanged = target.GetDisabled(), false
-	}
-	var document []byte
-	if mergeField(keptDocument, action.Document != nil, a.written.GetDocument()) {
-		document = action.Document
+	access := a.resolveAccess(action.GetRow())
+	isValidityUnchanged := access.Disabled == a.live.GetDisabled() && slices.Equal(access.Scopes, a.live.GetScopes())
+	a.live.Scopes, a.live.Disabled = access.Scopes, access.Disabled
+	document := action.Document
+	if document != nil && a.written.GetDocument() {
+		a.reportKeptWrite("", keptDocument)
+		document = nil
 	}
 	if document != nil || !isValidityUnchanged {
 		a.putAccount(document).ValidityUnchanged = isValidityUnchanged
@@ -231,12 +272,12 @@ func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestora
 
 func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRestoration) {
 	key := record.buildKey(logentry.KindToken)
-	if _, isDeleted := a.getValue(logentry.FencedWriteKey(a.fence.GetSequence(), key)); isDeleted {
+	if _, isDeleted := a.getValue(logentry.FencedWriteKey(a.fence.GetSequence(), key)); isDeleted || slices.Contains(a.blockedIDs, record.id) {
 		a.reportKeptWrite(record.id.String(), keptDeletion)
 		return
 	}
 	// Live state that lacks the issuance, as after a forced recovery, may lack a revocation too.
-	if marker := a.getMarker(record.id); marker.GetAccount() != record.account || marker.GetAccountUid() != record.uid {
+	if !a.isIssuedTo(record.id, record.uid) {
 		a.report.TokensSkipped++
 		return
 	}

@@ -59,19 +59,44 @@ type writtenFields struct {
 
 // recordFencedWrite protects a write to a name from the open restore job that covers it, if any.
 // previousUID is the name's UID before the write, or zero.
-func (t *transaction) recordFencedWrite(name string, previousUID uint64, fields writtenFields) {
-	fence := t.findFence(name)
+func (e *evaluator) recordFencedWrite(name string, previousUID uint64, fields writtenFields) {
+	fence := e.findFence(name)
 	if fence == nil {
 		return
 	}
-	row := t.getFencedWrite(fence, name)
+	row := e.getFencedWrite(fence, name)
 	if row == nil {
 		row = &logentry.FencedWriteRow{PreviousUid: previousUID}
 	} else if fields == (writtenFields{}) {
 		return
 	}
 	row.Scopes, row.Disabled, row.Document = row.GetScopes() || fields.scopes, row.GetDisabled() || fields.disabled, row.GetDocument() || fields.document
-	t.putRow(buildFencedAccountKey(fence, name), row)
+	if e.access.isOperator {
+		row.ScopesByOperator, row.DisabledByOperator = row.GetScopesByOperator() || fields.scopes, row.GetDisabledByOperator() || fields.disabled
+	}
+	e.putRow(buildFencedAccountKey(fence, name), row)
+}
+
+// maxListedIssuances bounds the IDs of a logentry.FencedIssuanceRow, which each issuance rewrites.
+const maxListedIssuances = 16
+
+// recordFencedIssuance lets a job report the tokens of a UID that it removes. An issuance protects only its token:
+// otherwise ordinary issuers would keep every damaged name from being restored.
+func (t *transaction) recordFencedIssuance(record *tokenRecord) {
+	fence := t.findFence(record.account)
+	if fence == nil {
+		return
+	}
+	key, row := buildFencedIssuanceKey(fence, record.account, record.uid), new(logentry.FencedIssuanceRow)
+	t.getRow(key, row)
+	if row.TokenCount++; len(row.GetTokenIds()) < maxListedIssuances {
+		row.TokenIds = append(row.TokenIds, record.id[:])
+	}
+	t.putRow(key, row)
+}
+
+func buildFencedIssuanceKey(fence *logentry.RestoreFence, name string, uid uint64) []byte {
+	return logentry.FencedWriteKey(fence.GetSequence(), logentry.OwnerKey(logentry.KindToken, name, uid))
 }
 
 // getFencedWrite returns what was written to a name after the fence, or nil.

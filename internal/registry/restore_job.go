@@ -108,6 +108,20 @@ func (r *restorer) buildOutcome(rejection error, jobs ...*logentry.RestoreJobRow
 	}, nil
 }
 
+// recordOperation attributes the mutations from firstMutation on to a restore of name.
+func (r *restorer) recordOperation(name string, firstMutation int) {
+	count := uint32(len(r.mutations) - firstMutation)
+	r.operations = append(r.operations, &logentry.OperationRecord{Type: logentry.OperationType_OPERATION_TYPE_RESTORE, Name: name, MutationCount: count})
+}
+
+// getReport returns the job's report for updating.
+func getReport(job *logentry.RestoreJobRow) *tessalyv1.RestoreReport {
+	if job.GetReport() == nil {
+		job.Report = new(tessalyv1.RestoreReport)
+	}
+	return job.GetReport()
+}
+
 // getJob returns the shard's row of a job, or nil.
 func (r *restorer) getJob(jobID string) *logentry.RestoreJobRow {
 	job := new(logentry.RestoreJobRow)
@@ -121,7 +135,7 @@ func (r *restorer) putJob(job *logentry.RestoreJobRow) {
 	r.putRow(logentry.NameKey(logentry.KindRestoreJob, job.GetJobId()), job)
 }
 
-// findOpenJob returns a job with its fence. With an error, it returns the job if that is closed.
+// findOpenJob returns a job with its fence. With an error, it returns the job if that exists.
 func (r *restorer) findOpenJob(jobID string) (*logentry.RestoreJobRow, *logentry.RestoreFence, error) {
 	if err := ValidateJobID(jobID); err != nil {
 		return nil, nil, err
@@ -131,9 +145,14 @@ func (r *restorer) findOpenJob(jobID string) (*logentry.RestoreJobRow, *logentry
 		return nil, nil, apierror.New(reasonNotFound, "restore job=%s does not exist", jobID)
 	}
 	for _, fence := range r.getFences() {
-		if fence.GetJobId() == jobID {
-			return job, fence, nil
+		if fence.GetJobId() != jobID {
+			continue
 		}
+		// The recovery may have lost applied steps and revocations, of which a sender in progress knows nothing.
+		if r.getRecovery().GetStartSequence() > fence.GetSequence() {
+			return job, nil, newPreconditionError("the shard was recovered after restore job=%s was opened; run the restore again", jobID)
+		}
+		return job, fence, nil
 	}
 	return job, nil, newClosedJobError(job)
 }

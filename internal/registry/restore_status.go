@@ -26,7 +26,9 @@ func SummarizeRestoreJobs(jobs []*logentry.RestoreJobRow) *tessalyv1.RestoreStat
 		AddRestoreReport(status.GetReport(), job.GetReport())
 	}
 	slices.Sort(status.GetReport().GetConflicts())
-	slices.SortStableFunc(status.GetReport().GetKeptWrites(), func(a, b *tessalyv1.KeptWrite) int { return cmp.Compare(a.GetAccount(), b.GetAccount()) })
+	for _, writes := range [][]*tessalyv1.KeptWrite{status.GetReport().GetKeptWrites(), status.GetReport().GetOverriddenWrites()} {
+		slices.SortStableFunc(writes, func(a, b *tessalyv1.KeptWrite) int { return cmp.Compare(a.GetAccount(), b.GetAccount()) })
+	}
 
 	finishedCount, cancelledCount := counts[tessalyv1.RestoreState_RESTORE_STATE_FINISHED], counts[tessalyv1.RestoreState_RESTORE_STATE_CANCELLED]
 	status.FinishedShardCount = uint32(finishedCount)
@@ -63,6 +65,9 @@ func AddRestoreReport(total, part *tessalyv1.RestoreReport) {
 	total.RestoredBytes += part.GetRestoredBytes()
 	total.ConflictCount += part.GetConflictCount()
 	total.KeptWriteCount += part.GetKeptWriteCount()
+	total.OverriddenWriteCount += part.GetOverriddenWriteCount()
+	total.RevocationsReapplied += part.GetRevocationsReapplied()
+	total.OverriddenWrites = appendEntries(total.GetOverriddenWrites(), part.GetOverriddenWrites()...)
 	total.Conflicts = appendEntries(total.GetConflicts(), part.GetConflicts()...)
 	total.KeptWrites = appendEntries(total.GetKeptWrites(), part.GetKeptWrites()...)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/token"
 )
@@ -64,7 +63,7 @@ func ValidateRestoreSteps(request *nodepb.ApplyRestoreStepsRequest, shardCount u
 			return newArgumentError("restore steps: size=%d bytes at steps[%d], expected at most %d", size, index, MaxRestoreBatchSize)
 		}
 		if err := validateStep(step); err != nil {
-			return fmt.Errorf("steps[%d]: %w", index, err)
+			return fmt.Errorf("steps[%d]: %s: %w", index, describeStepRecord(step), err)
 		}
 		if shard := token.SlotOf(step.GetAccount()).Shard(shardCount); shard != request.GetShard() {
 			return newArgumentError("steps[%d]: account=%q belongs to shard=%d, expected %d", index, step.GetAccount(), shard, request.GetShard())
@@ -79,6 +78,13 @@ func ValidateRestoreSteps(request *nodepb.ApplyRestoreStepsRequest, shardCount u
 		}
 	}
 	return nil
+}
+
+func describeStepRecord(step *nodepb.RestoreStep) string {
+	if id := step.GetRestoreToken().GetTokenId(); len(id) == token.IDSize {
+		return fmt.Sprintf("account=%q token_id=%s", step.GetAccount(), token.ID(id))
+	}
+	return fmt.Sprintf("account=%q", step.GetAccount())
 }
 
 func validateStep(step *nodepb.RestoreStep) error {
@@ -116,15 +122,17 @@ func validateStepTokenID(id []byte, slot token.Slot) error {
 	return nil
 }
 
-// checkStepAgainstFence checks that a step is inside the job's range, and that its row was created
+// CheckStepsAgainstFence checks that each step is inside the job's range, and that its row was created
 // before the fence. A later creation sequence would escape the revocations committed until then.
-func checkStepAgainstFence(step *nodepb.RestoreStep, fence *logentry.RestoreFence) error {
-	if names := getFenceRange(fence); !names.Contains(step.GetAccount()) {
-		return newArgumentError("account=%q is outside the job's range %s", step.GetAccount(), names)
-	}
-	created := max(step.GetRestoreAccount().GetRow().GetCreatedSequence(), step.GetRestoreToken().GetRow().GetCreatedSequence())
-	if created >= fence.GetSequence() {
-		return newArgumentError("account=%q: created_sequence=%d, expected less than the fence's %d", step.GetAccount(), created, fence.GetSequence())
+func CheckStepsAgainstFence(steps []*nodepb.RestoreStep, names NameRange, fenceSequence uint64) error {
+	for _, step := range steps {
+		if !names.Contains(step.GetAccount()) {
+			return newArgumentError("account=%q is outside the job's range %s", step.GetAccount(), names)
+		}
+		created := max(step.GetRestoreAccount().GetRow().GetCreatedSequence(), step.GetRestoreToken().GetRow().GetCreatedSequence())
+		if created >= fenceSequence {
+			return newArgumentError("%s: created_sequence=%d, expected less than the fence's %d", describeStepRecord(step), created, fenceSequence)
+		}
 	}
 	return nil
 }

@@ -342,18 +342,18 @@ func TestValidateRestoreSteps(t *testing.T) {
 	valid := registrytest.ComputeRestoreSteps(t, f.Rows, registrytest.Rows{}, registry.NameRange{})
 	type request = nodepb.ApplyRestoreStepsRequest
 	for expected, corrupt := range map[string]func(*request){
-		"count=1002":            func(r *request) { r.Steps = slices.Repeat(r.Steps, 501) },
-		"at most 4194304":       func(r *request) { r.Steps[0].GetRestoreAccount().Document = make([]byte, registry.MaxRestoreBatchSize) },
-		"belongs to shard":      func(r *request) { r.Shard++ },
-		"does not follow":       func(r *request) { slices.Reverse(r.Steps) },
-		"account name":          func(r *request) { r.Steps[0].Account = "a\x00" },
-		"is not a UID":          func(r *request) { r.Steps[0].TargetUid ^= 1 << 63 },
-		"row has uid":           func(r *request) { r.Steps[0].GetRestoreAccount().Row = nil },
-		"account's previous":    func(r *request) { r.Steps[1].TargetUid ^= 2 },
-		"row are required":      func(r *request) { r.Steps[1].GetRestoreToken().Row = nil },
-		"expected 22 bytes":     func(r *request) { r.Steps[1].GetRestoreToken().TokenId = []byte{1} },
-		"not a stored document": func(r *request) { r.Steps[1].GetRestoreToken().Document = []byte("plain") },
-		"steps[1]: no action":   func(r *request) { r.Steps[1].Action = nil },
+		"count=1002":             func(r *request) { r.Steps = slices.Repeat(r.Steps, 501) },
+		"at most 4194304":        func(r *request) { r.Steps[0].GetRestoreAccount().Document = make([]byte, registry.MaxRestoreBatchSize) },
+		"belongs to shard":       func(r *request) { r.Shard++ },
+		"does not follow":        func(r *request) { slices.Reverse(r.Steps) },
+		"account name":           func(r *request) { r.Steps[0].Account = "a\x00" },
+		"is not a UID":           func(r *request) { r.Steps[0].TargetUid ^= 1 << 63 },
+		"row has uid":            func(r *request) { r.Steps[0].GetRestoreAccount().Row = nil },
+		"account's previous":     func(r *request) { r.Steps[1].TargetUid ^= 2 },
+		"row are required":       func(r *request) { r.Steps[1].GetRestoreToken().Row = nil },
+		"expected 22 bytes":      func(r *request) { r.Steps[1].GetRestoreToken().TokenId = []byte{1} },
+		"not a stored document":  func(r *request) { r.Steps[1].GetRestoreToken().Document = []byte("plain") },
+		`account="a": no action`: func(r *request) { r.Steps[1].Action = nil },
 	} {
 		corrupted := proto.CloneOf(&request{JobId: "job", Shard: token.SlotOf("a").Shard(4), Steps: valid})
 		require.NoError(t, registry.ValidateRestoreSteps(corrupted, 4))

@@ -94,11 +94,16 @@ func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect
 			return effect{}, err
 		}
 	}
-	lengths, length := e.getPrefixLengths(), uint32(len(prefix))
 	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
 	e.putRevocation(logentry.NameKey(logentry.KindPrefixRevocation, prefix))
-	if index, found := slices.BinarySearch(lengths, length); !found {
-		e.putRow(logentry.SingletonKey(logentry.KindPrefixLengths), &logentry.PrefixLengthsRow{Lengths: slices.Insert(lengths, index, length)})
-	}
+	e.addPrefixLength(prefix)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix}, nil
+}
+
+// addPrefixLength lists the length of a revoked prefix, without which no read finds its revocation.
+func (t *transaction) addPrefixLength(prefix string) {
+	lengths, length := t.getPrefixLengths(), uint32(len(prefix))
+	if index, found := slices.BinarySearch(lengths, length); !found {
+		t.putRow(logentry.SingletonKey(logentry.KindPrefixLengths), &logentry.PrefixLengthsRow{Lengths: slices.Insert(lengths, index, length)})
+	}
 }

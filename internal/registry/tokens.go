@@ -92,7 +92,7 @@ func (e *evaluator) isAtOrBelowWatermark(id token.ID) bool {
 }
 
 func (e *evaluator) createToken(record *tokenRecord, document []byte) {
-	e.recordFencedWrite(record.account, record.uid, writtenFields{})
+	e.recordFencedIssuance(record)
 	record.row.CreatedSequence, record.row.Revision, record.row.CreateTime = e.Sequence, e.Sequence, e.CommitTime
 	e.putRow(record.buildKey(logentry.KindToken), record.row)
 	e.putRow(logentry.IDKey(logentry.KindTokenMarker, record.id), &logentry.TokenMarkerRow{Account: record.account, AccountUid: record.uid})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -107,10 +108,16 @@ func (s *restoreApplyService) ApplyRestoreSteps(ctx context.Context, request *no
 	return s.store.applyRestoreParts(ctx, request)
 }
 
+func (s *restoreApplyService) ApplyLostRevocations(ctx context.Context, request *nodepb.ApplyLostRevocationsRequest) (*nodepb.RestoreJobsResponse, error) {
+	task := buildControlTask(registry.GetRestorePrincipal(request.GetJobId()))
+	task.ByteCount = len(request.GetRevocations()) * operationOverheadBytes
+	return submitRestoreCall(ctx, s.store, task, request, registry.ApplyLostRevocations)
+}
+
 func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, stream nodepb.RestoreApplyService_ReadLiveRowsServer) error {
 	kind := logentry.Kind(request.GetKind())
-	if request.GetKind() > math.MaxUint8 || !kind.IsRestorable() {
-		return status.Errorf(codes.InvalidArgument, "kind=%#x is not restorable", request.GetKind())
+	if request.GetKind() > math.MaxUint8 || !kind.IsRestorable() && !slices.Contains(registry.RevocationKinds, kind) {
+		return status.Errorf(codes.InvalidArgument, "kind=%#x is not restorable and not a revocation", request.GetKind())
 	}
 	names := registry.NameRange{Start: string(request.GetStart()), End: string(request.GetEnd())}
 	if names.IsEmpty() {
