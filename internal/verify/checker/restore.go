@@ -2,6 +2,7 @@ package checker
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/tessaly/registry/internal/verify/history"
 	"github.com/tessaly/registry/internal/verify/model"
@@ -91,11 +92,20 @@ func (r *restoreReplay) applyJob(job *history.Event) {
 		}
 		target = candidate.state
 	}
-	if len(r.fencedWrites) > 0 && !r.state.HasSameAccount(target) {
-		return // A conflict leaves the whole account as it is.
+	if !r.state.HasSameAccount(target) {
+		if slices.ContainsFunc(r.fencedWrites, func(write *history.Event) bool { return write.Kind != history.IssueToken }) {
+			return // A conflict leaves the whole account as it is.
+		}
+		// The tokens that were issued after the fence stay with the account that the job removes.
+		r.state = r.state.Restore(target)
+		for _, write := range r.fencedWrites {
+			r.state = r.state.KeepToken(write.Request.NewTokenID, r.stateBeforeJob)
+		}
+		return
 	}
 	r.state = r.state.Restore(target)
 	for _, write := range r.fencedWrites {
 		r.state = r.state.Apply(&history.Event{Kind: write.Kind, Request: write.Request})
 	}
+	r.state = r.state.RestrictAccess(r.stateBeforeJob, target)
 }
