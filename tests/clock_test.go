@@ -60,7 +60,7 @@ func TestClockStepMovesNeitherCommitTimeNorExpiry(t *testing.T) {
 				}
 				c.waitForProblem("a1", "the wall clock differs")
 				require.InDelta(t, offset.Seconds(), c.readMetric("a1", "tessaly_clock_offset_seconds"), testTimeout.Seconds())
-				c.waitForNoLeaders(scenario.stepped...)
+				c.leadLoadedShards(load, "a1")
 				c.requireCurrentCommitTimes("a1")
 				require.True(t, c.checkUntilAnswered(steppedClient, valid.Token).Valid)
 				require.Equal(t, client.InvalidExpired, c.checkUntilAnswered(steppedClient, expired.Token).Reason)

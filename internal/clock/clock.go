@@ -25,5 +25,17 @@ func (c *Clock) UnixNano() int64 { return time.Now().UnixNano() + c.offset.Load(
 // time that the machine was suspended.
 func (c *Clock) Monotonic() time.Duration { return readMonotonic() }
 
+// ReadOrigin returns the wall time minus the monotonic time. It repeats a reading during which the goroutine was
+// descheduled, which would look like a clock step.
+func (c *Clock) ReadOrigin() int64 {
+	for {
+		before := c.Monotonic()
+		wall := c.UnixNano()
+		if c.Monotonic()-before < time.Millisecond {
+			return wall - int64(before)
+		}
+	}
+}
+
 // SetOffset makes the wall clock differ from the system's by offset.
 func (c *Clock) SetOffset(offset time.Duration) { c.offset.Store(int64(offset)) }

@@ -1,26 +1,127 @@
 package clock
 
-import "slices"
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+)
 
-// SelectMajority returns the median over the zones of each zone's median clock reading, which no single
-// zone can move. Of two middle values it takes the one nearer to reference. It sorts the readings in
-// place, and returns reference if there are none.
-func SelectMajority(readingsByZone map[string][]int64, reference int64) int64 {
-	medians := make([]int64, 0, len(readingsByZone))
-	for _, readings := range readingsByZone {
-		medians = append(medians, selectMedian(readings, reference))
-	}
-	return selectMedian(medians, reference)
+// Interval bounds a time in Unix nanoseconds, or an origin: a wall time minus this process's monotonic time.
+type Interval struct {
+	Earliest, Latest int64
 }
 
-func selectMedian(values []int64, reference int64) int64 {
-	if len(values) == 0 {
-		return reference
+// Add returns the interval shifted by offset.
+func (i Interval) Add(offset time.Duration) Interval {
+	return Interval{i.Earliest + int64(offset), i.Latest + int64(offset)}
+}
+
+// Widen returns the interval extended by margin on both sides.
+func (i Interval) Widen(margin time.Duration) Interval {
+	return Interval{i.Earliest - int64(margin), i.Latest + int64(margin)}
+}
+
+// Overlaps reports whether the intervals have a common value.
+func (i Interval) Overlaps(other Interval) bool {
+	return i.Earliest <= other.Latest && other.Earliest <= i.Latest
+}
+
+// Intersect returns the common values of two intervals that overlap.
+func (i Interval) Intersect(other Interval) Interval {
+	return Interval{max(i.Earliest, other.Earliest), min(i.Latest, other.Latest)}
+}
+
+// SelectMajority returns the bounds that hold even if the clocks of one zone, or of a minority of the zones, are
+// wrong. With three zones that is their median, and with two it spans both. It returns false for fewer zones.
+func SelectMajority(readingsByZone map[string][]Interval) (Interval, bool) {
+	if len(readingsByZone) < 2 {
+		return Interval{}, false
 	}
-	slices.Sort(values)
-	lower, upper := values[(len(values)-1)/2], values[len(values)/2]
-	if reference-lower < upper-reference {
-		return lower
+	medians := make([]Interval, 0, len(readingsByZone))
+	for _, readings := range readingsByZone {
+		medians = append(medians, selectMedian(readings))
 	}
-	return upper
+	return selectMedian(medians), true
+}
+
+// selectMedian spans both middle values of an even number of intervals.
+func selectMedian(intervals []Interval) Interval {
+	earliest, latest := make([]int64, len(intervals)), make([]int64, len(intervals))
+	for index, interval := range intervals {
+		earliest[index], latest[index] = interval.Earliest, interval.Latest
+	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	return Interval{earliest[(len(intervals)-1)/2], latest[len(intervals)/2]}
+}
+
+// Majority is the time by the clocks of the majority of the zones. It advances with the monotonic clock, so a step of
+// this node's wall clock never moves it. It is safe for concurrent use, and only Wait blocks.
+type Majority struct {
+	clock  *Clock
+	origin atomic.Pointer[Interval]
+	// known is closed by the first SetOrigin.
+	known chan struct{}
+}
+
+// NewMajority returns a time that is unknown until SetOrigin is called.
+func NewMajority(clock *Clock) *Majority { return &Majority{clock: clock, known: make(chan struct{})} }
+
+// SetOrigin replaces the bounds of the majority's wall time minus the monotonic time.
+func (m *Majority) SetOrigin(origin Interval) {
+	if m.origin.Swap(&origin) == nil {
+		close(m.known)
+	}
+}
+
+// IsKnown reports whether the clocks of two zones have ever been compared. Until then the methods trust the wall clock.
+func (m *Majority) IsKnown() bool { return m.origin.Load() != nil }
+
+// Wait blocks until IsKnown is true or ctx ends.
+func (m *Majority) Wait(ctx context.Context) error {
+	select {
+	case <-m.known:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Read returns the bounds of the current time. They are equal unless the clocks disagree and no majority decides.
+func (m *Majority) Read() Interval {
+	bounds, _ := m.Correct(m.clock.UnixNano(), m.clock.Monotonic())
+	return bounds
+}
+
+// Correct is Read for a given reading of both clocks. isConfirmed reports that the wall time is within MaxSkew of
+// every time that the other clocks allow; both bounds are then the wall time.
+func (m *Majority) Correct(wall int64, monotonic time.Duration) (bounds Interval, isConfirmed bool) {
+	origin := m.origin.Load()
+	if origin == nil {
+		return Interval{wall, wall}, true
+	}
+	bounds = origin.Add(monotonic)
+	switch width := time.Duration(bounds.Latest - bounds.Earliest); {
+	case max(wall-bounds.Earliest, bounds.Latest-wall) <= int64(MaxSkew):
+		return Interval{wall, wall}, true
+	case width <= MaxSkew:
+		middle := bounds.Earliest + int64(width/2)
+		return Interval{middle, middle}, false
+	default:
+		return bounds.Widen(-MaxSkew / 2), false
+	}
+}
+
+// MeasureOffset returns the wall time minus the most distant time that the other clocks allow.
+func (m *Majority) MeasureOffset() time.Duration {
+	origin := m.origin.Load()
+	if origin == nil {
+		return 0
+	}
+	own := m.clock.ReadOrigin()
+	if ahead, behind := own-origin.Earliest, origin.Latest-own; ahead < behind {
+		return time.Duration(-behind)
+	}
+	return time.Duration(own - origin.Earliest)
 }

@@ -66,7 +66,7 @@ type writeArrival struct {
 
 // stampWrite must precede every wait of the write.
 func (g *Gateway) stampWrite(attemptTime int64) writeArrival {
-	return writeArrival{attemptTime: attemptTime, clockTime: g.readExpiryTime().UnixNano(), commitTimes: g.commitTimes.current.Load()}
+	return writeArrival{attemptTime: attemptTime, clockTime: g.readWriteTime().UnixNano(), commitTimes: g.commitTimes.current.Load()}
 }
 
 // stampUnaryWrite is stampWrite for the attempt time in a call's metadata.

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/registry"
@@ -18,10 +19,11 @@ import (
 type check struct {
 	gateway *Gateway
 	// access limits the accounts that the result may describe. Nil allows all.
-	access     *registry.Access
-	arrival    freshness.Instant
-	sendTime   int64
-	expiryTime int64
+	access   *registry.Access
+	arrival  freshness.Instant
+	sendTime int64
+	// arrivalTime is arrival by the majority's clocks.
+	arrivalTime clock.Interval
 
 	id    token.ID
 	shard *shard
@@ -37,7 +39,7 @@ type check struct {
 // begin prepares the check for tokens that were received before arrival. sendTime is the caller's, or zero.
 func (c *check) begin(gateway *Gateway, access *registry.Access, arrival freshness.Instant, sendTime int64) {
 	c.gateway, c.access, c.arrival, c.sendTime = gateway, access, arrival, sendTime
-	c.expiryTime, _ = gateway.majorityClock.correct(c.arrival)
+	c.arrivalTime, _ = gateway.correctTime(arrival)
 	if gateway.options.TrustOwnClock && sendTime == 0 {
 		c.sendTime = c.arrival.Wall
 	}
@@ -72,7 +74,8 @@ func (c *check) submit(onResult func(*check)) {
 func (c *check) Read() freshness.Dependencies {
 	var record index.Record
 	dependencies := c.shard.index.Lookup(&c.id, &record)
-	result, reason := registry.Decide(&record.Facts, max(c.expiryTime, c.shard.expiryTime))
+	now := c.shard.boundTimeLocked(c.arrivalTime)
+	result, reason := registry.DecideBetween(&record.Facts, now.Earliest, now.Latest)
 
 	start := len(c.names)
 	c.names = append(c.names, record.AccountName...)

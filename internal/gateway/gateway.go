@@ -47,8 +47,8 @@ type Options struct {
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
 	Credentials *pki.Credentials
-	// ReadMajorityTime returns the wall time in Unix nanoseconds, by probes that bound the links' delay.
-	ReadMajorityTime func() int64
+	// MajorityTime decides expiry.
+	MajorityTime *clock.Majority
 	// LocalStore is nil if the process has no store.
 	LocalStore LocalStore
 
@@ -77,8 +77,7 @@ type Gateway struct {
 	// shards is nil until the first topology arrives.
 	shards atomic.Pointer[[]*shard]
 	// sessions maps store IDs to sessions. The map is replaced, never modified.
-	sessions      atomic.Pointer[map[uint64]*session]
-	majorityClock majorityClock
+	sessions atomic.Pointer[map[uint64]*session]
 	// observedCommitTime is the highest plausible commit time that the gateway has seen.
 	observedCommitTime atomic.Int64
 	commitTimes        shardCommitTimes
@@ -127,12 +126,12 @@ func (g *Gateway) GetServices() (tessalyv1.CheckServiceServer, tessalyv1.Registr
 	return checkService{gateway: g}, registryService{gateway: g}, restoreService{gateway: g}
 }
 
-// Run waits for a topology and then follows every shard. When ctx ends, it stops answering, returns its
+// Run waits for a topology and the time, and then follows every shard. When ctx ends, it stops answering, returns its
 // leases and ends the open check streams.
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.writeWorkers.close()
 	current, err := g.options.Topology.Wait(ctx)
-	if err != nil {
+	if err != nil || g.options.MajorityTime.Wait(ctx) != nil {
 		close(g.stopped)
 		return nil //nolint:nilerr // Wait fails only when ctx ends, which is the normal way to stop.
 	}
@@ -171,7 +170,7 @@ func (g *Gateway) runMaintenance(ctx context.Context, startSession func(*session
 	current, changed := g.options.Topology.Watch()
 	g.updateEpochs(current)
 	g.updateSessions(current, startSession)
-	for tickCount := 0; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -180,8 +179,7 @@ func (g *Gateway) runMaintenance(ctx context.Context, startSession func(*session
 			g.updateEpochs(current)
 			g.updateSessions(current, startSession)
 		case <-ticker.C:
-			tickCount++
-			g.tick(tickCount%sampleWindowTicks == 0)
+			g.tick()
 		}
 	}
 }
@@ -213,20 +211,8 @@ func (g *Gateway) updateSessions(current *nodepb.Topology, startSession func(*se
 	}
 }
 
-func (g *Gateway) tick(rotateSamples bool) {
+func (g *Gateway) tick() {
 	now := g.readClocks()
-	offsetsByZone := make(map[string][]int64)
-	for _, sampled := range g.getSessions() {
-		if offset := sampled.clockSample.estimate(); offset != 0 {
-			offsetsByZone[sampled.zone] = append(offsetsByZone[sampled.zone], offset)
-		}
-		if rotateSamples {
-			sampled.clockSample.rotate()
-		}
-	}
-	// In this order, a pause between the two readings can only lower the offset.
-	probedTime := g.options.ReadMajorityTime()
-	g.majorityClock.update(offsetsByZone, probedTime-int64(g.options.Clock.Monotonic()), now)
 	g.allowances.removeExpired(now.Monotonic)
 	g.pauses.recordTick(g.stampWrite(0))
 
@@ -256,10 +242,14 @@ func (g *Gateway) readClocks() freshness.Instant {
 	return freshness.Instant{Monotonic: g.options.Clock.Monotonic(), Wall: g.options.Clock.UnixNano()}
 }
 
-// readExpiryTime returns the time that decides whether a token has expired.
-func (g *Gateway) readExpiryTime() time.Time {
-	expiryTime, _ := g.majorityClock.correct(g.readClocks())
-	return time.Unix(0, expiryTime)
+// correctTime returns the bounds of the time at a reading of the clocks, and whether its wall time is right.
+func (g *Gateway) correctTime(now freshness.Instant) (bounds clock.Interval, isConfirmed bool) {
+	return g.options.MajorityTime.Correct(now.Wall, now.Monotonic)
+}
+
+// readWriteTime returns the time for writes. Like a commit time, it is the earliest that the clocks allow.
+func (g *Gateway) readWriteTime() time.Time {
+	return time.Unix(0, g.options.MajorityTime.Read().Earliest)
 }
 
 // observeCommitTime raises the commit times that the gateway passes with writes. observedCommitTime ignores one beyond
@@ -268,5 +258,11 @@ func (g *Gateway) observeCommitTime(shard uint32, commitTime, now int64) {
 	g.commitTimes.recordTime(shard, commitTime)
 	if commitTime <= now+2*int64(clock.MaxSkew) {
 		storeMaximum(&g.observedCommitTime, commitTime)
+	}
+}
+
+func storeMaximum(target *atomic.Int64, value int64) {
+	for current := target.Load(); value > current && !target.CompareAndSwap(current, value); {
+		current = target.Load()
 	}
 }

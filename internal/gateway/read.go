@@ -77,10 +77,16 @@ func (r *admittedRead) readShard(ctx context.Context, target *shard, request *no
 			return nil, err
 		}
 	}
-	request.Now = g.readExpiryTime().UnixNano()
+	now := target.boundTime(g.options.MajorityTime.Read())
+	request.Now = now.Earliest
 	response, err := r.fetchWithinBudget(request, func() (*nodepb.ReadResponse, error) { return g.readAnyReplica(ctx, target, request) })
 	if err != nil {
 		return nil, err
+	}
+	for _, record := range response.GetTokens() {
+		if record.GetState() == tessalyv1.RecordState_RECORD_STATE_ACTIVE && record.GetExpireTime().AsTime().UnixNano() <= now.Latest {
+			return nil, errNotFresh
+		}
 	}
 	// Even a stale read reveals no unreleased entry.
 	release := make(sequenceQuery, 1)

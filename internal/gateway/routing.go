@@ -26,7 +26,7 @@ const (
 
 var (
 	errNotFresh = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-		"the gateway cannot prove that its state is current: it is loading, has no contact with a majority, or a recovery has quarantined the token")
+		"the gateway cannot prove that its state is current: it is loading, has no contact with a majority, a recovery has quarantined the token, or the clocks disagree on its expiry")
 	errStopping = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the gateway is stopping")
 )
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -30,7 +31,6 @@ type session struct {
 	cancel  context.CancelFunc
 	// lastMessageTime is a monotonic time, or zero while there is no stream.
 	lastMessageTime atomic.Int64
-	clockSample     clockSample
 	writes          *callstream.Client[*nodepb.WriteReply]
 
 	sendSignal   chan struct{}
@@ -152,8 +152,11 @@ func (s *session) receiveMessages(stream nodepb.ShardService_FollowClient, sende
 func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 	now := s.gateway.readClocks()
 	s.lastMessageTime.Store(int64(now.Monotonic))
-	s.clockSample.observe(message.GetWallTime() - int64(now.Monotonic))
-	expiryTime, _ := s.gateway.majorityClock.correct(now)
+	messageTime, _ := s.gateway.correctTime(now)
+	// After a pause that stopped this node's clocks, its time is early until the next probes.
+	if message.GetWallTime() > messageTime.Latest+2*int64(clock.MaxSkew) {
+		messageTime.Latest = message.GetWallTime()
+	}
 
 	return errors.Join(
 		dispatchByShard(s.gateway, message.GetLeaderships(), func(target *shard, announcement *nodepb.Leadership) error {
@@ -162,11 +165,11 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 		}),
 		dispatchByShard(s.gateway, message.GetUpdates(), func(target *shard, update *nodepb.ShardUpdate) error {
 			// This precedes the acknowledgement, so a later write through this gateway gets a later time.
-			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), expiryTime)
-			return target.receiveUpdate(update, expiryTime)
+			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), messageTime.Earliest)
+			return target.receiveUpdate(update, messageTime)
 		}),
 		dispatchByShard(s.gateway, message.GetGrants(), func(target *shard, grant *nodepb.Grant) error {
-			target.receiveGrant(grant, expiryTime)
+			target.receiveGrant(grant, messageTime)
 			return nil
 		}),
 	)

@@ -92,7 +92,7 @@ func (s *sessionSender) sendMessage() error {
 func (s *sessionSender) collectMessage(now freshness.Instant) *nodepb.FollowRequest {
 	message := &nodepb.FollowRequest{LeaseReturns: s.session.takeScheduled(s.shards)}
 	gateway := s.session.gateway
-	_, clockAgrees := gateway.majorityClock.correct(now)
+	_, clockAgrees := gateway.correctTime(now)
 	mayRequest, leaseRequested := now.Monotonic >= s.nextRequestTime, clockAgrees && !gateway.options.DisableLeases
 	for scheduled := range s.shards {
 		if !scheduled.appendMessages(message, s.session, now, mayRequest, leaseRequested) {

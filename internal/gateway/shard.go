@@ -5,8 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -27,9 +29,13 @@ type shard struct {
 	// index and holder are nil while no snapshot is loaded.
 	index  *index.Index
 	holder *holder
-	// expiryTime is the time for expiry at the leader's last message. It keeps a check that waited, or
+	// receivedHash is the short hash of the holder's last entry, or zero if its leader sent none.
+	receivedHash uint64
+	// hasDiverged is set from the discovery of another history at the leader until the next snapshot is installed.
+	hasDiverged atomic.Bool
+	// messageTime is the time at the leader's last message. It keeps a check that waited, or
 	// that arrived while the machine was frozen, from using the time of its arrival.
-	expiryTime int64
+	messageTime clock.Interval
 	// leaderFound is closed, and replaced, whenever leader is set.
 	leaderFound chan struct{}
 }
@@ -108,7 +114,7 @@ func (s *shard) forgetLeader(source *session) {
 }
 
 // receiveUpdate consumes a part of the validity stream.
-func (s *shard) receiveUpdate(message *nodepb.ShardUpdate, expiryTime int64) error {
+func (s *shard) receiveUpdate(message *nodepb.ShardUpdate, messageTime clock.Interval) error {
 	update, err := decodeUpdate(message)
 
 	s.mutex.Lock()
@@ -116,15 +122,17 @@ func (s *shard) receiveUpdate(message *nodepb.ShardUpdate, expiryTime int64) err
 	if s.holder == nil {
 		return err
 	}
-	s.expiryTime = expiryTime
+	s.messageTime = messageTime
 	received := s.holder.Received()
 	switch {
 	case err != nil, message.GetSnapshotRequired() && update.After >= received:
+		s.hasDiverged.Store(message.GetDiverged())
 		s.unloadLocked()
 		sendSignal(s.reloadSignal)
 	case message.GetSnapshotRequired(), !s.holder.Receive(update):
 		s.resubscribeLocked()
 	case s.holder.Received() > received:
+		s.receivedHash = message.GetThroughHash()
 		s.scheduleMessage()
 	}
 	return err
@@ -153,11 +161,11 @@ func decodeUpdate(message *nodepb.ShardUpdate) (freshness.Update[*index.Change],
 	return update, nil
 }
 
-func (s *shard) receiveGrant(message *nodepb.Grant, expiryTime int64) {
+func (s *shard) receiveGrant(message *nodepb.Grant, messageTime clock.Interval) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.holder != nil {
-		s.expiryTime = expiryTime
+		s.messageTime = messageTime
 		s.holder.ReceiveGrant(decodeGrant(message), message.GetLeaderTime())
 	}
 }
@@ -175,7 +183,7 @@ func (s *shard) appendMessages(message *nodepb.FollowRequest, target *session, n
 	isNewSubscription := !leader.isSubscribed
 	if isNewSubscription {
 		message.Subscriptions = append(message.Subscriptions,
-			&nodepb.Subscription{Shard: s.number, HolderId: holderID, ReceivedSequence: received})
+			&nodepb.Subscription{Shard: s.number, HolderId: holderID, ReceivedSequence: received, ReceivedHash: s.receivedHash})
 	} else if received > leader.acknowledged {
 		message.Acknowledgements = append(message.Acknowledgements,
 			&nodepb.Acknowledgement{Shard: s.number, HolderId: holderID, ReceivedSequence: received})
@@ -236,6 +244,18 @@ func (s *shard) findLeader(now freshness.Instant) (found *route, leaderFound <-c
 	return found, s.leaderFound, s.holder != nil && s.holder.IsCutOff(now)
 }
 
+// boundTime is boundTimeLocked under the shard's lock.
+func (s *shard) boundTime(arrival clock.Interval) clock.Interval {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.boundTimeLocked(arrival)
+}
+
+// boundTimeLocked returns the time that decides expiry for a query: the later of its arrival and the last message.
+func (s *shard) boundTimeLocked(arrival clock.Interval) clock.Interval {
+	return clock.Interval{Earliest: max(arrival.Earliest, s.messageTime.Earliest), Latest: max(arrival.Latest, s.messageTime.Latest)}
+}
+
 // tryLease is freshness.Holder.TryLease under the shard's lock.
 func (s *shard) tryLease(now freshness.Instant, sendTime int64, query freshness.Query) bool {
 	s.mutex.RLock()
@@ -294,14 +314,16 @@ func (s *shard) awaitRelease(now freshness.Instant, sequence uint64, query fresh
 	s.holder.AwaitRelease(now, sequence, query)
 }
 
-// install starts serving from an index that holds the state at sequence.
-func (s *shard) install(loaded *index.Index, id freshness.HolderID, sequence uint64) error {
+// install starts serving from an index that holds the state at position.
+func (s *shard) install(loaded *index.Index, id freshness.HolderID, position *logentry.Position) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if loaded.GetEpoch() != s.epoch {
 		return fmt.Errorf("snapshot has epoch=%d, expected %d", loaded.GetEpoch(), s.epoch)
 	}
-	s.index, s.holder = loaded, freshness.NewHolder[*index.Change](id, loaded, sequence)
+	s.index, s.holder = loaded, freshness.NewHolder[*index.Change](id, loaded, position.GetSequence())
+	s.receivedHash = logentry.ShortenHash(position.GetHash())
+	s.hasDiverged.Store(false)
 	s.resubscribeLocked()
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -29,7 +30,11 @@ func (g *Gateway) keepLoaded(ctx context.Context, target *shard) {
 	defer target.unload()
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		replicas := g.listReplicas(target)
-		if attempt < sameZoneAttemptCount && g.hasReplicaInZone(target) {
+		if leader := target.leader.Load(); leader != nil && target.hasDiverged.Load() {
+			// The replica that gave the last snapshot may have the other history too.
+			g.options.Logger.Warn("the leader has another history; reloading", "shard", target.number, "store_id", leader.session.storeID)
+			replicas = []*session{leader.session}
+		} else if attempt < sameZoneAttemptCount && g.hasReplicaInZone(target) {
 			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != g.options.Zone })
 		}
 		if len(replicas) > 0 {
@@ -66,27 +71,27 @@ func (g *Gateway) loadSnapshot(ctx context.Context, target *shard, source *sessi
 
 	start := time.Now()
 	loaded := index.New(uint32(len(g.getShards())))
-	sequence, err := readSnapshot(ctx, source, target.number, loaded)
+	position, err := readSnapshot(ctx, source, target.number, loaded)
 	if err != nil {
 		loaded.Free()
 		return err
 	}
 	tokenCount := loaded.ComputeStatistics().TokenCount
-	if err := target.install(loaded, freshness.HolderID(rand.Uint64()), sequence); err != nil {
+	if err := target.install(loaded, freshness.HolderID(rand.Uint64()), position); err != nil {
 		loaded.Free()
 		return err
 	}
 	g.options.Logger.Info("loaded validity snapshot", "shard", target.number, "store_id", source.storeID,
-		"sequence", sequence, "token_count", tokenCount, "duration", time.Since(start))
+		"sequence", position.GetSequence(), "token_count", tokenCount, "duration", time.Since(start))
 	g.metrics.snapshotLoads.Inc()
 	return nil
 }
 
-// readSnapshot applies a replica's validity rows to the index and returns their sequence.
-func readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index) (uint64, error) {
+// readSnapshot applies a replica's validity rows to the index and returns their position.
+func readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index) (*logentry.Position, error) {
 	client, err := source.dial(transport.LaneBulk)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -94,25 +99,25 @@ func readSnapshot(ctx context.Context, source *session, shardNumber uint32, load
 	defer watchdog.Stop()
 	stream, err := client.ReadValiditySnapshot(ctx, &nodepb.SnapshotRequest{Shard: shardNumber})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	chunk, err := stream.Recv()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	sequence := chunk.GetPosition().GetSequence()
+	position := chunk.GetPosition()
 	var change index.Change
 	for ; err == nil; chunk, err = stream.Recv() {
 		watchdog.Reset(snapshotChunkTimeout)
 		for _, row := range chunk.GetRows() {
 			if err := change.DecodeRow(row.GetKey(), row.GetValue()); err != nil {
-				return 0, fmt.Errorf("snapshot at sequence=%d: %w", sequence, err)
+				return nil, fmt.Errorf("snapshot at sequence=%d: %w", position.GetSequence(), err)
 			}
 			loaded.Apply(&change)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
-		return 0, err
+		return nil, err
 	}
-	return sequence, nil
+	return position, nil
 }

@@ -52,7 +52,7 @@ func (g *Gateway) write(
 		requestID = requestid.Generate()
 	}
 	fingerprint := registry.ComputeFingerprint(operations)
-	prepared, err := prepareOperations(operations, g.readExpiryTime())
+	prepared, err := prepareOperations(operations, g.readWriteTime())
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +187,7 @@ func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlog
 	if err != nil {
 		return buildFailedResults(err, len(request.GetOperations()))
 	}
-	now := g.readExpiryTime().UnixNano()
+	now := g.readWriteTime().UnixNano()
 	for _, result := range results {
 		g.observeCommitTime(target.number, result.GetCommitTime().AsTime().UnixNano(), now)
 	}

@@ -5,6 +5,7 @@ package logentry
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -61,6 +62,13 @@ func (p *Position) Advance(entry *Entry, encoded []byte) (*Position, error) {
 	}
 	hash := sha256.Sum256(encoded)
 	return &Position{Sequence: entry.GetSequence(), CommitTime: entry.GetCommitTime(), Hash: hash[:]}, nil
+}
+
+// ShortenHash returns the first 64 bits of an entry's hash, which tell two histories apart. It returns zero for no hash.
+func ShortenHash(hash []byte) uint64 {
+	var short [8]byte
+	copy(short[:], hash)
+	return binary.LittleEndian.Uint64(short[:])
 }
 
 // AffectsValidity reports whether gateways need the mutation.

@@ -16,7 +16,7 @@ func (n *node) registerMetrics() {
 		collectors.NewGoCollector(),
 		pkimetrics.NewCollector(n.credentials),
 		newGauge("tessaly_clock_offset_seconds", "This node's wall clock minus the majority's.",
-			func() float64 { return n.monitor.ClockOffset().Seconds() }),
+			func() float64 { return n.monitor.GetMajority().MeasureOffset().Seconds() }),
 		newGauge("tessaly_topology_version", "The newest topology version that this node has seen.",
 			func() float64 { return float64(n.topology.Get().GetVersion()) }),
 		newGauge("tessaly_node_problems", "The number of problems that 'tessaly cluster status' lists for this node.",

@@ -171,7 +171,7 @@ func (n *node) connectPeers() error {
 	n.pool = transport.NewPool(n.credentials, n.topology, addresses)
 	n.closers = append(n.closers, n.pool.Close)
 	n.monitor = peers.NewMonitor(peers.Options{
-		Name: n.self.Name, ConfiguredPeers: slices.Collect(maps.Keys(addresses)),
+		Name: n.self.Name, Zone: n.self.Zone, ConfiguredPeers: slices.Collect(maps.Keys(addresses)),
 		Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger,
 	})
 	return nil
@@ -183,7 +183,7 @@ func (n *node) createGateway() (err error) {
 	}
 	options := gateway.Options{
 		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
-		ReadMajorityTime:     n.monitor.ReadMajorityTime,
+		MajorityTime:         n.monitor.GetMajority(),
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,
 		DisableLeases:        n.config.Gateway.DisableLeases,

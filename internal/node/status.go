@@ -53,7 +53,7 @@ func (n *node) buildNodeStatus() *tessalyv1.NodeStatus {
 	result.Ready = len(n.listReadinessProblems()) == 0
 	result.Problems = n.listProblems()
 	result.TopologyVersion = n.topology.Get().GetVersion()
-	result.ClockOffsetSeconds = n.monitor.ClockOffset().Seconds()
+	result.ClockOffsetSeconds = n.monitor.GetMajority().MeasureOffset().Seconds()
 	result.Process = n.buildProcessStatus()
 	if n.gateway != nil {
 		state := n.gateway.Status()

@@ -82,7 +82,7 @@ func (n *node) buildStoreOptions() store.Options {
 		CacheBytes:         int64(n.config.Store.BlockCacheSize),
 		MemTableBytes:      int64(n.config.Store.MemtableSize),
 		FlushInterval:      n.config.Store.FlushInterval.Duration,
-		ReadMajorityTime:   n.monitor.ReadMajorityTime,
+		MajorityTime:       n.monitor.GetMajority(),
 		Clock:              n.clock,
 		Logger:             n.logger,
 		Metrics:            n.metrics,
@@ -107,10 +107,10 @@ func (n *node) authorizeStore(ctx context.Context, storeID uint64) error {
 	return nil
 }
 
-// canLead is false on a store with a wrong clock, because a leader's clock sets commit times and expiry. It is also
-// false without a recent topology, because such a leader refuses every call that another voter could serve.
+// canLead is false until the time for commits is known. It is also false without a recent topology, because such a
+// leader refuses every call that another voter could serve.
 func (n *node) canLead() bool {
-	return !n.stopping.Load() && n.monitor.IsClockSynchronized() && n.monitor.IsTopologyRecent()
+	return !n.stopping.Load() && n.monitor.GetMajority().IsKnown() && n.monitor.IsTopologyRecent()
 }
 
 // describeShards returns the state of the store's shard replicas by Raft group.

@@ -1182,11 +1182,11 @@ type Subscription struct {
 	Shard            uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	HolderId         uint64                 `protobuf:"fixed64,2,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
 	ReceivedSequence uint64                 `protobuf:"varint,3,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
-	// The logentry.Digest of that entry, or zero if it is unknown. The leader sends no update or grant, and
+	// The logentry.ShortenHash of that entry, or zero if it is unknown. The leader sends no update or grant, and
 	// counts no acknowledgement, until it has found the same entry in its own history.
-	ReceivedDigest uint64 `protobuf:"fixed64,4,opt,name=received_digest,json=receivedDigest,proto3" json:"received_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReceivedHash  uint64 `protobuf:"fixed64,4,opt,name=received_hash,json=receivedHash,proto3" json:"received_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -1240,9 +1240,9 @@ func (x *Subscription) GetReceivedSequence() uint64 {
 	return 0
 }
 
-func (x *Subscription) GetReceivedDigest() uint64 {
+func (x *Subscription) GetReceivedHash() uint64 {
 	if x != nil {
-		return x.ReceivedDigest
+		return x.ReceivedHash
 	}
 	return 0
 }
@@ -1584,8 +1584,8 @@ type ShardUpdate struct {
 	// The store no longer has the entry that follows after_sequence, or has another history. The subscription
 	// has ended, and the gateway must load a snapshot.
 	SnapshotRequired bool `protobuf:"varint,7,opt,name=snapshot_required,json=snapshotRequired,proto3" json:"snapshot_required,omitempty"`
-	// The logentry.Digest of through_sequence, if the interval is not empty.
-	ThroughDigest uint64 `protobuf:"fixed64,8,opt,name=through_digest,json=throughDigest,proto3" json:"through_digest,omitempty"`
+	// The logentry.ShortenHash of through_sequence, if the interval is not empty.
+	ThroughHash uint64 `protobuf:"fixed64,8,opt,name=through_hash,json=throughHash,proto3" json:"through_hash,omitempty"`
 	// Set with snapshot_required if the gateway's history is not the store's.
 	Diverged      bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1671,9 +1671,9 @@ func (x *ShardUpdate) GetSnapshotRequired() bool {
 	return false
 }
 
-func (x *ShardUpdate) GetThroughDigest() uint64 {
+func (x *ShardUpdate) GetThroughHash() uint64 {
 	if x != nil {
-		return x.ThroughDigest
+		return x.ThroughHash
 	}
 	return 0
 }
@@ -1960,12 +1960,12 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
 	"\x10acknowledgements\x18\x03 \x03(\v2 .tessaly.node.v1.AcknowledgementR\x10acknowledgements\x12D\n" +
 	"\x0egrant_requests\x18\x04 \x03(\v2\x1d.tessaly.node.v1.GrantRequestR\rgrantRequests\x12(\n" +
-	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\"\x97\x01\n" +
+	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\"\x93\x01\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
-	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\x12'\n" +
-	"\x0freceived_digest\x18\x04 \x01(\x06R\x0ereceivedDigest\"q\n" +
+	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\x12#\n" +
+	"\rreceived_hash\x18\x04 \x01(\x06R\freceivedHash\"q\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
@@ -1988,7 +1988,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\"\xcd\x02\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\"\xc9\x02\n" +
 	"\vShardUpdate\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
@@ -1997,8 +1997,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"commitTime\x12\x18\n" +
 	"\achanges\x18\x05 \x01(\fR\achanges\x12+\n" +
 	"\x11released_sequence\x18\x06 \x01(\x04R\x10releasedSequence\x12+\n" +
-	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\x12%\n" +
-	"\x0ethrough_digest\x18\b \x01(\x06R\rthroughDigest\x12\x1a\n" +
+	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\x12!\n" +
+	"\fthrough_hash\x18\b \x01(\x06R\vthroughHash\x12\x1a\n" +
 	"\bdiverged\x18\t \x01(\bR\bdiverged\"L\n" +
 	"\x0fValidityChanges\x129\n" +
 	"\achanges\x18\x01 \x03(\v2\x1f.tessaly.node.v1.ValidityChangeR\achanges\"i\n" +

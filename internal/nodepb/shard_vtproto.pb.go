@@ -1235,9 +1235,9 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReceivedDigest != 0 {
+	if m.ReceivedHash != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceivedDigest))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceivedHash))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1584,9 +1584,9 @@ func (m *ShardUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.ThroughDigest != 0 {
+	if m.ThroughHash != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ThroughDigest))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ThroughHash))
 		i--
 		dAtA[i] = 0x41
 	}
@@ -2312,7 +2312,7 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.ReceivedSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedSequence))
 	}
-	if m.ReceivedDigest != 0 {
+	if m.ReceivedHash != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2457,7 +2457,7 @@ func (m *ShardUpdate) SizeVT() (n int) {
 	if m.SnapshotRequired {
 		n += 2
 	}
-	if m.ThroughDigest != 0 {
+	if m.ThroughHash != 0 {
 		n += 9
 	}
 	if m.Diverged {
@@ -5126,13 +5126,13 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedHash", wireType)
 			}
-			m.ReceivedDigest = 0
+			m.ReceivedHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ReceivedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ReceivedHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -5934,13 +5934,13 @@ func (m *ShardUpdate) UnmarshalVT(dAtA []byte) error {
 			m.SnapshotRequired = bool(v != 0)
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ThroughDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ThroughHash", wireType)
 			}
-			m.ThroughDigest = 0
+			m.ThroughHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ThroughDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ThroughHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 0 {
@@ -8953,13 +8953,13 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedHash", wireType)
 			}
-			m.ReceivedDigest = 0
+			m.ReceivedHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ReceivedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ReceivedHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -9758,13 +9758,13 @@ func (m *ShardUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.SnapshotRequired = bool(v != 0)
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ThroughDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ThroughHash", wireType)
 			}
-			m.ThroughDigest = 0
+			m.ThroughHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ThroughDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ThroughHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 0 {

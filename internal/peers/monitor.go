@@ -1,5 +1,5 @@
 // Package peers probes the other nodes, to learn the newest topology, which stores are reachable, what
-// they lead, and how far this node's wall clock is from the majority's.
+// they lead, and the time by the majority's clocks.
 package peers
 
 import (
@@ -28,8 +28,8 @@ type Dialer interface {
 
 // Options configures a Monitor. Every field is required.
 type Options struct {
-	// Name is this node's name.
-	Name string
+	// Name and Zone are this node's.
+	Name, Zone string
 	// ConfiguredPeers are probed in addition to the stores of the topology, which may include this node.
 	ConfiguredPeers []string
 	Topology        *topology.Cache
@@ -55,10 +55,11 @@ type Peer struct {
 
 // Monitor probes peers while it runs. It is safe for concurrent use.
 type Monitor struct {
-	options Options
-	// majorityOrigin is the majority's wall time minus this node's monotonic time, or zero if unknown.
-	majorityOrigin atomic.Int64
-	schedule       atomic.Pointer[schedule]
+	options  Options
+	majority *clock.Majority
+	// estimatedOrigin is the origin by this node's own samples, or nil.
+	estimatedOrigin atomic.Pointer[clock.Interval]
+	schedule        atomic.Pointer[schedule]
 	// checkedThrough is the oldest checkedAt among the stores, or zero until each has one.
 	checkedThrough atomic.Int64
 
@@ -68,7 +69,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor that has probed no peer yet.
 func NewMonitor(options Options) *Monitor {
-	m := &Monitor{options: options, peers: map[string]Peer{}}
+	m := &Monitor{options: options, majority: clock.NewMajority(options.Clock), peers: map[string]Peer{}}
 	m.schedule.Store(&schedule{})
 	return m
 }
@@ -173,9 +174,11 @@ func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.Pr
 	if err == nil {
 		peer.Report, peer.checkedAt = report, sent
 		peer.clockSample.observe(report, sent, now)
+	} else if changed && m.isOutvoted(&peer.clockSample, now) {
+		peer.clockSample = clockSample{}
 	}
 	m.peers[name] = peer
-	m.updateMajorityOrigin(now)
+	m.updateMajority(now)
 	m.updateCheckedThrough(now)
 	m.mutex.Unlock()
 

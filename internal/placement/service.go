@@ -17,7 +17,8 @@ type membershipService struct {
 func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeRequest) (*nodepb.ProbeResponse, error) {
 	options := &s.manager.options
 	current := options.Topology.Get()
-	response := &nodepb.ProbeResponse{Node: options.Self, TopologyVersion: current.GetVersion(), WallTime: options.Clock.UnixNano()}
+	response := &nodepb.ProbeResponse{Node: options.Self, TopologyVersion: current.GetVersion()}
+	options.Monitor.DescribeClocks(response)
 	if current == nil {
 		response.ConfiguredMembers = options.ConfiguredMembers
 		return response, nil

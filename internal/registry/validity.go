@@ -62,10 +62,24 @@ func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.Inva
 	}
 }
 
+// DecideBetween is Decide for a time that is only known to lie between earliest and latest. The result is unavailable
+// if it depends on which it is.
+func DecideBetween(facts *TokenFacts, earliest, latest int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
+	result, reason := Decide(facts, earliest)
+	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID && facts.isExpired(latest) {
+		result = tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE
+	}
+	return result, reason
+}
+
+func (f *TokenFacts) isExpired(now int64) bool {
+	return f.Expiry <= f.Watermark || int64(f.Expiry)*1e9 <= now
+}
+
 // findInvalidReason returns why the rows make the token invalid, or the unspecified reason if they do not.
 func findInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
 	switch {
-	case facts.Expiry <= facts.Watermark || int64(facts.Expiry)*1e9 <= now:
+	case facts.isExpired(now):
 		return tessalyv1.InvalidReason_INVALID_REASON_EXPIRED
 	case facts.Revoked:
 		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED

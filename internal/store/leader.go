@@ -96,12 +96,12 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		position:   r.applier.applied.get().GetPosition(),
 	}
 	l.publisher = r.store.hub.NewPublisher(follow.Term{
-		Shard:             r.shard,
-		Claim:             multiraft.Claim{Group: GetGroup(r.shard), Term: term},
-		ElectionTime:      electionTime,
-		InheritedSequence: l.position.GetSequence(),
-		Roster:            roster,
-		NewLogReader:      r.newLogReader,
+		Shard:        r.shard,
+		Claim:        multiraft.Claim{Group: GetGroup(r.shard), Term: term},
+		ElectionTime: electionTime,
+		Inherited:    l.position,
+		Roster:       roster,
+		NewLogReader: r.newLogReader,
 	})
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	// A gateway writes here as soon as it hears of the term.
@@ -239,7 +239,7 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 	}
 	environment := registry.Environment{
 		Sequence:   proposal.position.GetSequence() + 1,
-		CommitTime: computeCommitTime(l.options.ReadMajorityTime(), proposal.position.GetCommitTime(), task.ObservedCommitTime),
+		CommitTime: computeCommitTime(l.options.MajorityTime.Read().Earliest, proposal.position.GetCommitTime(), task.ObservedCommitTime),
 		Random:     rand.Uint64,
 		Limits:     l.options.Limits,
 	}
@@ -273,7 +273,8 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 }
 
 // computeCommitTime returns the hybrid logical timestamp that follows previous. It exceeds observed too,
-// unless that is so far ahead that it must come from a wrong clock.
+// unless that is so far ahead that it must come from a wrong clock. A commit time never goes back, so now is the
+// earliest time that the clocks allow.
 func computeCommitTime(now, previous, observed int64) int64 {
 	if observed > now+int64(clock.MaxSkew) {
 		observed = 0

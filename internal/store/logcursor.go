@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -182,17 +183,18 @@ func (r *replica) findRunStart(last uint64) (uint64, error) {
 // newLogReader is follow.Term.NewLogReader.
 func (r *replica) newLogReader(firstSequence uint64) follow.LogReader {
 	cursor := &logCursor{replica: r, sequence: firstSequence}
-	return func() ([]*logentry.Entry, error) {
+	return func() ([]*logentry.Entry, []byte, error) {
 		encoded, err := cursor.readNext()
-		if err != nil {
-			return nil, err
+		if len(encoded) == 0 {
+			return nil, nil, err
 		}
 		entries := make([]*logentry.Entry, len(encoded))
 		for index := range encoded {
 			if entries[index], err = logentry.Decode(encoded[index]); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
-		return entries, nil
+		lastHash := sha256.Sum256(encoded[len(encoded)-1])
+		return entries, lastHash[:], nil
 	}
 }

@@ -65,9 +65,8 @@ type Options struct {
 	MemTableBytes int64
 	// FlushInterval bounds how much log a restart applies again, and how long truncation waits for a flush.
 	FlushInterval time.Duration
-	// ReadMajorityTime returns the time for commits and stale reads, in Unix nanoseconds. A commit time never
-	// goes back, so one reading of a clock that has stepped ahead would last. The default is Clock.UnixNano.
-	ReadMajorityTime func() int64
+	// MajorityTime gives the time for commits and stale reads. The default is Clock's wall time.
+	MajorityTime *clock.Majority
 	// FS holds DataDirectory. The default is vfs.Default.
 	FS      vfs.FS
 	Clock   *clock.Clock
@@ -94,8 +93,8 @@ func (o *Options) normalize() error {
 	if o.IsShortOfSpace == nil {
 		o.IsShortOfSpace = func(uint32) bool { return false }
 	}
-	if o.ReadMajorityTime == nil {
-		o.ReadMajorityTime = o.Clock.UnixNano
+	if o.MajorityTime == nil {
+		o.MajorityTime = clock.NewMajority(o.Clock)
 	}
 	if o.IsTopologyRecent == nil {
 		o.IsTopologyRecent = func() bool { return true }

@@ -97,7 +97,7 @@ func (s *Store) checkReadPosition(request *nodepb.ReadRequest, position *logentr
 		return status.Errorf(codes.Unavailable, "shard=%d applied_sequence=%d is below minimum_sequence=%d",
 			request.GetShard(), position.GetSequence(), request.GetMinimumSequence())
 	}
-	if age := time.Duration(s.options.ReadMajorityTime() - position.GetCommitTime()); request.GetStale() && age > maxStaleness {
+	if age := time.Duration(s.options.MajorityTime.Read().Latest - position.GetCommitTime()); request.GetStale() && age > maxStaleness {
 		return status.Errorf(codes.Unavailable, "shard=%d state has age=%s, expected at most %s", request.GetShard(), age, maxStaleness)
 	}
 	return nil

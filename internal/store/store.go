@@ -122,6 +122,7 @@ func Open(options Options) (*Store, error) {
 	s.hub = follow.NewHub(follow.Options{
 		Lease:             options.Lease,
 		Clock:             options.Clock,
+		MajorityTime:      options.MajorityTime,
 		Logger:            options.Logger,
 		ConfirmLeadership: s.confirmLeadership,
 	})

@@ -18,12 +18,12 @@ func TestEntriesThatTheLogLacksYetArePolledAtIntervals(t *testing.T) {
 		const emptyReadCount = 100
 		var readCount atomic.Int64
 		hub, startTime := newHub(), time.Now()
-		startPublisher(t, hub, Term{InheritedSequence: 1, NewLogReader: func(uint64) LogReader {
-			return func() ([]*logentry.Entry, error) {
+		startPublisher(t, hub, Term{Inherited: &logentry.Position{Sequence: 1}, NewLogReader: func(uint64) LogReader {
+			return func() ([]*logentry.Entry, []byte, error) {
 				if readCount.Add(1) <= emptyReadCount {
-					return nil, nil
+					return nil, nil, nil
 				}
-				return []*logentry.Entry{{Sequence: 1}}, nil
+				return []*logentry.Entry{{Sequence: 1}}, nil, nil
 			}
 		}})
 		require.EqualValues(t, 1, subscribe(t, hub, &nodepb.Subscription{}).receiveUpdate(t).GetThroughSequence())

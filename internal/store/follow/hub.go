@@ -13,15 +13,17 @@ import (
 
 	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // Options configures a Hub. Every field is required.
 type Options struct {
-	Lease  freshness.LeaderConfig
-	Clock  *clock.Clock
-	Logger *slog.Logger
+	Lease        freshness.LeaderConfig
+	Clock        *clock.Clock
+	MajorityTime *clock.Majority
+	Logger       *slog.Logger
 	// ConfirmLeadership has the contract of multiraft.Host.ConfirmLeadership.
 	ConfirmLeadership func(claims []multiraft.Claim, report func([]multiraft.Confirmation)) error
 }
@@ -46,8 +48,9 @@ func (h *Hub) NewPublisher(term Term) *Publisher {
 	publisher := &Publisher{
 		hub:             h,
 		term:            term,
-		leader:          freshness.NewLeader(h.options.Lease, term.ElectionTime, term.InheritedSequence, term.Roster),
-		committed:       term.InheritedSequence,
+		leader:          freshness.NewLeader(h.options.Lease, term.ElectionTime, term.Inherited.GetSequence(), term.Roster),
+		committed:       term.Inherited.GetSequence(),
+		committedHash:   logentry.ShortenHash(term.Inherited.GetHash()),
 		subscriptions:   make(map[*subscription]struct{}),
 		releaseDeadline: freshness.Never,
 	}

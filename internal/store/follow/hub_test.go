@@ -69,7 +69,7 @@ func (c *fakeCall) receiveUpdate(t *testing.T) *nodepb.ShardUpdate {
 }
 
 func newHub() *Hub {
-	return NewHub(Options{Clock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)})
+	return NewHub(Options{Clock: new(clock.Clock), MajorityTime: clock.NewMajority(new(clock.Clock)), Logger: slog.New(slog.DiscardHandler)})
 }
 
 func startPublisher(t *testing.T, hub *Hub, term Term) *Publisher {
@@ -87,7 +87,7 @@ func commitEntry(publisher *Publisher, sequence uint64, value []byte) {
 func TestSlowGatewayDelaysNobodyAndFallsOutOfTail(t *testing.T) {
 	hub, value := newHub(), make([]byte, maxResponseBytes)
 	publisher := startPublisher(t, hub, Term{NewLogReader: func(uint64) LogReader {
-		return func() ([]*logentry.Entry, error) { return nil, errors.New("truncated") }
+		return func() ([]*logentry.Entry, []byte, error) { return nil, nil, errors.New("truncated") }
 	}})
 	slow, fast := subscribe(t, hub, &nodepb.Subscription{HolderId: 1}), subscribe(t, hub, &nodepb.Subscription{HolderId: 2})
 	for sequence := uint64(1); sequence <= 2*maxTailBytes/maxResponseBytes; sequence++ {
@@ -106,8 +106,8 @@ func TestSlowGatewayDelaysNobodyAndFallsOutOfTail(t *testing.T) {
 
 func TestBlockedLogReadDelaysNoOtherShard(t *testing.T) {
 	hub, entries := newHub(), make(chan []*logentry.Entry)
-	startPublisher(t, hub, Term{Shard: 1, InheritedSequence: 1, NewLogReader: func(uint64) LogReader {
-		return func() ([]*logentry.Entry, error) { return <-entries, nil }
+	startPublisher(t, hub, Term{Shard: 1, Inherited: &logentry.Position{Sequence: 1}, NewLogReader: func(uint64) LogReader {
+		return func() ([]*logentry.Entry, []byte, error) { return <-entries, nil, nil }
 	}})
 	other := startPublisher(t, hub, Term{Shard: 2})
 	call := subscribe(t, hub, &nodepb.Subscription{Shard: 1}, &nodepb.Subscription{Shard: 2})

@@ -9,7 +9,6 @@ import (
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/multiraft"
-	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // ErrNotReleased reports that an entry will not be released in this term. It may still commit.
@@ -21,16 +20,16 @@ type Term struct {
 	Claim multiraft.Claim
 	// ElectionTime is a monotonic reading taken after the election was won.
 	ElectionTime time.Duration
-	// InheritedSequence and Roster are the state after every entry of earlier terms.
-	InheritedSequence uint64
-	Roster            freshness.Roster
+	// Inherited and Roster are the state after every entry of earlier terms.
+	Inherited *logentry.Position
+	Roster    freshness.Roster
 	// NewLogReader returns a reader of the shard's committed entries from firstSequence on.
 	NewLogReader func(firstSequence uint64) LogReader
 }
 
-// LogReader returns the next consecutive committed entries on each call, or none if the log lacks them yet. It may
-// block on the disk.
-type LogReader func() ([]*logentry.Entry, error)
+// LogReader returns the next consecutive committed entries on each call, and the hash of the last one, or none if the
+// log lacks them yet. It may block on the disk.
+type LogReader func() (entries []*logentry.Entry, lastHash []byte, err error)
 
 // Publisher connects one term's freshness.Leader to the shard's commits, writers and subscribers. It is
 // safe for concurrent use, and none of its methods waits for a disk or the network.
@@ -42,6 +41,7 @@ type Publisher struct {
 	leader        *freshness.Leader
 	isStopped     bool
 	committed     uint64
+	committedHash uint64
 	released      uint64
 	tail          tail
 	subscriptions map[*subscription]struct{}
@@ -94,10 +94,10 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 		return
 	}
 	now := p.hub.options.Clock.Monotonic()
-	p.committed = position.GetSequence()
+	p.committed, p.committedHash = position.GetSequence(), logentry.ShortenHash(position.GetHash())
 	p.leader.Commit(now, p.committed)
+	p.tail.append(entries, position.GetHash())
 	for _, entry := range entries {
-		p.tail.append(entry)
 		if isRosterEntry(entry) {
 			p.leader.CommitRoster()
 		}
@@ -155,32 +155,8 @@ func (p *Publisher) handleReleaseDeadline() {
 	p.updateLeader(func(time.Duration) { p.releaseDeadline = freshness.Never })
 }
 
-func (p *Publisher) acknowledge(holder freshness.HolderID, sequence uint64) {
-	p.updateLeader(func(now time.Duration) { p.leader.Acknowledge(now, holder, sequence) })
-}
-
 func (p *Publisher) returnLease(holder freshness.HolderID) {
 	p.updateLeader(func(now time.Duration) { p.leader.ReturnLease(now, holder) })
-}
-
-// grant answers a request whose leadership confirmation has succeeded. It returns nil if the term has ended.
-func (p *Publisher) grant(request *nodepb.GrantRequest, arrival arrivalTime) (result *nodepb.Grant) {
-	p.updateLeader(func(now time.Duration) {
-		grant := p.leader.Grant(now, arrival.monotonic, freshness.GrantRequest{
-			Holder:         freshness.HolderID(request.GetHolderId()),
-			Number:         request.GetRequestNumber(),
-			LeaseRequested: request.GetLeaseRequested(),
-		})
-		result = &nodepb.Grant{
-			Shard:         p.term.Shard,
-			HolderId:      uint64(grant.Holder),
-			RequestNumber: grant.Number,
-			Sequence:      grant.Sequence,
-			LeaseDuration: int64(grant.LeaseDuration),
-			LeaderTime:    arrival.unixNano,
-		}
-	})
-	return result
 }
 
 // ProposeRoster returns the mutation that the caller must propose as an entry of its own, or nil if the
@@ -223,4 +199,11 @@ func (p *Publisher) Stop() {
 	clear(p.subscriptions)
 	p.mutex.Unlock()
 	p.hub.removePublisher(p)
+}
+
+func (p *Publisher) getProposedSequence() uint64 {
+	if len(p.waiters) == 0 {
+		return p.committed
+	}
+	return max(p.committed, p.waiters[len(p.waiters)-1].position.GetSequence())
 }

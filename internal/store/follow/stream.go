@@ -23,8 +23,6 @@ const (
 	heartbeatInterval = 40 * time.Millisecond
 	// maxResponseBytes bounds the validity changes of one response, apart from its last entry.
 	maxResponseBytes = 1 << 20
-	// maxQueuedGrants bounds the grants that wait for a slow gateway. It repeats a dropped request.
-	maxQueuedGrants = 16_384
 )
 
 // stream is one gateway's Follow call. One goroutine receives. Only the handler's goroutine makes a send that
@@ -44,7 +42,6 @@ type stream struct {
 	mutex sync.Mutex
 	// leaderships holds the newest unsent message of each shard.
 	leaderships map[uint32]*nodepb.Leadership
-	grants      []*nodepb.Grant
 	// subscriptions is written by the receiver only, which may therefore read it without the mutex.
 	subscriptions map[uint32]*subscription
 }
@@ -100,15 +97,6 @@ func (s *stream) queueLeadership(leadership *nodepb.Leadership) {
 	s.scheduleResponse()
 }
 
-func (s *stream) queueGrants(grants []*nodepb.Grant) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.grants) < maxQueuedGrants {
-		s.grants = append(s.grants, grants...)
-	}
-	s.scheduleResponse()
-}
-
 func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error) error {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
@@ -139,7 +127,7 @@ func (s *stream) sendResponse(isHeartbeat bool) error {
 	if !isHeartbeat && len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants()) == 0 {
 		return nil
 	}
-	response.WallTime, s.isSilent = s.hub.options.Clock.UnixNano(), false
+	response.WallTime, s.isSilent = s.hub.options.MajorityTime.Read().Earliest, false
 	return s.call.Send(response)
 }
 
@@ -150,7 +138,6 @@ func (s *stream) close() {
 	s.isClosed = true
 }
 
-// buildResponse takes the grants before it builds the updates, so that the updates cover them.
 func (s *stream) buildResponse() *nodepb.FollowResponse {
 	response := new(nodepb.FollowResponse)
 	dirty := make([]*subscription, 0, 16)
@@ -159,7 +146,6 @@ func (s *stream) buildResponse() *nodepb.FollowResponse {
 		response.Leaderships = slices.Collect(maps.Values(s.leaderships))
 		clear(s.leaderships)
 	}
-	response.Grants, s.grants = s.grants, nil
 	for _, subscriber := range s.subscriptions {
 		if subscriber.isDirty.Swap(false) {
 			dirty = append(dirty, subscriber)
@@ -171,9 +157,8 @@ func (s *stream) buildResponse() *nodepb.FollowResponse {
 	for _, subscriber := range dirty {
 		if remainingBytes <= 0 {
 			subscriber.notify()
-		} else if update := subscriber.buildUpdate(remainingBytes); update != nil {
-			response.Updates = append(response.Updates, update)
-			remainingBytes -= len(update.GetChanges())
+		} else {
+			remainingBytes -= subscriber.appendMessages(response, remainingBytes)
 		}
 	}
 	return response
@@ -205,7 +190,7 @@ func (s *stream) handleRequest(request *nodepb.FollowRequest) {
 	}
 	for _, item := range request.GetAcknowledgements() {
 		if subscriber := s.findSubscription(item.GetShard(), item.GetHolderId()); subscriber != nil {
-			subscriber.publisher.acknowledge(subscriber.holder, item.GetReceivedSequence())
+			subscriber.acknowledge(item.GetReceivedSequence())
 		}
 	}
 	if len(request.GetGrantRequests()) > 0 {
@@ -221,7 +206,7 @@ func (s *stream) replaceSubscription(request *nodepb.Subscription) {
 	if previous := s.subscriptions[request.GetShard()]; previous != nil {
 		previous.cancel()
 	}
-	subscriber := publisher.subscribe(s, freshness.HolderID(request.GetHolderId()), request.GetReceivedSequence())
+	subscriber := publisher.subscribe(s, request)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.subscriptions[request.GetShard()] = subscriber
@@ -240,11 +225,11 @@ func (s *stream) findSubscription(shard uint32, holderID uint64) *subscription {
 // confirmed gets no reply.
 func (s *stream) requestGrants(requests []*nodepb.GrantRequest, witnessID uint64) {
 	type pendingGrant struct {
-		publisher *Publisher
-		request   *nodepb.GrantRequest
+		subscriber *subscription
+		request    *nodepb.GrantRequest
 	}
 	options := &s.hub.options
-	arrival := arrivalTime{options.Clock.Monotonic(), options.Clock.UnixNano()}
+	arrival := arrivalTime{options.Clock.Monotonic(), options.MajorityTime.Read().Earliest}
 	pending, claims := make([]pendingGrant, 0, len(requests)), make([]multiraft.Claim, 0, len(requests))
 	for _, request := range requests {
 		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
@@ -252,24 +237,20 @@ func (s *stream) requestGrants(requests []*nodepb.GrantRequest, witnessID uint64
 			if term := request.GetWitnessTerm(); term != 0 && term <= claim.Term {
 				claim.WitnessID = witnessID
 			}
-			pending, claims = append(pending, pendingGrant{subscriber.publisher, request}), append(claims, claim)
+			pending, claims = append(pending, pendingGrant{subscriber, request}), append(claims, claim)
 		}
 	}
 	if len(claims) == 0 {
 		return
 	}
 	err := options.ConfirmLeadership(claims, func(confirmations []multiraft.Confirmation) {
-		grants := make([]*nodepb.Grant, 0, len(confirmations))
-		for _, confirmation := range confirmations {
-			if !confirmation.Confirmed {
-				continue
+		s.hub.dispatcher.dispatchAfter(func() {
+			for _, confirmation := range confirmations {
+				if next := pending[confirmation.Index]; confirmation.Confirmed {
+					next.subscriber.grant(next.request, arrival)
+				}
 			}
-			next := pending[confirmation.Index]
-			if grant := next.publisher.grant(next.request, arrival); grant != nil {
-				grants = append(grants, grant)
-			}
-		}
-		s.queueGrants(grants)
+		})
 	})
 	if err != nil {
 		options.Logger.Debug("grant requests dropped", "request_count", len(claims), "error", err)

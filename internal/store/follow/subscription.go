@@ -16,12 +16,17 @@ type subscription struct {
 	publisher *Publisher
 	stream    *stream
 	holder    freshness.HolderID
-	// isDirty is set when buildUpdate may have something to send.
+	// isDirty is set when appendMessages may have something to send.
 	isDirty atomic.Bool
 
 	// The publisher's mutex guards the remaining fields.
 	sent         uint64
 	sentReleased uint64
+	// unverifiedHash is the gateway's hash of sent until this store's history is known to have the same, and then zero.
+	unverifiedHash uint64
+	hasDiverged    bool
+	// unsentGrant is the newest grant. It covers every query that an earlier one would.
+	unsentGrant *nodepb.Grant
 	// backlog holds entries that were read from the log because the tail starts after them.
 	backlog      *chunk
 	readLog      LogReader
@@ -29,14 +34,65 @@ type subscription struct {
 	isLogMissing bool
 }
 
-// subscribe starts updates after receivedSequence, which it acknowledges.
-func (p *Publisher) subscribe(stream *stream, holder freshness.HolderID, receivedSequence uint64) *subscription {
-	subscriber := &subscription{publisher: p, stream: stream, holder: holder, sent: receivedSequence}
+// subscribe starts updates after the gateway's last entry, which it acknowledges once it is verified.
+func (p *Publisher) subscribe(stream *stream, request *nodepb.Subscription) *subscription {
+	subscriber := &subscription{
+		publisher: p, stream: stream, holder: freshness.HolderID(request.GetHolderId()),
+		sent: request.GetReceivedSequence(), unverifiedHash: request.GetReceivedHash(),
+	}
 	p.updateLeader(func(now time.Duration) {
 		p.subscriptions[subscriber] = struct{}{}
-		p.leader.Acknowledge(now, holder, receivedSequence)
+		subscriber.verifyHistory(now)
 	})
 	return subscriber
+}
+
+// verifyHistory compares the gateway's last entry with this store's, as soon as that is in memory. An operator's
+// command can give a shard another history with the same sequences, and a gateway must never continue one with the
+// other. It requires the publisher's mutex.
+func (s *subscription) verifyHistory(now time.Duration) {
+	if s.unverifiedHash != 0 {
+		hash := s.publisher.committedHash
+		if s.sent != s.publisher.committed {
+			unsent := s.findUnsentChunk()
+			if unsent == nil {
+				return
+			}
+			hash = unsent.getHash(s.sent)
+		}
+		if s.hasDiverged = hash != s.unverifiedHash; s.hasDiverged {
+			return
+		}
+	}
+	s.unverifiedHash = 0
+	s.publisher.leader.Acknowledge(now, s.holder, s.sent)
+}
+
+func (s *subscription) acknowledge(sequence uint64) {
+	s.publisher.updateLeader(func(now time.Duration) {
+		if s.unverifiedHash == 0 {
+			s.publisher.leader.Acknowledge(now, s.holder, sequence)
+		}
+	})
+}
+
+// grant answers a request whose leadership confirmation has succeeded, unless the term has ended.
+func (s *subscription) grant(request *nodepb.GrantRequest, arrival arrivalTime) {
+	p := s.publisher
+	p.updateLeader(func(now time.Duration) {
+		// A confirmed leader has every entry that was committed before the request.
+		s.hasDiverged = s.hasDiverged || s.sent > p.getProposedSequence()
+		grant := p.leader.Grant(now, arrival.monotonic, freshness.GrantRequest{
+			Holder: s.holder, Number: request.GetRequestNumber(), LeaseRequested: request.GetLeaseRequested(),
+		})
+		if grant.Number > s.unsentGrant.GetRequestNumber() {
+			s.unsentGrant = &nodepb.Grant{
+				Shard: p.term.Shard, HolderId: uint64(grant.Holder), RequestNumber: grant.Number,
+				Sequence: grant.Sequence, LeaseDuration: int64(grant.LeaseDuration), LeaderTime: arrival.unixNano,
+			}
+		}
+		s.notify()
+	})
 }
 
 func (s *subscription) cancel() {
@@ -51,15 +107,43 @@ func (s *subscription) notify() {
 	}
 }
 
-// buildUpdate returns the next update, or nil if there is nothing to send. Its changes exceed maxBytes by
-// less than one entry.
+// appendMessages adds what the gateway lacks to the response, and returns the size of its changes, which exceeds
+// maxBytes by less than one entry.
+func (s *subscription) appendMessages(response *nodepb.FollowResponse, maxBytes int) (byteCount int) {
+	p := s.publisher
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, isActive := p.subscriptions[s]; !isActive {
+		return 0
+	}
+	if s.unverifiedHash != 0 && !s.hasDiverged {
+		now := p.hub.options.Clock.Monotonic()
+		s.verifyHistory(now)
+		p.release(now)
+	}
+	if s.isLogMissing || s.hasDiverged {
+		response.Updates = append(response.Updates, &nodepb.ShardUpdate{
+			Shard: p.term.Shard, AfterSequence: s.sent, ThroughSequence: s.sent, SnapshotRequired: true, Diverged: s.hasDiverged,
+		})
+		delete(p.subscriptions, s)
+		return 0
+	}
+	if s.unverifiedHash != 0 {
+		return 0
+	}
+	if s.unsentGrant != nil {
+		response.Grants, s.unsentGrant = append(response.Grants, s.unsentGrant), nil
+	}
+	update := s.buildUpdate(maxBytes)
+	if update != nil {
+		response.Updates = append(response.Updates, update)
+	}
+	return len(update.GetChanges())
+}
+
+// buildUpdate returns the next update, or nil if there is nothing to send.
 func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 	publisher := s.publisher
-	publisher.mutex.Lock()
-	defer publisher.mutex.Unlock()
-	if _, isActive := publisher.subscriptions[s]; !isActive {
-		return nil
-	}
 	update := &nodepb.ShardUpdate{Shard: publisher.term.Shard, AfterSequence: s.sent, ThroughSequence: s.sent}
 	if unsent := s.findUnsentChunk(); unsent != nil {
 		unsent.fillUpdate(update, maxBytes)
@@ -67,9 +151,6 @@ func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 	s.sent = update.GetThroughSequence()
 	update.ReleasedSequence = min(publisher.released, s.sent)
 	switch {
-	case s.isLogMissing:
-		update.SnapshotRequired = true
-		delete(publisher.subscriptions, s)
 	case s.sent == update.GetAfterSequence() && update.GetReleasedSequence() == s.sentReleased:
 		return nil
 	case s.sent < publisher.committed:
@@ -106,16 +187,14 @@ func (s *subscription) findUnsentChunk() *chunk {
 }
 
 func (s *subscription) loadBacklog(readLog LogReader) {
-	entries, err := readLog()
+	entries, lastHash, err := readLog()
 	if err != nil {
 		s.publisher.hub.options.Logger.Info("gateway must load a snapshot", "shard", s.publisher.term.Shard, "error", err)
 	} else if len(entries) == 0 {
 		time.Sleep(emptyLogReadDelay)
 	}
 	backlog := new(chunk)
-	for _, entry := range entries {
-		backlog.append(entry)
-	}
+	backlog.append(entries, lastHash)
 	s.publisher.mutex.Lock()
 	defer s.publisher.mutex.Unlock()
 	s.backlog, s.isReadingLog, s.isLogMissing = backlog, false, err != nil

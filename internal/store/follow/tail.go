@@ -20,7 +20,9 @@ const (
 // slices contain no pointers, so the garbage collector does not scan them.
 type chunk struct {
 	firstSequence uint64
-	records       []record
+	// previousHash is the short hash of the entry before the first.
+	previousHash uint64
+	records      []record
 	// changes is an encoded nodepb.ValidityChanges, as is any part of it between two records' ends. Bytes
 	// that were appended never change.
 	changes []byte
@@ -29,11 +31,22 @@ type chunk struct {
 // record describes one entry of a chunk.
 type record struct {
 	commitTime int64
+	hash       uint64
 	endOffset  int
 }
 
-// append adds the entry that follows the chunk's last one.
-func (c *chunk) append(entry *logentry.Entry) {
+// append adds the entries that follow the chunk's last one. lastHash is the hash of the last of them.
+func (c *chunk) append(entries []*logentry.Entry, lastHash []byte) {
+	for index, entry := range entries {
+		hash := lastHash
+		if index+1 < len(entries) {
+			hash = entries[index+1].GetPreviousHash()
+		}
+		c.appendEntry(entry, logentry.ShortenHash(hash))
+	}
+}
+
+func (c *chunk) appendEntry(entry *logentry.Entry, hash uint64) {
 	change := nodepb.ValidityChange{Sequence: entry.GetSequence(), Mutations: make([]*logentry.Mutation, 0, 8)}
 	for _, mutation := range entry.GetMutations() {
 		if mutation.AffectsValidity() {
@@ -48,9 +61,9 @@ func (c *chunk) append(entry *logentry.Entry) {
 		_, _ = message.MarshalToSizedBufferVT(c.changes)
 	}
 	if len(c.records) == 0 {
-		c.firstSequence = entry.GetSequence()
+		c.firstSequence, c.previousHash = entry.GetSequence(), logentry.ShortenHash(entry.GetPreviousHash())
 	}
-	c.records = append(c.records, record{commitTime: entry.GetCommitTime(), endOffset: len(c.changes)})
+	c.records = append(c.records, record{commitTime: entry.GetCommitTime(), hash: hash, endOffset: len(c.changes)})
 }
 
 func (c *chunk) countBytes() int {
@@ -60,6 +73,14 @@ func (c *chunk) countBytes() int {
 // contains reports whether the chunk, which may be nil, has the entry with this sequence.
 func (c *chunk) contains(sequence uint64) bool {
 	return c != nil && sequence >= c.firstSequence && sequence-c.firstSequence < uint64(len(c.records))
+}
+
+// getHash returns the short hash of an entry that the chunk contains, or of the one before its first.
+func (c *chunk) getHash(sequence uint64) uint64 {
+	if sequence < c.firstSequence {
+		return c.previousHash
+	}
+	return c.records[sequence-c.firstSequence].hash
 }
 
 // fillUpdate sets the changes that follow update.AfterSequence, the first of which the chunk contains. They
@@ -72,6 +93,7 @@ func (c *chunk) fillUpdate(update *nodepb.ShardUpdate, maxBytes int) {
 	unsent := c.records[firstIndex:]
 	lastIndex := sort.Search(len(unsent)-1, func(index int) bool { return unsent[index].endOffset-startOffset >= maxBytes })
 	update.ThroughSequence = update.GetAfterSequence() + 1 + uint64(lastIndex)
+	update.ThroughHash = unsent[lastIndex].hash
 	update.CommitTime, update.Changes = unsent[lastIndex].commitTime, c.changes[startOffset:unsent[lastIndex].endOffset]
 }
 
@@ -81,13 +103,13 @@ type tail struct {
 	byteCount int
 }
 
-func (t *tail) append(entry *logentry.Entry) {
+func (t *tail) append(entries []*logentry.Entry, lastHash []byte) {
 	if len(t.chunks) == 0 || t.chunks[len(t.chunks)-1].countBytes() >= targetChunkBytes {
 		t.chunks = append(t.chunks, new(chunk))
 	}
 	last := t.chunks[len(t.chunks)-1]
 	t.byteCount -= last.countBytes()
-	last.append(entry)
+	last.append(entries, lastHash)
 	t.byteCount += last.countBytes()
 	for t.byteCount > maxTailBytes && len(t.chunks) > 1 {
 		t.byteCount -= t.chunks[0].countBytes()
