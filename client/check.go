@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 )
 
 // maxTokenLength keeps arbitrary input from exceeding the size limit of a message that carries
@@ -26,6 +27,8 @@ const (
 	InvalidAccountDisabled     = tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DISABLED
 	InvalidAccountDeleted      = tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED
 	InvalidOutsideCallerPrefix = tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
+	InvalidInsufficientScope   = tessalyv1.InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE
+	InvalidWrongAudience       = tessalyv1.InvalidReason_INVALID_REASON_WRONG_AUDIENCE
 )
 
 // CheckResult is the answer to one check. The zero value is not valid.
@@ -64,11 +67,16 @@ func (f CheckHandlerFunc) HandleCheck(result CheckResult, err error) { f(result,
 // is no answer: no gateway gave one before the end of ctx or of Options.CheckTimeout, or the caller
 // is not authorized to check.
 func (c *Client) Check(ctx context.Context, token string) (CheckResult, error) {
+	return c.CheckRequired(ctx, token, Requirement{})
+}
+
+// CheckRequired is Check for a token that is valid only if it also meets requirement.
+func (c *Client) CheckRequired(ctx context.Context, token string, requirement Requirement) (CheckResult, error) {
 	if err := ctx.Err(); err != nil {
 		return CheckResult{}, newInterruptedError(err)
 	}
 	waiter, _ := waiterPool.Get().(*checkWaiter)
-	c.CheckAsync(token, waiter)
+	c.CheckRequiredAsync(token, requirement, waiter)
 	select {
 	case answer := <-waiter.answers:
 		waiterPool.Put(waiter)
@@ -82,6 +90,11 @@ func (c *Client) Check(ctx context.Context, token string) (CheckResult, error) {
 // CheckAsync starts a check and returns without waiting for the network. It uses no goroutine,
 // channel or timer per check. The handler may be called before CheckAsync returns.
 func (c *Client) CheckAsync(token string, handler CheckHandler) {
+	c.CheckRequiredAsync(token, Requirement{}, handler)
+}
+
+// CheckRequiredAsync is CheckAsync for a token that is valid only if it also meets requirement.
+func (c *Client) CheckRequiredAsync(token string, requirement Requirement, handler CheckHandler) {
 	if len(token) > maxTokenLength || !utf8.ValidString(token) {
 		handler.HandleCheck(CheckResult{Reason: InvalidMalformed}, nil)
 		return
@@ -91,7 +104,7 @@ func (c *Client) CheckAsync(token string, handler CheckHandler) {
 		return
 	}
 	now := c.readElapsed()
-	check := pendingCheck{token: token, handler: handler, deadline: now + c.options.CheckTimeout}
+	check := pendingCheck{token: token, requirement: requirement.rule, handler: handler, deadline: now + c.options.CheckTimeout}
 	gateways := c.routing.Load().preferredGateways
 	gateways[c.gatewayCursor.Load()%uint32(len(gateways))].checkStreams.current.Load().enqueue(&check, now)
 }
@@ -99,7 +112,8 @@ func (c *Client) CheckAsync(token string, handler CheckHandler) {
 // pendingCheck is one attempt to get an answer. It is copied by value and has one owner at a time: a
 // stream's batch, the retry queue, or the goroutine that moves it.
 type pendingCheck struct {
-	token string
+	token       string
+	requirement registry.Requirement
 	// handler is nil in a batch slot whose check has been removed.
 	handler  CheckHandler
 	deadline time.Duration

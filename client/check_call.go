@@ -138,14 +138,27 @@ func (s *checkStream) takeBatch() bool {
 		if batch == s.openBatch {
 			s.closeOpenBatch()
 		}
-		s.request.FirstCheckId, s.request.Tokens = batch.id*maxBatchSize, s.request.Tokens[:0]
-		for index := range batch.checks {
-			// A removed check leaves an empty token, which keeps the IDs consecutive.
-			s.request.Tokens = append(s.request.Tokens, batch.checks[index].token)
-		}
+		batch.fillRequest(&s.request)
 		return true
 	}
 	return false
+}
+
+// fillRequest omits the list of scopes, or of audiences, if no check of the batch requires one.
+func (b *checkBatch) fillRequest(request *tessalyv1.CheckStreamRequest) {
+	request.FirstCheckId = b.id * maxBatchSize
+	request.Tokens, request.Scopes, request.Audiences = request.Tokens[:0], request.Scopes[:0], request.Audiences[:0]
+	for index := range b.checks {
+		// A removed check leaves an empty token, which keeps the IDs consecutive.
+		check := &b.checks[index]
+		request.Tokens = append(request.Tokens, check.token)
+		if b.scopeBytes > 0 {
+			request.Scopes = append(request.Scopes, check.requirement.Scope)
+		}
+		if b.audienceBytes > 0 {
+			request.Audiences = append(request.Audiences, check.requirement.Audience)
+		}
+	}
 }
 
 // readSendTime returns the send time of a request. It must be read after the request's last token
@@ -179,7 +192,7 @@ func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []streamAnsw
 	s.client.outstandingCheckCount.Add(-completedCount)
 	for index := range checks {
 		if handler := checks[index].handler; handler != nil {
-			handler.HandleCheck(answers[index].result, nil)
+			handler.HandleCheck(answers[index].resolveResult(checks[index].requirement), nil)
 		}
 	}
 }

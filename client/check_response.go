@@ -34,7 +34,8 @@ type streamResponse struct {
 type streamAnswer struct {
 	result CheckResult
 	// isDefinite is false for unavailable and for any result that this version does not know.
-	isDefinite bool
+	isDefinite       bool
+	isRequirementMet bool
 }
 
 // decode replaces the content of r. The decoded strings refer to data, which must never change.
@@ -88,7 +89,7 @@ func (r *streamResponse) appendAnswer(data []byte) error {
 	var answer streamAnswer
 	switch response.Result {
 	case tessalyv1.CheckResult_CHECK_RESULT_VALID:
-		answer = streamAnswer{isDefinite: true, result: CheckResult{
+		answer = streamAnswer{isDefinite: true, isRequirementMet: response.RequirementMet, result: CheckResult{
 			Valid:      true,
 			Account:    response.Account,
 			AccountUID: response.AccountUid,

@@ -37,12 +37,17 @@ type checkOutput struct {
 }
 
 func newTokenCheckCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var scopes []string
+	var audience string
+	command := &cobra.Command{
 		Use:   "check",
 		Short: "Check the token on stdin",
 		Long: `Check the token on stdin. The result is valid (exit code 0), invalid (1) or unavailable (3, or 4 if
-the caller may not check). Unavailable says nothing about the token. The default timeout is 2s.`,
+the caller may not check). Unavailable says nothing about the token. The default timeout is 2s.
+
+With --scope or --audience, a token that lacks one of them is invalid.`,
 		Example: `  tessaly token check < ledger.token
+  tessaly token check --scope ledger:read --audience ledger < ledger.token
   printf %s "$TOKEN" | tessaly token check --json --endpoint 127.0.0.1:7400`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) > 0 {
@@ -50,11 +55,20 @@ the caller may not check). Unavailable says nothing about the token. The default
 			}
 			return nil
 		},
-		RunE: func(command *cobra.Command, _ []string) error { return runTokenCheck(app, command) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			requirement, err := client.NewRequirement(scopes, audience)
+			if err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			return runTokenCheck(app, command, requirement)
+		},
 	}
+	command.Flags().StringArrayVar(&scopes, "scope", nil, "a `scope` that the token must grant; repeat the flag for more")
+	command.Flags().StringVar(&audience, "audience", "", "an `audience` that the token must name")
+	return command
 }
 
-func runTokenCheck(app *application, command *cobra.Command) error {
+func runTokenCheck(app *application, command *cobra.Command, requirement client.Requirement) error {
 	options, err := app.loadClientOptions()
 	if err != nil {
 		return err
@@ -72,7 +86,7 @@ func runTokenCheck(app *application, command *cobra.Command) error {
 	}
 	defer func() { _ = registryClient.Close() }()
 
-	result, checkErr := registryClient.Check(command.Context(), secret)
+	result, checkErr := registryClient.CheckRequired(command.Context(), secret, requirement)
 	output := newCheckOutput(secret, result, checkErr)
 	err = app.printResult(output, func(text io.Writer) {
 		_, _ = fmt.Fprintln(text, output.Result)
@@ -109,7 +123,7 @@ func newCheckOutput(secret string, result client.CheckResult, checkErr error) ch
 // readToken reads stdin without surrounding whitespace or a byte order mark. On a terminal it prompts
 // for one line and does not echo it.
 func (app *application) readToken(ctx context.Context) (string, error) {
-	read := func() ([]byte, error) { return io.ReadAll(io.LimitReader(app.stdin, maxTokenInputSize)) }
+	read := func() ([]byte, error) { return io.ReadAll(io.LimitReader(app.stdin, maxTokenInputSize+1)) }
 	if file, ok := app.stdin.(*os.File); ok && isTerminal(file) {
 		descriptor := int(file.Fd())
 		if state, err := term.GetState(descriptor); err == nil {
@@ -130,6 +144,9 @@ func (app *application) readToken(ctx context.Context) (string, error) {
 	case err := <-readErrors:
 		if err != nil {
 			return "", newUsageError("read the token from stdin: %w", err)
+		}
+		if len(input) > maxTokenInputSize {
+			return "", newUsageError("stdin has more than %d bytes, expected one token", maxTokenInputSize)
 		}
 		return strings.TrimSpace(strings.TrimPrefix(string(input), byteOrderMark)), nil
 	case <-ctx.Done():
