@@ -90,7 +90,7 @@ func startAdapterBenchmark(b *testing.B) *adapterBenchmark {
 	defer operator.Close()
 	_, err = operator.Write(b.Context(), client.CreateAccount{Name: ledgerAccount, Scopes: []string{"ledger:read", "ledger:write"}})
 	require.NoError(b, err)
-	issued, err := operator.Write(b.Context(), client.IssueToken{Account: ledgerAccount})
+	issued, err := operator.Write(b.Context(), client.IssueToken{Account: ledgerAccount, Audiences: []string{kubernetesAudience}})
 	require.NoError(b, err)
 
 	node, err := cluster.GetNode(benchmarkGateway)

@@ -19,14 +19,14 @@ import (
 
 func TestEveryProtocolGivesTheSameVerdicts(t *testing.T) {
 	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
-		valid := c.createAccountWithToken(ledgerAccount, "ledger:read", "ledger:write")
-		expired := c.commitWrite(client.IssueToken{Account: ledgerAccount, TTL: 2 * time.Second})
-		revoked := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+		valid := c.createAccountWithProtocolToken(ledgerAccount, "ledger:read", "ledger:write")
+		expired := c.issueProtocolToken(ledgerAccount, 2*time.Second)
+		revoked := c.issueProtocolToken(ledgerAccount, 0)
 		c.commitWrite(client.RevokeToken{TokenID: revoked.TokenID})
 		unknown, _ := token.Generate(token.SlotOf(ledgerAccount), token.ExpiryAt(time.Now().Add(time.Hour)))
 		invalidTokens := map[string]string{
 			"revoked": revoked.Token, "expired": expired.Token, "unknown": unknown, "malformed": valid.Token[1:],
-			"outside the prefix": c.createAccountWithToken("search/indexer").Token,
+			"outside the prefix": c.createAccountWithProtocolToken("search/indexer").Token,
 		}
 		certificateCaller := c.openProtocolCaller("a1", c.issueClientCertificate("proxy", "tessaly:check:payments/"))
 		tokenCaller := c.openTokenCaller("a1", "Bearer "+c.createAccountWithToken("services/checker", "tessaly:check:payments/").Token)
@@ -80,7 +80,7 @@ func TestConcurrentChecksKeepTheirOwnResults(t *testing.T) {
 		secrets := make(map[string]string)
 		for index := range 4 {
 			name := fmt.Sprintf("payments/%d", index)
-			secrets[name] = c.createAccountWithToken(name, name).Token
+			secrets[name] = c.createAccountWithProtocolToken(name, name).Token
 		}
 		for name, secret := range secrets {
 			workers.Go(func() {

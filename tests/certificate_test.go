@@ -94,7 +94,7 @@ func TestCAIsReplacedWithoutRestart(t *testing.T) {
 
 func TestDeniedCertificateLosesItsOpenConnections(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
-	secret := c.createAccountWithToken(ledgerAccount).Token
+	secret := c.createAccountWithProtocolToken(ledgerAccount).Token
 	stolenFiles := c.issueClientCertificate("proxy", "tessaly:check")
 	stolen, reissued := c.openProtocolCaller("a1", stolenFiles), c.openProtocolCaller("a1", c.issueClientCertificate("proxy", "tessaly:check"))
 	for _, protocol := range checkProtocols {

@@ -21,12 +21,13 @@ import (
 	"github.com/tessaly/registry/internal/loopback/loopbacktest"
 )
 
-const kubernetesAudience = "https://kubernetes.default.svc"
+// kubernetesScope must not become the group of that name.
+const kubernetesScope = "system:masters"
 
-// listWebhookFlags returns the shipped flags, with the shipped kubeconfig pointed at a1.
-func (c *testCluster) listWebhookFlags() (flags []string) {
+// listWebhookFlags returns the shipped flags, with the shipped kubeconfig pointed at address and requiring kubernetesScope.
+func (c *testCluster) listWebhookFlags(address string) (flags []string) {
 	kubeconfig := writeFile(c.t, c.t.TempDir(), "webhook.kubeconfig", readDeployFile(c.t, "kubernetes/webhook.kubeconfig",
-		append(c.listCredentialReplacements(), "10.0.1.1:7401", c.getNode("a1").HTTPAddress)...))
+		append(c.listCredentialReplacements(), "10.0.1.1:7401/v1/tokenreview", address+"/v1/tokenreview/scope="+kubernetesScope)...))
 	var kubeadm struct {
 		APIServer struct {
 			ExtraArgs []struct{ Name, Value string } `yaml:"extraArgs"`
@@ -41,7 +42,7 @@ func (c *testCluster) listWebhookFlags() (flags []string) {
 
 // startAPIServer returns a user of a kube-apiserver. It borrows c1's certificate and key, for TLS and for
 // service accounts.
-func (c *testCluster) startAPIServer() protocolCaller {
+func (c *testCluster) startAPIServer(webhookAddress string) protocolCaller {
 	etcdURL, peerURL := "http://"+loopbacktest.ReserveAddress(c.t), "http://"+loopbacktest.ReserveAddress(c.t)
 	address := loopbacktest.ReserveAddress(c.t)
 	c.startServer("etcd", "--data-dir", c.t.TempDir(), "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL,
@@ -49,7 +50,7 @@ func (c *testCluster) startAPIServer() protocolCaller {
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(c.t, err)
 	keyPair := filepath.Join(filepath.Dir(c.getNode("c1").LogFile), "node")
-	c.startServer("kube-apiserver", append(c.listWebhookFlags(),
+	c.startServer("kube-apiserver", append(c.listWebhookFlags(webhookAddress),
 		"--etcd-servers="+etcdURL, "--bind-address="+host, "--advertise-address="+host, "--secure-port="+port,
 		"--endpoint-reconciler-type=none", "--service-cluster-ip-range=192.0.2.0/24", "--authorization-mode=RBAC",
 		"--tls-cert-file="+keyPair+".crt", "--tls-private-key-file="+keyPair+".key", "--service-account-issuer="+kubernetesAudience,
@@ -65,7 +66,7 @@ func (c *testCluster) startAPIServer() protocolCaller {
 
 func TestKubeAPIServer(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
-	user := c.startAPIServer()
+	user := c.startAPIServer(c.getNode("a1").HTTPAddress)
 	// review asks who the token's holder is, as `kubectl auth whoami` does.
 	review := func(secret string) (httpResult, error) {
 		return user.trySend(http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews",
@@ -89,7 +90,7 @@ func TestKubeAPIServer(t *testing.T) {
 		return c.commitWrite(client.IssueToken{Account: ledgerAccount, Audiences: audiences})
 	}
 
-	issued := c.createAccountWithToken(ledgerAccount, "system:masters")
+	issued := c.createAccountWithProtocolToken(ledgerAccount, kubernetesScope)
 	var accepted struct {
 		Status struct {
 			UserInfo struct {
@@ -101,14 +102,15 @@ func TestKubeAPIServer(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(waitForStatus(issued.Token, http.StatusCreated).body), &accepted))
 	require.Equal(t, "tessaly:"+ledgerAccount, accepted.Status.UserInfo.Username)
 	require.Equal(t, []string{"tessaly:system:masters", "system:authenticated"}, accepted.Status.UserInfo.Groups)
-	waitForStatus(issueToken(kubernetesAudience).Token, http.StatusCreated)
+	requireRejected(issueToken().Token)
+	requireRejected(c.createAccountWithProtocolToken("search/indexer", "search:read").Token)
 	requireRejected(issueToken("ledger").Token)
 
 	// kube-apiserver accepts a revoked token until its cache of 10 s ends.
 	c.commitWrite(client.RevokeToken{TokenID: issued.TokenID})
 	waitForStatus(issued.Token, http.StatusUnauthorized)
 
-	kept, revoked := issueToken(), issueToken()
+	kept, revoked := issueToken(kubernetesAudience), issueToken(kubernetesAudience)
 	c.isolateAfterRevoking(revoked)
 	// kube-apiserver repeats the refused review for 30 s.
 	requireRejected(revoked.Token)

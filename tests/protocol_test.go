@@ -18,10 +18,14 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/pki"
 )
 
-const formContentType = "application/x-www-form-urlencoded"
+const (
+	formContentType    = "application/x-www-form-urlencoded"
+	kubernetesAudience = "https://kubernetes.default.svc"
+)
 
 // protocolCaller calls one gateway with one credential, as third-party software does.
 type protocolCaller struct {
@@ -74,6 +78,18 @@ func (c *testCluster) openProtocolCaller(gateway string, files pki.Files) protoc
 		_ = connection.Close()
 	})
 	return protocolCaller{c: c, baseURL: "https://" + node.HTTPAddress, httpClient: httpClient, connection: connection}
+}
+
+// createAccountWithProtocolToken is createAccountWithToken for a token that all of checkProtocols accept.
+func (c *testCluster) createAccountWithProtocolToken(account string, scopes ...string) client.WriteResult {
+	c.t.Helper()
+	c.commitWrite(client.CreateAccount{Name: account, Scopes: scopes})
+	return c.issueProtocolToken(account, 0)
+}
+
+func (c *testCluster) issueProtocolToken(account string, ttl time.Duration) client.WriteResult {
+	c.t.Helper()
+	return c.commitWrite(client.IssueToken{Account: account, TTL: ttl, Audiences: []string{kubernetesAudience}})
 }
 
 // openTokenCaller returns a caller without a certificate. authorization may be empty.
@@ -214,7 +230,7 @@ func (p protocolCaller) checkByIntrospection(secret string) verdict {
 }
 
 func (p protocolCaller) checkByTokenReview(secret string) verdict {
-	result := p.send(http.MethodPost, "/v1/tokenreview", encodeTokenReview(secret))
+	result := p.send(http.MethodPost, "/v1/tokenreview", encodeTokenReview(secret, kubernetesAudience))
 	if result.statusCode != http.StatusOK {
 		return p.classifyRefusal(result, http.StatusUnauthorized, http.StatusForbidden)
 	}
@@ -282,7 +298,7 @@ func (p protocolCaller) checkByEnvoy(secret string) verdict {
 	for _, option := range response.GetOkResponse().GetHeaders() {
 		headers[option.GetHeader().GetKey()] = option.GetHeader().GetValue()
 	}
-	require.Contains(p.c.t, response.GetOkResponse().GetHeadersToRemove(), "tessaly-audiences")
+	require.Equal(p.c.t, kubernetesAudience, headers["tessaly-audiences"])
 	return newValidVerdict(headers["tessaly-account"], headers["tessaly-scopes"])
 }
 

@@ -3,6 +3,7 @@
 package tests
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	osuser "os/user"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -55,10 +57,13 @@ func (c *testCluster) waitForProxy(address string) protocolCaller {
 
 // startNginx runs the shipped file with the named gateways as its three servers.
 func (c *testCluster) startNginx(first, second, third string) protocolCaller {
+	return c.startNginxAt(c.getNode(first).HTTPAddress, c.getNode(second).HTTPAddress, c.getNode(third).HTTPAddress)
+}
+
+func (c *testCluster) startNginxAt(first, second, third string) protocolCaller {
 	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
 	shipped := writeFile(c.t, directory, "tessaly.conf", readDeployFile(c.t, "nginx/tessaly.conf", append(c.listCredentialReplacements(),
-		"127.0.0.1:8000", address, "127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", c.getNode(first).HTTPAddress,
-		"10.0.2.1:7401", c.getNode(second).HTTPAddress, "10.0.3.1:7401", c.getNode(third).HTTPAddress)...))
+		"127.0.0.1:8000", address, "127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", first, "10.0.2.1:7401", second, "10.0.3.1:7401", third)...))
 	// As root, nginx looks up its workers' group even without workers, and Debian lacks the default one.
 	group, err := osuser.LookupGroupId(strconv.Itoa(os.Getgid()))
 	require.NoError(c.t, err)
@@ -69,10 +74,10 @@ func (c *testCluster) startNginx(first, second, third string) protocolCaller {
 	return c.waitForProxy(address)
 }
 
-func (c *testCluster) startTraefik(gateway string) protocolCaller {
+func (c *testCluster) startTraefik(gatewayAddress string) protocolCaller {
 	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
 	dynamic := writeFile(c.t, directory, "tessaly.yaml", readDeployFile(c.t, "traefik/tessaly.yaml", append(c.listCredentialReplacements(),
-		"127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", c.getNode(gateway).HTTPAddress)...))
+		"127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", gatewayAddress)...))
 	static := writeFile(c.t, directory, "traefik.yaml", readDeployFile(c.t, "traefik/traefik.yaml", "127.0.0.1:8000", address, "/etc/traefik/tessaly.yaml", dynamic))
 	c.startServer("traefik", "--configFile="+static)
 	return c.waitForProxy(address)
@@ -103,6 +108,8 @@ func (c *testCluster) requireFailClosed(user protocolCaller) {
 	require.Empty(t, strings.Join(received["Tessaly-Audiences"], ""))
 	require.NotContains(t, received, "Authorization")
 
+	c.requireRoutesAndHeaders(user, kept.Token)
+
 	c.commitWrite(client.RevokeToken{TokenID: revoked.TokenID})
 	result = user.sendUntilAnswered(http.MethodGet, "/", "", "Authorization", "Bearer "+revoked.Token)
 	require.Equal(t, http.StatusUnauthorized, result.statusCode)
@@ -119,6 +126,34 @@ func (c *testCluster) requireFailClosed(user protocolCaller) {
 	require.GreaterOrEqual(t, user.send(http.MethodGet, "/", "", "Authorization", "Bearer "+kept.Token).statusCode, http.StatusInternalServerError)
 }
 
+// requireRoutesAndHeaders needs a valid token without the scope of the route /admin.
+func (c *testCluster) requireRoutesAndHeaders(user protocolCaller, secret string) {
+	t := c.t
+	// The largest permitted response.
+	account, scopes, audiences := strings.Repeat("n", 255), []string{"application:admin"}, []string{}
+	for index := range 63 {
+		scopes = append(scopes, fmt.Sprintf("%0255d", index))
+	}
+	for index := range 16 {
+		audiences = append(audiences, fmt.Sprintf("%0255d", index))
+	}
+	c.commitWrite(client.CreateAccount{Name: account, Scopes: scopes})
+	administrator := c.commitWrite(client.IssueToken{Account: account, Audiences: audiences}).Token
+	for _, path := range []string{"/", "/admin/users"} {
+		result := user.sendUntilAnswered(http.MethodGet, path, "", "Authorization", "Bearer "+administrator)
+		require.Equal(t, http.StatusOK, result.statusCode)
+		require.Contains(t, result.body, scopes[63])
+	}
+
+	require.False(t, user.isSubrequestAllowed("/admin/users?scope=ledger:read", secret))
+	for _, path := range []string{"//admin", "/orders/../admin", "/%61dmin", "/orders/%2e%2e/admin"} {
+		require.Contains(t, []int{http.StatusBadRequest, http.StatusForbidden}, user.sendUntilAnswered(http.MethodGet, path, "", "Authorization", "Bearer "+secret).statusCode, path)
+	}
+	for _, name := range []string{"Tessaly_Account", "Tessaly.Account", "Tessaly-Account_Uid"} {
+		require.NotContains(t, user.sendUntilAnswered(http.MethodGet, "/", "", "Authorization", "Bearer "+secret, name, "forged").body, "forged", name)
+	}
+}
+
 func TestNginx(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	c.requireFailClosed(c.startNginx("a1", "a1", "a1"))
@@ -131,11 +166,37 @@ func TestNginxFailsOverToAnotherZone(t *testing.T) {
 	c.isolateAfterRevoking(revoked)
 	require.Equal(t, http.StatusOK, user.sendUntilAnswered(http.MethodGet, "/", "", "Authorization", "Bearer "+kept.Token).statusCode)
 	require.Equal(t, http.StatusUnauthorized, user.sendUntilAnswered(http.MethodGet, "/", "", "Authorization", "Bearer "+revoked.Token).statusCode)
+	require.False(t, user.isSubrequestAllowed("/admin", kept.Token))
+	require.Contains(t, user.sendUntilAnswered(http.MethodPost, "/", "body", "Authorization", "Bearer "+kept.Token).body, ledgerAccount)
+}
+
+// The gateways are mocks, which refuse one token as a cluster refuses one of a quarantined shard.
+func TestRefusedTokenMarksNoGatewayDownInNginx(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	keyPair := filepath.Join(filepath.Dir(c.getNode("a1").LogFile), "node")
+	certificate, err := tls.LoadX509KeyPair(keyPair+".crt", keyPair+".key")
+	require.NoError(t, err)
+	var addresses []string
+	for _, zone := range []string{"first-zone", "second-zone", "third-zone"} {
+		gateway := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			response.Header().Set("Tessaly-Account", zone)
+			response.WriteHeader(map[string]int{"": 401, "Bearer refused": 503, "Bearer valid": 200}[request.Header.Get("Authorization")])
+		}))
+		gateway.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		gateway.StartTLS()
+		t.Cleanup(gateway.Close)
+		addresses = append(addresses, gateway.Listener.Addr().String())
+	}
+	user := c.startNginxAt(addresses[0], addresses[1], addresses[2])
+	for range 20 {
+		require.Equal(t, http.StatusServiceUnavailable, user.send(http.MethodGet, "/", "", "Authorization", "Bearer refused").statusCode)
+	}
+	require.Contains(t, user.send(http.MethodGet, "/", "", "Authorization", "Bearer valid").body, "first-zone")
 }
 
 func TestTraefik(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
-	c.requireFailClosed(c.startTraefik("a1"))
+	c.requireFailClosed(c.startTraefik(c.getNode("a1").HTTPAddress))
 }
 
 // TestGrpcurl relies on reflection alone.

@@ -12,12 +12,23 @@ static_resources:
                 "@type": type.googleapis.com/envoy.extensions.filters.network.http_connection_manager.v3.HttpConnectionManager
                 stat_prefix: application
                 common_http_protocol_options: {headers_with_underscores_action: DROP_HEADER}
+                # The route, and so its requirement, must follow from the path that the application sees.
+                normalize_path: true
+                merge_slashes: true
+                path_with_escaped_slashes_action: UNESCAPE_AND_REDIRECT
                 route_config:
                   request_headers_to_remove: [authorization]
                   virtual_hosts:
                     - name: application
                       domains: ["*"]
                       routes:
+                        - match: {prefix: /admin}
+                          route: {cluster: application}
+                          typed_per_filter_config:
+                            envoy.filters.http.ext_authz:
+                              "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthzPerRoute
+                              # The keys are scope, with spaces between several, and audience.
+                              check_settings: {context_extensions: {scope: "application:admin"}}
                         - {match: {prefix: /}, route: {cluster: application}}
                 http_filters:
                   - name: envoy.filters.http.ext_authz
@@ -26,7 +37,8 @@ static_resources:
                       transport_api_version: V3
                       failure_mode_allow: false
                       status_on_error: {code: ServiceUnavailable}
-                      allowed_headers: {patterns: [{exact: authorization}]}
+                      # The gateway refuses another spelling of an identity header, such as tessaly.account.
+                      allowed_headers: {patterns: [{exact: authorization}, {prefix: tessaly}]}
                       grpc_service:
                         envoy_grpc: {cluster_name: tessaly}
                         # A gateway waits up to 2 s for proof of freshness.

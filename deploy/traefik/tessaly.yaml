@@ -5,21 +5,30 @@ http:
       rule: PathPrefix(`/`)
       middlewares: [tessaly, remove-token]
       service: application
+    administration:
+      rule: PathPrefix(`/admin`)
+      middlewares: [tessaly-admin, remove-token]
+      service: application
 
   middlewares:
     tessaly:
-      forwardAuth:
-        # ForwardAuth has one address and does not retry. For failover, name a TCP load balancer that probes
-        # /readyz. Never add trust_send_time: Traefik cannot set the send time, so it would be the end user's.
+      forwardAuth: &forward-auth
+        # ForwardAuth has one address and does not retry. For failover, name the listener of ../haproxy/haproxy.cfg.
+        # Never add trust_send_time: Traefik cannot set the send time, so it would be the end user's.
         address: https://10.0.1.1:7401/v1/auth
         trustForwardHeader: false
-        authRequestHeaders: [Authorization]
-        # These replace the end user's headers of the same names.
+        # These replace the end user's headers of the same names. Set no authRequestHeaders: the gateway must see
+        # every header to refuse another spelling of these, such as Tessaly_Account.
         authResponseHeaders: [Tessaly-Account, Tessaly-Account-Uid, Tessaly-Scopes, Tessaly-Audiences]
         tls:
           ca: /etc/tessaly-proxy/ca.crt
           cert: /etc/tessaly-proxy/client.crt
           key: /etc/tessaly-proxy/client.key
+    # One middleware per requirement: scope=S for every scope, and at most one audience=A.
+    tessaly-admin:
+      forwardAuth:
+        <<: *forward-auth
+        address: https://10.0.1.1:7401/v1/auth?scope=application:admin
     remove-token:
       headers:
         customRequestHeaders:

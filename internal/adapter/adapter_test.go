@@ -261,7 +261,7 @@ func TestBodyOfEverySizeIsReadCompletely(t *testing.T) {
 func TestTokenReviewAudiences(t *testing.T) {
 	const accepted = `"authenticated": true, "user": {"username": "tessaly:a/b", "uid": "00000000000000ff"}`
 	for audiences, expected := range map[string]string{
-		"": accepted, "ledger search": accepted + `, "audiences": ["ledger"]`, "search": `"authenticated": false`,
+		"": `"authenticated": false`, "ledger search": accepted + `, "audiences": ["ledger"]`, "search": `"authenticated": false`,
 	} {
 		response := (&mockGateway{audiences: strings.Fields(audiences)}).serve(t, http.MethodPost, "/v1/tokenreview", strings.NewReader(reviewBody))
 		require.JSONEq(t, `{"apiVersion": "authentication.k8s.io/v1beta1", "kind": "TokenReview", "status": {`+expected+`}}`, response.Body.String())

@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -28,6 +29,7 @@ var tokenReviewVersions = []string{"authentication.k8s.io/v1", "authentication.k
 type tokenReview struct {
 	apiVersion, kind, token string
 	audiences               []string
+	hasToken                bool
 }
 
 // handleTokenReview serves kube-apiserver's token authentication webhook. A refusal is an HTTP error,
@@ -73,7 +75,7 @@ func parseTokenReview(buffers *requestBuffers, response http.ResponseWriter, req
 	review.audiences = buffers.audiences[:0]
 	// The decoder's error is omitted, because it may quote the token.
 	if decodeObject(body, review.decodeField) != nil {
-		return review, newArgumentError("the body is not a TokenReview in JSON")
+		return review, newArgumentError("the body is not a TokenReview in JSON with at most one token")
 	}
 	if review.kind != tokenReviewKind || !slices.Contains(tokenReviewVersions, review.apiVersion) {
 		return review, newArgumentError("expected kind=%s and an apiVersion in %v", tokenReviewKind, tokenReviewVersions)
@@ -97,8 +99,11 @@ func (r *tokenReview) decodeField(input *jx.Decoder, key []byte) (err error) {
 
 func (r *tokenReview) decodeSpecField(input *jx.Decoder, key []byte) (err error) {
 	switch isPresent := input.Next() != jx.Null; {
+	case string(key) == "token" && r.hasToken:
+		err = errors.New("token is repeated")
 	case string(key) == "token" && isPresent:
 		r.token, err = decodeString(input)
+		r.hasToken = true
 	case string(key) == "audiences" && isPresent:
 		err = input.Arr(func(input *jx.Decoder) error {
 			audience, err := decodeString(input)
@@ -121,7 +126,7 @@ func (r *tokenReview) encodeResponse(document *jx.Writer, checked *tessalyv1.Che
 		}
 	}
 	addString(document, `{"kind":"`+tokenReviewKind+`","apiVersion":`, r.apiVersion)
-	if !isValid(checked) || (len(checked.GetAudiences()) > 0 && len(audiences) == 0) {
+	if !isValid(checked) || len(audiences) == 0 {
 		document.RawStr(`,"status":{"authenticated":false}}`)
 		return
 	}
@@ -132,8 +137,6 @@ func (r *tokenReview) encodeResponse(document *jx.Writer, checked *tessalyv1.Che
 		addStrings(document, `,"groups":`, kubernetesNamePrefix, scopes)
 	}
 	document.ObjEnd()
-	if len(audiences) > 0 {
-		addStrings(document, `,"audiences":`, "", audiences)
-	}
+	addStrings(document, `,"audiences":`, "", audiences)
 	document.RawStr("}}")
 }

@@ -24,6 +24,9 @@ const (
 	protocolIntrospection = "/oauth2/introspect"
 	protocolTokenReview   = "/v1/tokenreview"
 
+	// tokenAudience is named by every token of the workload, because TokenReview accepts no token without one.
+	tokenAudience = "verify"
+
 	// httpPercent of the checks use one of httpProtocols.
 	httpPercent = 20
 )
@@ -89,7 +92,8 @@ func buildHTTPCheck(ctx context.Context, address, protocol, secret string, hasSe
 		header.Set("Content-Type", "application/x-www-form-urlencoded")
 		body = "token=" + secret
 	default:
-		body = fmt.Sprintf(`{"apiVersion": "authentication.k8s.io/v1", "kind": "TokenReview", "spec": {"token": %q}}`, secret)
+		body = fmt.Sprintf(`{"apiVersion": "authentication.k8s.io/v1", "kind": "TokenReview", "spec": {"token": %q, "audiences": [%q]}}`,
+			secret, tokenAudience)
 	}
 	message, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
 	if err != nil {

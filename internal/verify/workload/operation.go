@@ -49,7 +49,7 @@ func buildOperation(kind history.Kind, r history.Request) (*tessalyv1.Operation,
 		operation.Kind = &tessalyv1.Operation_RevokeAccount{RevokeAccount: request}
 		return operation, bindRequest(registryService.RevokeAccount, request)
 	case history.IssueToken:
-		request := &tessalyv1.IssueTokenRequest{RequestId: r.ID, Account: r.Account, TokenId: r.NewTokenID, Document: document}
+		request := &tessalyv1.IssueTokenRequest{RequestId: r.ID, Account: r.Account, TokenId: r.NewTokenID, Audiences: []string{tokenAudience}, Document: document}
 		operation.Kind = &tessalyv1.Operation_IssueToken{IssueToken: request}
 		return operation, bindRequest(registryService.IssueToken, request)
 	case history.RotateToken:

@@ -152,7 +152,7 @@ func buildClientOperation(kind history.Kind, request history.Request) client.Ope
 	case history.RevokeAccount:
 		return client.RevokeAccount{Name: request.Account}
 	case history.IssueToken:
-		return client.IssueToken{Account: request.Account, TokenID: request.NewTokenID, Document: []byte(request.Document)}
+		return client.IssueToken{Account: request.Account, TokenID: request.NewTokenID, Audiences: []string{tokenAudience}, Document: []byte(request.Document)}
 	case history.RotateToken:
 		return client.RotateToken{TokenID: request.TokenID, NewTokenID: request.NewTokenID}
 	case history.UpdateToken:
