@@ -141,8 +141,11 @@ func TestCommandsAgainstAnIsolatedGateway(t *testing.T) {
 	require.NoError(t, c.Isolate("zone-a"))
 	pinned := []string{"--endpoint", c.getNode("a1").GRPCAddress, "--timeout", "1s"}
 
-	require.Equal(t, "unavailable", runner.withStdin(issued.Token).runJSON(exitUnavailable, append(pinned, "token", "check")...).Result)
-	require.Equal(t, "unknown", runner.runJSON(exitUnavailable, append(pinned, "account", "create", "other")...).Error.Outcome)
+	var checked, created commandOutput
+	runner.withStdin(issued.Token).decodeJSON(&checked, exitUnavailable, append(pinned, "token", "check")...)
+	require.Equal(t, "unavailable", checked.Result)
+	runner.decodeJSON(&created, exitUnavailable, append(pinned, "account", "create", "other")...)
+	require.Equal(t, "unknown", created.Error.Outcome)
 	runner.requireValid(issued.Token)
 	stdout, _ := runner.runText(exitSuccess, "cluster", "status", "--endpoint", c.getNode("b1").GRPCAddress)
 	require.Contains(t, stdout, "unreachable")

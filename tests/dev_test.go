@@ -75,7 +75,7 @@ func TestDevCommands(t *testing.T) {
 		require.Equal(t, commands[0][0] == "kill", readManifestNode(t, directory, "a1")["pid"] == 0.0)
 		// This write is acknowledged only after a1's lease on the token's shard has ended.
 		runner.runJSON(exitSuccess, "account", "update", ledgerAccount, "--scope", commands[0][0])
-		checker.runJSON(exitUnavailable, append(checkOnA1, "--timeout", "500ms")...)
+		checker.decodeJSON(new(commandOutput), exitUnavailable, append(checkOnA1, "--timeout", "500ms")...)
 		runDev(exitSuccess, commands[1]...)
 		require.Eventually(t, func() bool { return checker.buildCommand(checkOnA1...).Run() == nil }, testTimeout, pollInterval)
 	}

@@ -81,7 +81,7 @@ func TestRestoreNeedsBothAuthorities(t *testing.T) {
 	c.vaultRunner.runRestoreCommand(exitFailure, "approve", "never-opened")
 	jobID := c.openRestore("app/", target)
 	c.liveRunner.runRestoreCommand(exitFailure, append([]string{"open"}, flags...)...)
-	c.liveRunner.runRestoreCommand(exitFailure, "open", "--yes", "--job", jobID, "--prefix", "", "--to", formatTime(target))
+	c.liveRunner.runRestoreCommand(exitFailure, "open", "--yes", "--job", jobID, "--prefix", "other/", "--to", formatTime(target))
 	c.liveRunner.runRestoreCommand(exitUsage, "approve", jobID)
 	c.liveRunner.runRestoreCommand(exitDenied, "approve", jobID, "--vault-config", c.writeLiveProfileForVault())
 

@@ -55,6 +55,8 @@ type meteredBody struct {
 	reservedBytes         int64
 	// refusal is set if the budget was used up. The generated handlers report any read error as bad input.
 	refusal error
+	// pathParameters are those of the request's route.
+	pathParameters map[string]string
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {

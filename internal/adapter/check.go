@@ -67,10 +67,10 @@ func parseUsualCheck(body []byte) (parsed usualCheck, isUsual bool) {
 			parsed.sendTime, err = decodePositiveInteger(input)
 			hasSendTime = true
 		case string(key) == "scope" && !hasScope:
-			parsed.requirement.Scope, err = decodeString(input)
+			parsed.requirement.Scope, err = decodeNonemptyString(input)
 			hasScope = true
 		case string(key) == "audience" && !hasAudience:
-			parsed.requirement.Audience, err = decodeString(input)
+			parsed.requirement.Audience, err = decodeNonemptyString(input)
 			hasAudience = true
 		default:
 			err = strconv.ErrSyntax
@@ -78,6 +78,14 @@ func parseUsualCheck(body []byte) (parsed usualCheck, isUsual bool) {
 		return err
 	})
 	return parsed, err == nil
+}
+
+func decodeNonemptyString(input *jx.Decoder) (string, error) {
+	text, err := decodeString(input)
+	if text == "" {
+		return "", strconv.ErrSyntax
+	}
+	return text, err
 }
 
 // decodePositiveInteger accepts decimal digits without a leading zero, as a number or as a string.

@@ -52,7 +52,7 @@ type connectionPeerKey struct{}
 
 func (s *Services) attachPeer(ctx context.Context, connection net.Conn) context.Context {
 	remote := &connectionPeer{services: s, ticket: connlimit.GetTicket(connection), Peer: peer.Peer{Addr: connection.RemoteAddr()}}
-	return context.WithValue(peer.NewContext(ctx, &remote.Peer), connectionPeerKey{}, remote)
+	return context.WithValue(peer.NewContext(connlimit.NewContext(ctx, remote.ticket), &remote.Peer), connectionPeerKey{}, remote)
 }
 
 func completePeer(request *http.Request) *connectionPeer {

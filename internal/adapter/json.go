@@ -23,7 +23,8 @@ var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{Use
 // newJSONHandler returns the handler of the routes in api/http.yaml.
 func (s *Services) newJSONHandler() (http.Handler, error) {
 	routes := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, strictMarshaler{jsonMarshaler}),
+		runtime.WithMiddlewares(recordPathParameters),
 		// Authorization becomes metadata regardless. Of the other headers, only the attempt time does.
 		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
 			return tessalyv1.AttemptTimeMetadataKey, strings.EqualFold(name, tessalyv1.AttemptTimeMetadataKey)

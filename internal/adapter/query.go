@@ -14,7 +14,10 @@ import (
 )
 
 // queryParameters holds the names that a route accepts, in both spellings of protobuf JSON.
-type queryParameters struct{ names, jsonNames []string }
+type queryParameters struct {
+	names, jsonNames []string
+	fields           []protoreflect.FieldDescriptor
+}
 
 // parametersByRoute covers the routes of api/http.yaml that take query parameters. A final slash stands for a path parameter.
 var parametersByRoute = map[string]queryParameters{
@@ -37,6 +40,7 @@ func listParameters(request proto.Message, pathField protoreflect.Name) (paramet
 				addFields(field.Message().Fields(), name+".", jsonName+".")
 			} else if name != string(pathField) {
 				parameters.names, parameters.jsonNames = append(parameters.names, name), append(parameters.jsonNames, jsonName)
+				parameters.fields = append(parameters.fields, field)
 			}
 		}
 	}
@@ -44,8 +48,8 @@ func listParameters(request proto.Message, pathField protoreflect.Name) (paramet
 	return parameters
 }
 
-// refuseIgnoredInput refuses the input that the generated handlers would ignore: an unknown query parameter, and the
-// body of a GET or a DELETE. An ignored expected_revision would make a conditional write unconditional.
+// refuseIgnoredInput refuses the input that the generated handlers would ignore: an unknown, repeated or empty query
+// parameter, and the body of a GET or a DELETE. An ignored expected_revision would make a conditional write unconditional.
 func refuseIgnoredInput(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		err := validateQuery(request)
@@ -80,9 +84,20 @@ func validateQuery(request *http.Request) error {
 		if !found {
 			return newArgumentError("method=%s takes no query parameter on this path, but the request has %.40q", request.Method, name)
 		}
-		if !slices.Contains(accepted.names, name) && !slices.Contains(accepted.jsonNames, name) {
+		index := max(slices.Index(accepted.names, name), slices.Index(accepted.jsonNames, name))
+		if index < 0 {
 			return newArgumentError("unknown query parameter %.40q, expected one of %v", name, accepted.names)
+		}
+		if len(values[name]) > 1 || name != accepted.names[index] && values.Has(accepted.names[index]) {
+			return newArgumentError("query parameter %s is repeated, expected one value", accepted.names[index])
+		}
+		if field := accepted.fields[index]; isRestrictingField(field) && isZeroParameter(field, values.Get(name)) {
+			return newZeroValueError(name)
 		}
 	}
 	return nil
+}
+
+func isZeroParameter(field protoreflect.FieldDescriptor, text string) bool {
+	return text == "" || field.Kind() != protoreflect.StringKind && strings.Trim(text, "0") == ""
 }

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -51,7 +53,8 @@ func newAccountImportCommand(app *application) *cobra.Command {
 		Use:   "import FILE",
 		Short: "Create accounts from JSON Lines",
 		Long: `Create one account for each line of FILE, or of stdin if FILE is -. A line is a JSON object with
-"name" and optionally "scopes", "disabled", and "document" (a string) or "document_base64".
+"name" and optionally "scopes", "disabled", and "document" or "document_base64". A document is a
+string, or a JSON object or array, whose text is stored as it stands in the line.
 
 The import is not atomic. It stops at the first error and names the line; accounts that were created
 stay. Repeat it with --skip-existing to continue.`,
@@ -90,6 +93,8 @@ type accountImporter struct {
 func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(nil, maxImportLineSize)
+	// With --skip-existing, the cluster would not tell a repeated name from an account of an earlier run.
+	linesByName := make(map[string]int)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
@@ -97,7 +102,10 @@ func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) e
 			continue
 		}
 		operation, size, err := parseAccountLine(line)
-		if err != nil {
+		if previous, found := linesByName[operation.Name]; err == nil && found {
+			err = fmt.Errorf("name=%q is also on line %d", operation.Name, previous)
+		}
+		if linesByName[operation.Name] = lineNumber; err != nil {
 			return &client.Error{Reason: client.ReasonInvalidArgument, Message: fmt.Sprintf("line %d: %v", lineNumber, err)}
 		}
 		i.operations, i.lineNumbers, i.batchSize = append(i.operations, operation), append(i.lineNumbers, lineNumber), i.batchSize+size
@@ -121,18 +129,9 @@ func parseAccountLine(line []byte) (client.CreateAccount, int, error) {
 	if !utf8.Valid(line) {
 		return client.CreateAccount{}, 0, errors.New("the line is not UTF-8; use document_base64 for binary documents")
 	}
-	var account accountLine
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&account); err != nil {
-		return client.CreateAccount{}, 0, fmt.Errorf("decode JSON: %w", err)
-	}
-	if offset := decoder.InputOffset(); offset != int64(len(line)) {
-		return client.CreateAccount{}, 0, fmt.Errorf("data follows the JSON object at offset=%d, expected one object per line", offset)
-	}
-	// encoding/json keeps the last of two equal keys, and replaces an unpaired surrogate with U+FFFD.
-	if err := protojson.Unmarshal(line, new(structpb.Struct)); err != nil {
-		return client.CreateAccount{}, 0, fmt.Errorf("expected an object without a repeated key or an unpaired surrogate: %w", err)
+	account, err := decodeAccountLine(line)
+	if err != nil {
+		return client.CreateAccount{}, 0, err
 	}
 	document, err := account.decode()
 	if err != nil {
@@ -145,6 +144,47 @@ func parseAccountLine(line []byte) (client.CreateAccount, int, error) {
 	size := request.SizeVT() + len(document)
 	_, err = registry.PrepareOperation(&tessalyv1.Operation{Kind: &tessalyv1.Operation_CreateAccount{CreateAccount: request}}, time.Now())
 	return client.CreateAccount{Name: account.Name, Scopes: request.Scopes, Disabled: account.Disabled, Document: document}, size, err
+}
+
+// decodeAccountLine matches keys exactly. encoding/json would take "Disabled" as a second value of "disabled".
+func decodeAccountLine(line []byte) (account accountLine, err error) {
+	var values map[string]json.RawMessage
+	if err := json.Unmarshal(line, &values); err != nil {
+		if _, isOtherType := errors.AsType[*json.UnmarshalTypeError](err); isOtherType {
+			return account, errors.New("expected a JSON object")
+		}
+		return account, fmt.Errorf("expected one JSON object per line: %w", err)
+	}
+	// encoding/json keeps the last of two equal keys, and replaces an unpaired surrogate with U+FFFD.
+	if err := protojson.Unmarshal(line, new(structpb.Struct)); err != nil {
+		return account, fmt.Errorf("expected an object without a repeated key or an unpaired surrogate: %w", err)
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		var target any
+		value, expectedType := values[key], "a string"
+		switch key {
+		case "name":
+			target = &account.Name
+		case "scopes":
+			target, expectedType = &account.Scopes, "an array of strings"
+		case "disabled":
+			target, expectedType = &account.Disabled, "true or false"
+		case "document":
+			if value[0] == '{' || value[0] == '[' {
+				account.Document = string(value)
+				continue
+			}
+			target, expectedType = &account.Document, "a string, an object or an array"
+		case "document_base64":
+			target = &account.DocumentBase64
+		default:
+			return account, fmt.Errorf("unknown key %.40q, expected name, scopes, disabled, document or document_base64", key)
+		}
+		if json.Unmarshal(value, target) != nil {
+			return account, fmt.Errorf("%s has another type, expected %s", key, expectedType)
+		}
+	}
+	return account, nil
 }
 
 // sendBatch counts every result of the unsent batch, and returns the first failure.

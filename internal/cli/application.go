@@ -27,6 +27,8 @@ type application struct {
 	stdout io.Writer
 	stderr io.Writer
 
+	commandLine []string // Without the program name.
+
 	jsonOutput      bool          // --json
 	configPath      string        // --config; see getProfilePath
 	vaultConfigPath string        // --vault-config; see openVaultClient

@@ -123,7 +123,12 @@ func (m *mockRegistry) CheckStream(stream tessalyv1.CheckService_CheckStreamServ
 func (m *mockRegistry) runCommand(t *testing.T, expectedCode int, stdin, commandLine string) (stdout, stderr string) {
 	t.Helper()
 	var output, messages bytes.Buffer
-	args := append([]string{"--config", m.profilePath, "--timeout", "30s"}, strings.Fields(commandLine)...)
+	args := strings.Fields(commandLine)
+	for name, value := range map[string]string{"--config": m.profilePath, "--timeout": "30s"} {
+		if !strings.Contains(commandLine, name) {
+			args = append([]string{name, value}, args...)
+		}
+	}
 	code := Run(t.Context(), args, strings.NewReader(stdin), &output, &messages)
 	require.Equal(t, expectedCode, code, "%s\nstdout: %s\nstderr: %s", commandLine, &output, &messages)
 	return output.String(), messages.String()
@@ -152,23 +157,38 @@ func TestUsageErrors(t *testing.T) {
 	mock := startMockRegistry(t)
 	secret, _ := client.GenerateToken("a", time.Now())
 	for commandLine, expectedMessage := range map[string]string{
-		"acount":                           "did you mean account",
-		"account creat":                    "did you mean create",
-		"account create":                   "expected one NAME",
-		"account create a --unknown":       "unknown flag",
-		"account update a":                 "document-file",
-		"account delete a":                 "pass --yes",
-		"account revoke a":                 "pass --yes",
-		"account get a --timeout 0s":       "--timeout=0s",
-		"account get a --endpoint nothing": "expected host:port",
-		"account get a --config absent":    "absent",
-		"token issue a --ttl -1s":          "--ttl=-1s",
-		"token revoke --prefix a/":         "pass --yes",
-		"token revoke --prefix=":           "not empty",
-		"token revoke x --account a":       "expected one of",
-		"token revoke " + secret:           "token secret",
-		"token check " + secret:            "on stdin",
-		"token " + secret:                  "[redacted]",
+		"acount":                                      "did you mean account",
+		"account creat":                               "did you mean create",
+		"account create":                              "expected one NAME",
+		"account create a --unknown":                  "unknown flag",
+		"account update a":                            "document-file",
+		"account delete a":                            "pass --yes",
+		"account revoke a":                            "pass --yes",
+		"account get a --timeout 0s":                  "--timeout=0s",
+		"account get a --endpoint nothing":            "expected host:port",
+		"account get a --config absent":               "absent",
+		"token issue a --ttl -1s":                     "--ttl=-1s",
+		"token issue a --ttl 0d":                      "--ttl=0",
+		"token issue a --ttl 2w":                      "units d, h",
+		"token issue a --scope x,y":                   "repeat the flag",
+		"token issue a --audience x,y":                "repeat the flag",
+		"token issue a --revocations-per-minute 0":    "expected a positive value",
+		"token check --scope tessaly:raed":            "expected one of",
+		"account list --limit 0":                      "expected a positive value",
+		"account disable a --expected-revision 0":     "expected a positive value",
+		"account disable a --expected-revision 0x0":   "expected a positive value",
+		"token revoke --account a --account b --yes":  "--account is repeated",
+		"token check --audience a --audience b":       "--audience is repeated",
+		"account get a --timeout 1s --timeout=2s":     "--timeout is repeated",
+		"account delete a --yes=false -y":             "--yes is repeated",
+		"dev up --dir unused --set a.b=1 --set a.b=2": "--set a.b is repeated",
+		"recovery force --new-node a=x,a=y":           "--new-node a is repeated",
+		"token revoke --prefix a/":                    "pass --yes",
+		"token revoke --prefix=":                      "not empty",
+		"token revoke x --account a":                  "expected one of",
+		"token revoke " + secret:                      "token secret",
+		"token check " + secret:                       "on stdin",
+		"token " + secret:                             "[redacted]",
 	} {
 		failure := mock.runJSON(t, exitUsage, "y\n", commandLine)["error"].(map[string]any)
 		require.Contains(t, failure["message"], expectedMessage)
@@ -186,33 +206,34 @@ func TestEmptyFlagValueIsRejected(t *testing.T) {
 		"document-file": "token update " + tokenID,
 		"config":        "account delete a --yes",
 		"request-id":    "account create a",
+		"prefix":        "account export",
+		"end":           "account list --start a",
+		"scope":         "token check",
 		"changed-by":    "restore open --prefix a/ --to 1mago --yes",
 	} {
 		_, stderr := mock.runCommand(t, exitUsage, "", commandLine+" --"+flagName+"=")
 		require.Contains(t, stderr, "--"+flagName+" is empty")
 	}
 	mock.runLocked(func() { require.Nil(t, mock.lastWrite) })
-	mock.runCommand(t, exitSuccess, "", "account list --prefix=")
-	mock.runCommand(t, exitSuccess, "", "account list --start= --end=")
 }
 
 func TestWriteCommandsSendRequests(t *testing.T) {
 	mock := startMockRegistry(t)
 	secret, id := client.GenerateToken("a", time.Now())
 	for commandLine, expected := range map[string]proto.Message{
-		"account create a --scope x,y --document-file -": &tessalyv1.CreateAccountRequest{RequestId: "r", Name: "a", Scopes: []string{"x,y"}, Document: []byte(secret)},
-		"account update a --clear-scopes":                &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Scopes: &tessalyv1.ScopeList{}},
-		"account update a --document-file " + os.DevNull: &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Document: []byte{}},
-		"account disable a --expected-revision 4":        &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Disabled: new(true), ExpectedRevision: 4},
-		"account enable a":                               &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Disabled: new(false)},
-		"account delete a --yes":                         &tessalyv1.DeleteAccountRequest{RequestId: "r", Name: "a"},
-		"account revoke a --yes":                         &tessalyv1.RevokeAccountRequest{RequestId: "r", Name: "a"},
-		"token revoke " + id:                             &tessalyv1.RevokeTokenRequest{RequestId: "r", TokenId: id},
-		"token revoke -":                                 &tessalyv1.RevokeTokenRequest{RequestId: "r", TokenId: id},
-		"token revoke --account a --yes":                 &tessalyv1.RevokeAccountTokensRequest{RequestId: "r", Account: "a"},
-		"token revoke --prefix a/ --yes":                 &tessalyv1.RevokePrefixRequest{RequestId: "r", Prefix: "a/"},
-		"token delete --yes " + id:                       &tessalyv1.DeleteTokenRequest{RequestId: "r", TokenId: id},
-		"token update --document-file - " + id:           &tessalyv1.UpdateTokenRequest{RequestId: "r", TokenId: id, Document: []byte(secret)},
+		`account create a --scope x\,y --document-file -`: &tessalyv1.CreateAccountRequest{RequestId: "r", Name: "a", Scopes: []string{"x,y"}, Document: []byte(secret)},
+		"account update a --clear-scopes":                 &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Scopes: &tessalyv1.ScopeList{}},
+		"account update a --document-file " + os.DevNull:  &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Document: []byte{}},
+		"account disable a --expected-revision 4":         &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Disabled: new(true), ExpectedRevision: 4},
+		"account enable a":                                &tessalyv1.UpdateAccountRequest{RequestId: "r", Name: "a", Disabled: new(false)},
+		"account delete a --yes":                          &tessalyv1.DeleteAccountRequest{RequestId: "r", Name: "a"},
+		"account revoke a --yes":                          &tessalyv1.RevokeAccountRequest{RequestId: "r", Name: "a"},
+		"token revoke " + id:                              &tessalyv1.RevokeTokenRequest{RequestId: "r", TokenId: id},
+		"token revoke -":                                  &tessalyv1.RevokeTokenRequest{RequestId: "r", TokenId: id},
+		"token revoke --account a --yes":                  &tessalyv1.RevokeAccountTokensRequest{RequestId: "r", Account: "a"},
+		"token revoke --prefix a/ --yes":                  &tessalyv1.RevokePrefixRequest{RequestId: "r", Prefix: "a/"},
+		"token delete --yes " + id:                        &tessalyv1.DeleteTokenRequest{RequestId: "r", TokenId: id},
+		"token update --document-file - " + id:            &tessalyv1.UpdateTokenRequest{RequestId: "r", TokenId: id, Document: []byte(secret)},
 	} {
 		document := mock.runJSON(t, exitSuccess, secret, commandLine+" --request-id r")
 		require.Equal(t, "2027-01-02T03:04:05.000000000Z", document["commit_time"])
@@ -295,13 +316,30 @@ func TestImportExportRoundTrip(t *testing.T) {
 func TestImportErrorsNameTheLine(t *testing.T) {
 	mock := startMockRegistry(t)
 	for _, line := range []string{
-		`{"name":"a"}`, `{"name":""}`, `{"name":"b"`, `{"name":"b"} {}`, `{"nam":"b"}`, `{"name":"b","document":{}}`,
+		`{"name":"a"}`, `{"name":""}`, `{"name":"b"`, `{"name":"b"} {}`, `{"nam":"b"}`, `{"name":"b","document":7}`,
 		`{"name":"b","document_base64":"?"}`, "{\"name\":\"b\",\"document\":\"\xff\"}", strings.Repeat("x", maxImportLineSize+1),
 		`{"name":"c","disabled":true,"disabled":false}`, `{"name":"d","document":"\udc80"}`,
+		`{"name":"e","disabled":true,"Disabled":false}`, `["a"]`, `{"name":"f","scopes":"x"}`,
 	} {
-		_, stderr := mock.runCommand(t, exitFailure, "{\"name\":\"a\"}\n\n"+line+"\n", "account import -")
+		_, stderr := mock.runCommand(t, exitFailure, "{\"name\":\"a\"}\n\n"+line+"\n", "account import --skip-existing -")
 		require.Contains(t, stderr, "line 3: ")
+		require.NotContains(t, stderr, "Go ")
 	}
+}
+
+func TestImportKeepsTheTextOfAnObjectDocument(t *testing.T) {
+	const document = `{ "owner": "\u00e9",  "limit": 1.0 }`
+	mock := startMockRegistry(t)
+	mock.runCommand(t, exitSuccess, `{"name": "a", "document": `+document+` }`, "account import -")
+	stdout, _ := mock.runCommand(t, exitSuccess, "", "account get a --document")
+	require.Equal(t, document, stdout)
+}
+
+func TestDurationFlagsAcceptDays(t *testing.T) {
+	document := startMockRegistry(t).runJSON(t, exitSuccess, "", "token issue a --ttl 89d12h")
+	expireTime, err := time.Parse(time.RFC3339, document["expire_time"].(string))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add((89*24+12)*time.Hour), expireTime, time.Minute)
 }
 
 func TestTableEscapesControlCharacters(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // Main runs the command line of the process and returns its exit code. The first SIGINT or SIGTERM
@@ -26,7 +25,7 @@ func Main() int {
 
 // Run executes one command line, without the program name, and returns its exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	app := &application{stdin: stdin, stdout: stdout, stderr: stderr}
+	app := &application{stdin: stdin, stdout: stdout, stderr: stderr, commandLine: args}
 	root := newRootCommand(app)
 	root.SetArgs(append([]string{}, args...)) // With nil, cobra would read os.Args.
 	command, err := root.ExecuteContextC(ctx)
@@ -86,12 +85,14 @@ Exit codes:
 // prepareCommands makes every command of the tree record that it has started, which separates usage
 // errors from failures, and makes command groups reject an unknown subcommand.
 func prepareCommands(app *application, command *cobra.Command) {
+	command.Flags().VisitAll(extendFlag)
+	command.PersistentFlags().VisitAll(extendFlag)
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, args []string) error {
 			if app.timeout <= 0 {
 				return newUsageError("--timeout=%s, expected a positive duration", app.timeout)
 			}
-			if err := rejectEmptyValues(command.Flags()); err != nil {
+			if err := validateCommandLine(command.Flags(), app.commandLine, args); err != nil {
 				return err
 			}
 			app.hasStarted = true
@@ -105,17 +106,6 @@ func prepareCommands(app *application, command *cobra.Command) {
 	for _, child := range command.Commands() {
 		prepareCommands(app, child)
 	}
-}
-
-// rejectEmptyValues keeps an unset shell variable from selecting a flag's default, such as the profile of
-// another cluster or a restore without its filter. The empty name is a valid bound of a range.
-func rejectEmptyValues(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(flag *pflag.Flag) {
-		if flag.Value.Type() == "string" && flag.Value.String() == "" && !slices.Contains([]string{"prefix", "start", "end"}, flag.Name) {
-			err = newUsageError("--%s is empty, expected a value", flag.Name)
-		}
-	})
-	return err
 }
 
 func runGroup(app *application, group *cobra.Command, args []string) error {

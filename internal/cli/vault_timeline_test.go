@@ -54,5 +54,5 @@ func TestAuditCommandsOnAnIdleVault(t *testing.T) {
 	f.run(exitUsage, "timeline --prefix pay")
 	f.run(exitUsage, "timeline --last 0s")
 	f.run(exitUsage, "history payments/ledger --to yesterday")
-	f.run(exitFailure, "history payments/ledger --limit 0")
+	f.run(exitUsage, "history payments/ledger --limit 0")
 }

@@ -3,11 +3,14 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -33,6 +36,13 @@ func Load(path string, document Document) error {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(document); err != nil {
 		return describeDecodeError(path, err)
 	}
+	var table map[string]any
+	if err := toml.Unmarshal(data, &table); err != nil {
+		return describeDecodeError(path, err)
+	}
+	if err := refuseRepeatedKeys(table); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -54,6 +64,27 @@ func Write(path string, document Document) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return atomicfile.Write(path, data, 0o644)
+}
+
+// refuseRepeatedKeys fails for two keys of a table that differ only in case. They are distinct in TOML, but the
+// decoder matches both to one field, and keeps the last.
+func refuseRepeatedKeys(value any) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			err = cmp.Or(err, refuseRepeatedKeys(element))
+		}
+	case map[string]any:
+		spellings := make(map[string]string)
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, found := spellings[strings.ToLower(key)]; found {
+				return fmt.Errorf("key %q repeats %q", key, other)
+			}
+			spellings[strings.ToLower(key)] = key
+			err = cmp.Or(err, refuseRepeatedKeys(value[key]))
+		}
+	}
+	return err
 }
 
 func describeDecodeError(path string, err error) error {

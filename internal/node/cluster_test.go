@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,7 +161,11 @@ func (c *testCluster) run(stdin string, args ...string) (exitCode int, stdout, s
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
 	var output, errorOutput bytes.Buffer
-	args = append([]string{"--config", c.directory.ProfileFile(), "--timeout", "1m"}, args...)
+	for name, value := range map[string]string{"--config": c.directory.ProfileFile(), "--timeout": "1m"} {
+		if !slices.Contains(args, name) {
+			args = append([]string{name, value}, args...)
+		}
+	}
 	exitCode = cli.Run(ctx, args, strings.NewReader(stdin), &output, &errorOutput)
 	return exitCode, output.String(), errorOutput.String()
 }

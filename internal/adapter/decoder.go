@@ -1,0 +1,98 @@
+package adapter
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/go-faster/jx"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// restrictingFields lists the fields that narrow a request, and whose zero value means that they are absent.
+// JSON and queries can tell the two apart, so there an explicit zero is refused: it comes from an unset variable
+// or an empty intersection, and would select every account, every scope or an unconditional write.
+var restrictingFields = []protoreflect.FullName{
+	"tessaly.v1.CheckRequest.scope", "tessaly.v1.CheckRequest.audience",
+	"tessaly.v1.IssueTokenRequest.scopes", "tessaly.v1.IssueTokenRequest.revocations_per_minute",
+	"tessaly.v1.KeyRange.prefix", "tessaly.v1.KeyRange.start", "tessaly.v1.KeyRange.end",
+	"tessaly.v1.RestoreSpecification.changed_by_principal",
+}
+
+func isRestrictingField(field protoreflect.FieldDescriptor) bool {
+	return field.Name() == "expected_revision" || slices.Contains(restrictingFields, field.FullName())
+}
+
+func newZeroValueError(name string) error {
+	return newArgumentError("%s is zero or empty, which restricts nothing: give it a value or omit it", name)
+}
+
+// strictMarshaler refuses the parts of a body that the generated handlers would ignore.
+type strictMarshaler struct{ *runtime.JSONPb }
+
+// NewDecoder expects the meteredBody of a request that has passed recordPathParameters.
+func (strictMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(target any) error {
+		encoded, err := io.ReadAll(body)
+		if err != nil || len(bytes.TrimSpace(encoded)) == 0 {
+			return err
+		}
+		message := target.(proto.Message)
+		if err := protojson.Unmarshal(encoded, message); err != nil {
+			return err
+		}
+		if err := matchPathParameters(message.ProtoReflect(), body.(*meteredBody).pathParameters); err != nil {
+			return err
+		}
+		return refuseExplicitZeros(jx.DecodeBytes(encoded), message.ProtoReflect())
+	})
+}
+
+func recordPathParameters(next runtime.HandlerFunc) runtime.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request, pathParameters map[string]string) {
+		request.Body.(*meteredBody).pathParameters = pathParameters
+		next(response, request, pathParameters)
+	}
+}
+
+// matchPathParameters fails if the body names another record than the path, which would replace it.
+func matchPathParameters(message protoreflect.Message, pathParameters map[string]string) error {
+	for name, value := range pathParameters {
+		if field := message.Descriptor().Fields().ByTextName(name); message.Has(field) && message.Get(field).String() != value {
+			return fmt.Errorf("%s has different values in the path and in the body", name)
+		}
+	}
+	return nil
+}
+
+// refuseExplicitZeros consumes the JSON value that message was decoded from.
+func refuseExplicitZeros(input *jx.Decoder, message protoreflect.Message) error {
+	if input.Next() != jx.Object {
+		return input.Skip()
+	}
+	fields := message.Descriptor().Fields()
+	return input.ObjBytes(func(input *jx.Decoder, key []byte) error {
+		field := fields.ByTextName(shareAsString(key))
+		if field == nil {
+			field = fields.ByJSONName(shareAsString(key))
+		}
+		switch {
+		case field != nil && !message.Has(field) && isRestrictingField(field):
+			return newZeroValueError(field.TextName())
+		case field == nil || !message.Has(field) || field.Message() == nil || field.IsMap():
+			return input.Skip()
+		case !field.IsList():
+			return refuseExplicitZeros(input, message.Get(field).Message())
+		}
+		list, index := message.Get(field).List(), -1
+		return input.Arr(func(input *jx.Decoder) error {
+			index++
+			return refuseExplicitZeros(input, list.Get(index).Message())
+		})
+	})
+}
