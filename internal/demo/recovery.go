@@ -274,7 +274,10 @@ func (s *scenario) checkVaultRefusal(ctx context.Context) error {
 // runCommand runs a command with both profiles, which args may override, and returns its standard output.
 func (s *scenario) runCommand(ctx context.Context, expectedExitCode int, args ...string) (string, error) {
 	var stdout, stderr bytes.Buffer
-	globalArgs := []string{"--config", s.cluster.ClientConfigFile(), "--vault-config", s.cluster.VaultClientConfigFile(), "--timeout", stepTimeout.String()}
+	globalArgs := []string{"--config", s.cluster.ClientConfigFile(), "--timeout", stepTimeout.String()}
+	if !slices.Contains(args, "--vault-config") {
+		globalArgs = append(globalArgs, "--vault-config", s.cluster.VaultClientConfigFile())
+	}
 	if exitCode := s.command(ctx, append(globalArgs, args...), strings.NewReader(""), &stdout, &stderr); exitCode != expectedExitCode {
 		return "", fmt.Errorf("tessaly %s: exit_code=%d, expected %d: %s", strings.Join(args, " "), exitCode, expectedExitCode, &stderr)
 	}
