@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -51,7 +53,10 @@ func (p *holdingProxy) serveConnection(source net.Conn, destinationAddress strin
 		return
 	}
 	defer destination.Close()
-	go func() { _, _ = destination.(*net.TCPConn).WriteTo(source) }()
+	go func() {
+		defer source.Close()
+		_, _ = destination.(*net.TCPConn).WriteTo(source)
+	}()
 	chunks := make(chan []byte, 1024)
 	go p.readChunks(source, chunks)
 	for chunk := range chunks {
@@ -188,9 +193,12 @@ func TestAttemptInTheSocketOfAFrozenGatewayHasNoEffect(t *testing.T) {
 	const documentBytes = 8 << 10
 	enable := &tessalyv1.UpdateAccountRequest{Name: ledgerAccount, Disabled: new(false), Document: generateDocument(documentBytes)}
 	proxy := startHoldingProxy(t, c.getNode("a1").GRPCAddress)
-	delayed := tessalyv1.NewRegistryServiceClient(c.openClient(func(options *client.Options) {
-		options.Endpoints = []client.Endpoint{{Address: proxy.address}}
-	}).Connection())
+	profile, err := client.LoadProfile(c.ClientConfigFile())
+	require.NoError(t, err)
+	connection, err := grpc.NewClient(proxy.address, grpc.WithTransportCredentials(credentials.NewTLS(profile.TLS)))
+	require.NoError(t, err)
+	defer connection.Close()
+	delayed := tessalyv1.NewRegistryServiceClient(connection)
 	update := func(service tessalyv1.RegistryServiceClient) error {
 		_, err := service.UpdateAccount(c.ctx, enable)
 		return err
@@ -211,7 +219,7 @@ func TestAttemptInTheSocketOfAFrozenGatewayHasNoEffect(t *testing.T) {
 	c.stepClocks(requestExpiryStep)
 	proxy.gate.Unlock()
 
-	err := <-result
+	err = <-result
 	c.requireLedgerDisabled()
 	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err), "error=%v", err)
 	// The caller's next connection accepts writes.
