@@ -47,6 +47,10 @@ type leader struct {
 	replica   *replica
 	options   *Options
 	term      uint64
+	// ctx ends with the term.
+	ctx context.Context
+	// releasedSequence is the end of the latest released proposal of this term.
+	releasedSequence observable[uint64]
 	// handedOver has a value if the leader's own goroutine must propose the queued jobs.
 	handedOver chan struct{}
 
@@ -92,6 +96,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		replica:    r,
 		options:    &r.store.options,
 		term:       term,
+		ctx:        ctx,
 		overlay:    overlay.Overlay{CacheRowCount: cachedRowCount / int(max(r.store.options.Topology.Get().GetShardCount(), minCacheDivisor))},
 		position:   r.applier.applied.get().GetPosition(),
 	}
@@ -184,7 +189,10 @@ func (l *leader) closeView() {
 // proposeJobs finishes a draft from evaluateQueuedJobs, and schedules the jobs that it has left. If it could take
 // none, those wait for the applier, which run notices at its next tick at the latest.
 func (l *leader) proposeJobs(proposal *draft) {
-	if l.propose(proposal) {
+	if len(proposal.entries) == 0 && len(proposal.jobs) > 0 {
+		l.finishWithoutEntry(proposal.jobs)
+		l.queue.pushSuccessors(proposal.jobs)
+	} else if l.propose(proposal) {
 		l.queue.pushSuccessors(proposal.jobs)
 	}
 	if proposal.takenCount > 0 && l.queue.getByteCounts() != [priorityCount]int{} {
@@ -230,7 +238,7 @@ func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environ
 	return l.propose(proposal)
 }
 
-// evaluateTask appends the task's entry to proposal and to the overlay. After an error both are unchanged.
+// evaluateTask appends the task's entry, if it needs one, to proposal and to the overlay. After an error both are unchanged.
 func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Outcome, err error) {
 	if l.view == nil {
 		if l.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
@@ -245,6 +253,8 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 	}
 	if outcome, err = task.Evaluate(l.overlay.NewReader(l.view), environment); err != nil {
 		return registry.Outcome{}, err
+	} else if outcome.NeedsNoEntry {
+		return outcome, nil
 	}
 	if environment.Sequence == 1 {
 		outcome.Mutations = append(outcome.Mutations, logentry.NewOriginMutation(environment.CommitTime))
@@ -294,11 +304,14 @@ func (l *leader) propose(proposal *draft) bool {
 		FirstSequence: l.position.GetSequence() + 1,
 		Entries:       proposal.entries,
 	})
-	jobs, shard := proposal.jobs, l.replica.shard
+	jobs, shard, sequence := proposal.jobs, l.replica.shard, proposal.position.GetSequence()
 	unreleasedCount, increment := &l.replica.store.rounds.unreleasedCount, int64(min(len(jobs), 1))
 	unreleasedCount.Add(increment)
 	l.publisher.Watch(proposal.position, func(err error) {
 		unreleasedCount.Add(-increment)
+		if err == nil {
+			l.releasedSequence.set(sequence)
+		}
 		finishJobs(jobs, convertProposalError(shard, err))
 	})
 	_, err := l.replica.raft.QueueProposal(l.term, l.buffer)
