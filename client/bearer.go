@@ -6,6 +6,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/clock"
 )
 
 // pinnedTokenKey is the context key of the admin token that a request began with.
@@ -26,23 +27,27 @@ func getPinnedToken(ctx context.Context) *string {
 	return adminToken
 }
 
-// bearerCredentials is the metadata that authenticates every call.
-type bearerCredentials struct {
+// callMetadata is the metadata of every call.
+type callMetadata struct {
 	client *Client
 }
 
-// GetRequestMetadata adds the send time, without which the token's own check would cost a quorum round.
+// GetRequestMetadata adds the send time to an admin token, whose own check would otherwise cost a quorum round.
 // Checks carry theirs in the request.
-func (b bearerCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+func (b callMetadata) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	values := map[string]string{tessalyv1.BootIDMetadataKey: clock.GetBootID()}
+	if b.client.options.AdminToken == "" {
+		return values, nil
+	}
 	adminToken := getPinnedToken(ctx)
 	if adminToken == nil {
 		adminToken = b.client.adminToken.Load()
 	}
-	values := map[string]string{"authorization": "Bearer " + *adminToken}
+	values["authorization"] = "Bearer " + *adminToken
 	if !b.client.options.OmitSendTime {
 		values[tessalyv1.SendTimeMetadataKey] = strconv.FormatInt(time.Now().UnixNano(), 10)
 	}
 	return values, nil
 }
 
-func (bearerCredentials) RequireTransportSecurity() bool { return true }
+func (callMetadata) RequireTransportSecurity() bool { return true }

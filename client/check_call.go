@@ -61,10 +61,8 @@ func (s *checkStream) serveCall(ctx context.Context) (hasAnswered bool, err erro
 		Method: tessalyv1.CheckService_CheckStream_FullMethodName, MaxResponseBytes: maxResponseSize,
 		ConnectTimeout: connectTimeout, KeepaliveTimeout: keepaliveTimeout, OnWritable: s.sendDueBatches,
 	}
-	if s.client.options.AdminToken != "" {
-		if options.Metadata, err = (bearerCredentials{s.client}).GetRequestMetadata(ctx); err != nil {
-			return false, err
-		}
+	if options.Metadata, err = (callMetadata{s.client}).GetRequestMetadata(ctx); err != nil {
+		return false, err
 	}
 	call, err := grpcstream.Open(ctx, options)
 	if err != nil {

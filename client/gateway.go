@@ -130,7 +130,7 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 }
 
 func (c *Client) buildDialOptions() []grpc.DialOption {
-	dialOptions := []grpc.DialOption{
+	return []grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(c.options.TLS)),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
@@ -141,11 +141,8 @@ func (c *Client) buildDialOptions() []grpc.DialOption {
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithNoProxy(),
+		grpc.WithPerRPCCredentials(callMetadata{c}),
 	}
-	if c.options.AdminToken != "" {
-		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerCredentials{c}))
-	}
-	return dialOptions
 }
 
 func (g *gateway) loadHealth() health { return health(g.health.Load()) }

@@ -102,3 +102,19 @@ func (c *testCluster) openGRPCChecks(gateway, secret string, hasSendTime bool) [
 		},
 	}
 }
+
+// A send time protects against a paused machine only if it is plausible and comes from another kernel.
+func TestImplausibleSendTimeTakesTheBarrierPath(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	issued := c.createAccountWithToken(ledgerAccount)
+	service := tessalyv1.NewCheckServiceClient(c.dialGateway("a1"))
+	buildCheck := func(readSendTime func() int64) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := service.Check(ctx, &tessalyv1.CheckRequest{Token: issued.Token, SendTimeUnixNanos: readSendTime()})
+			return err
+		}
+	}
+	c.waitForLeasePath("a1", buildCheck(func() int64 { return time.Now().UnixNano() }))
+	c.requireBarrierPath("a1", buildCheck(func() int64 { return time.Now().Add(-time.Hour).UnixNano() }))
+	c.requireBarrierPath("a1", buildCheck(func() int64 { return time.Now().UnixMilli() }))
+}

@@ -39,7 +39,7 @@ type Services struct {
 // ConnectionChecker is the Check method for the caller on one connection. It must be safe for concurrent use.
 type ConnectionChecker interface {
 	// Check retains no argument, and may return storage. authorization holds the caller's own Authorization values.
-	Check(ctx context.Context, authorization []string, tokenString string, sendTime int64,
+	Check(ctx context.Context, authorization, bootID []string, tokenString string, sendTime int64,
 		requirement registry.Requirement, storage *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error)
 }
 

@@ -61,7 +61,7 @@ func (m *mockGateway) Check(ctx context.Context, request *tessalyv1.CheckRequest
 // mockChecker passes the checks of one connection to its gateway.
 type mockChecker struct{ gateway *mockGateway }
 
-func (m mockChecker) Check(ctx context.Context, authorization []string, tokenString string, sendTime int64,
+func (m mockChecker) Check(ctx context.Context, authorization, _ []string, tokenString string, sendTime int64,
 	requirement registry.Requirement, _ *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
 	ctx = metadata.NewIncomingContext(ctx, metadata.MD{"authorization": authorization})
@@ -187,7 +187,7 @@ func TestEnvoyRequestEncodings(t *testing.T) {
 		HeaderMap: &corev3.HeaderMap{Headers: []*corev3.HeaderValue{{Key: "authorization", RawValue: []byte("Bearer secret")}}},
 	}})
 	require.Equal(t, "secret", checked.GetToken())
-	require.EqualValues(t, 2e9+7, checked.GetSendTimeUnixNanos())
+	require.Zero(t, checked.GetSendTimeUnixNanos(), "the time of the first byte is no send time")
 
 	checked = check(&authv3.AttributeContext_Request{Http: &authv3.AttributeContext_HttpRequest{Headers: map[string]string{"tessaly-send-time": "2"}}})
 	require.Zero(t, checked.GetSendTimeUnixNanos())

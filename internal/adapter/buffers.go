@@ -47,7 +47,8 @@ func (b *requestBuffers) readSmallBody(response http.ResponseWriter, request *ht
 
 // checkToken checks tokenString against b.parameters for the caller of request. authorization is as for buildCallerContext.
 func (b *requestBuffers) checkToken(request *http.Request, authorization []string, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
-	return completePeer(request).checker.Check(request.Context(), authorization, tokenString, sendTime, b.parameters.getRequirement(), &b.checked)
+	return completePeer(request).checker.Check(request.Context(), authorization, request.Header[bootIDHeader], tokenString, sendTime,
+		b.parameters.getRequirement(), &b.checked)
 }
 
 // writeDocument sends what encode produces, with status 200.

@@ -35,7 +35,7 @@ func newCheckHandler(generated http.Handler) http.Handler {
 			generated.ServeHTTP(response, request)
 			return
 		}
-		checked, err := completePeer(request).checker.Check(request.Context(), request.Header["Authorization"],
+		checked, err := completePeer(request).checker.Check(request.Context(), request.Header["Authorization"], request.Header[bootIDHeader],
 			parsed.token, parsed.sendTime, parsed.requirement, &buffers.checked)
 		if err != nil {
 			writeStatus(response, err)

@@ -3,7 +3,6 @@ package adapter
 import (
 	"cmp"
 	"strings"
-	"time"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,8 +15,7 @@ import (
 const (
 	attributesField, attributesRequestField       protowire.Number = 1, 4
 	contextExtensionsField                        protowire.Number = 10
-	requestTimeField, requestHTTPField            protowire.Number = 1, 2
-	secondsField, nanosecondsField                protowire.Number = 1, 2
+	requestHTTPField                              protowire.Number = 2
 	headersField, headerMapField, headerListField protowire.Number = 3, 13, 1
 	keyField, valueField, rawValueField           protowire.Number = 1, 2, 3
 	statusField, okResponseField                  protowire.Number = 1, 3
@@ -60,23 +58,12 @@ func (m wireMessage) getBytes(number protowire.Number) wireMessage {
 	return content
 }
 
-func (m wireMessage) getInteger(number protowire.Number) int64 {
-	value, _ := m.cutField(number, protowire.VarintType)
-	integer, _ := protowire.ConsumeVarint(value)
-	return int64(integer)
-}
-
-// parseEnvoyRequest converts an envoy.service.auth.v3.CheckRequest. The send time is Envoy's clock at the request's
-// first byte, or zero. The result shares the memory of encoded.
+// parseEnvoyRequest converts an envoy.service.auth.v3.CheckRequest. Its time is no send time: Envoy reads it at the
+// first byte, after which the end user can delay the token at will. The result shares the memory of encoded.
 func parseEnvoyRequest(encoded wireMessage) (*tessalyv1.CheckRequest, error) {
 	attributes := encoded.getBytes(attributesField)
-	request := attributes.getBytes(attributesRequestField)
-	timestamp := request.getBytes(requestTimeField)
-	authorization, err := findAuthorization(request.getBytes(requestHTTPField))
-	converted := &tessalyv1.CheckRequest{
-		Token:             parseBearerToken(authorization),
-		SendTimeUnixNanos: time.Unix(timestamp.getInteger(secondsField), timestamp.getInteger(nanosecondsField)).UnixNano(),
-	}
+	authorization, err := findAuthorization(attributes.getBytes(attributesRequestField).getBytes(requestHTTPField))
+	converted := &tessalyv1.CheckRequest{Token: parseBearerToken(authorization)}
 	return converted, cmp.Or(err, readContextExtensions(attributes, converted))
 }
 

@@ -88,7 +88,6 @@ func FuzzParseEnvoyRequest(f *testing.F) {
 		require.Equal(t, request.GetAttributes().GetContextExtensions()["scope"], actual.GetScope())
 		require.Equal(t, request.GetAttributes().GetContextExtensions()["audience"], actual.GetAudience())
 		expected := request.GetAttributes().GetRequest()
-		require.Equal(t, expected.GetTime().AsTime().UnixNano(), actual.GetSendTimeUnixNanos())
 		if expected.GetHttp().GetHeaderMap() == nil {
 			require.Equal(t, parseBearerToken(expected.GetHttp().GetHeaders()["authorization"]), actual.GetToken())
 		}

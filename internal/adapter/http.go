@@ -27,6 +27,7 @@ const (
 	maxSmallBodyBytes = 64 << 10
 
 	sendTimeHeader = "Tessaly-Send-Time"
+	bootIDHeader   = "Tessaly-Boot-Id"
 
 	bearerChallenge = `Bearer realm="tessaly"`
 )
@@ -51,7 +52,7 @@ type connectionPeer struct {
 type connectionPeerKey struct{}
 
 func (s *Services) attachPeer(ctx context.Context, connection net.Conn) context.Context {
-	remote := &connectionPeer{services: s, ticket: connlimit.GetTicket(connection), Peer: peer.Peer{Addr: connection.RemoteAddr()}}
+	remote := &connectionPeer{services: s, ticket: connlimit.GetTicket(connection), Peer: peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr()}}
 	return context.WithValue(peer.NewContext(connlimit.NewContext(ctx, remote.ticket), &remote.Peer), connectionPeerKey{}, remote)
 }
 

@@ -11,6 +11,9 @@ const (
 	// cutOffTimeout is how long grant requests may go unanswered before queries are refused without
 	// waiting. It outlasts an election, and lets a minority refuse within one second.
 	cutOffTimeout = 850 * time.Millisecond
+	// maxSendAge is the age from which a send time counts as wrong, such as one in milliseconds. It would lie before
+	// the end of every lease.
+	maxSendAge = 500 * time.Millisecond
 	// maxOutstandingRequests bounds the grant requests that can still be matched with a reply.
 	maxOutstandingRequests = 1024
 
@@ -180,7 +183,7 @@ func (h *Holder[Change]) HasLease(now Instant) bool {
 // computeLeaseFloor returns the floor that the lease gives a query, or noFloor. A hypervisor can stop
 // both of the gateway's clocks, so the caller's send time must be inside the lease as well.
 func (h *Holder[Change]) computeLeaseFloor(now Instant, sendTime int64) uint64 {
-	if h.HasLease(now) && sendTime > 0 && sendTime < h.lease.end.Wall {
+	if h.HasLease(now) && sendTime > now.Wall-int64(maxSendAge) && sendTime < h.lease.end.Wall {
 		return h.received
 	}
 	return noFloor

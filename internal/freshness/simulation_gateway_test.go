@@ -171,7 +171,7 @@ func readNothing() freshness.Dependencies { return freshness.Dependencies{} }
 
 func (g *simulatedGateway) startCheck() {
 	w := g.world
-	revealedAtStart, token, sendTime := w.history.revealed, w.random.IntN(tokenCount), int64(1)
+	revealedAtStart, token, sendTime := w.history.revealed, w.random.IntN(tokenCount), g.readClocks().Wall
 	if w.callersHaveClocks {
 		sendTime = wallOrigin + int64(w.now-w.drawDuration(clock.MaxSkew))
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
-	"net/netip"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
@@ -31,7 +31,9 @@ type caller struct {
 	// adminToken takes precedence over certificates.
 	adminToken   string
 	certificates []*x509.Certificate
-	isSameHost   bool
+	// hasOwnAddress is true if the connection comes from the gateway's host, and hasOtherKernel if the caller's boot ID
+	// says that it runs elsewhere.
+	hasOwnAddress, hasOtherKernel bool
 	// lastAuthorization is shared by the requests of one connection, or nil.
 	lastAuthorization *atomic.Pointer[certificateAuthorization]
 }
@@ -47,17 +49,24 @@ func (g *Gateway) identifyGRPCCaller(ctx context.Context) (*caller, error) {
 
 func (c *caller) readContext(ctx context.Context) error {
 	c.readPeer(ctx)
+	c.readBootID(metadata.ValueFromIncomingContext(ctx, tessalyv1.BootIDMetadataKey))
 	return c.readAuthorization(metadata.ValueFromIncomingContext(ctx, "authorization"))
 }
 
 func (c *caller) readPeer(ctx context.Context) {
-	c.isSameHost = true
+	c.hasOwnAddress = true
 	if remote, ok := peer.FromContext(ctx); ok {
 		if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
 			c.certificates = info.State.PeerCertificates
 		}
-		c.isSameHost = c.gateway.ownAddresses.contains(remote.Addr)
+		c.hasOwnAddress = isOwnAddress(remote.Addr, remote.LocalAddr)
 	}
+}
+
+// readBootID requires a well-formed ID, so that an unexpanded variable in a proxy's configuration proves nothing.
+func (c *caller) readBootID(values []string) {
+	own := clock.GetBootID()
+	c.hasOtherKernel = own != "" && len(values) == 1 && len(values[0]) == len(own) && !strings.EqualFold(values[0], own)
 }
 
 func (c *caller) readAuthorization(values []string) error {
@@ -134,9 +143,10 @@ func (a *tokenAttempt) tryNow(c *caller, arrival freshness.Instant, sendTime int
 	return a.check.tryNow(c.adminToken, &a.response)
 }
 
-// filterSendTime discards a send time from the gateway's own host, whose clock stops with the gateway's.
+// filterSendTime discards a send time whose clock might stop together with the gateway's. An address does not prove the
+// opposite, because a container on the gateway's machine has its own.
 func (c *caller) filterSendTime(sendTime int64) int64 {
-	if c.isSameHost && !c.gateway.options.TrustSameHostCallers {
+	if (c.hasOwnAddress || !c.hasOtherKernel) && !c.gateway.options.TrustSameHostCallers {
 		return 0
 	}
 	return sendTime
@@ -264,26 +274,9 @@ func (c *caller) authorizeToken(finished *check) (*registry.Access, error) {
 	return access, access.RequireAny(registry.PermissionCheck)
 }
 
-// ownAddresses is the set of the host's IP addresses.
-type ownAddresses map[netip.Addr]bool
-
-func listOwnAddresses() (ownAddresses, error) {
-	networks, err := net.InterfaceAddrs()
-	addresses := make(ownAddresses)
-	for _, network := range networks {
-		if prefix, err := netip.ParsePrefix(network.String()); err == nil {
-			addresses[prefix.Addr().Unmap()] = true
-		}
-	}
-	return addresses, err
-}
-
-// contains treats every address that is not TCP as the host's own.
-func (a ownAddresses) contains(remote net.Addr) bool {
-	tcp, ok := remote.(*net.TCPAddr)
-	if !ok {
-		return true
-	}
-	address := tcp.AddrPort().Addr().Unmap().WithZone("")
-	return address.IsLoopback() || a[address]
+// isOwnAddress treats every address that is not TCP as the host's own. local may be nil.
+func isOwnAddress(remote, local net.Addr) bool {
+	remoteTCP, isTCP := remote.(*net.TCPAddr)
+	localTCP, _ := local.(*net.TCPAddr)
+	return !isTCP || remoteTCP.IP.IsLoopback() || localTCP != nil && remoteTCP.IP.Equal(localTCP.IP)
 }

@@ -23,12 +23,13 @@ func (g *Gateway) NewConnectionChecker(ctx context.Context) *ConnectionChecker {
 	return checker
 }
 
-// Check is CheckService.Check with the caller's authorization values as a parameter. The result is storage
+// Check is CheckService.Check with the caller's authorization and boot ID values as parameters. The result is storage
 // unless the check had to wait. No argument is retained.
-func (c *ConnectionChecker) Check(ctx context.Context, authorization []string, tokenString string, sendTime int64,
+func (c *ConnectionChecker) Check(ctx context.Context, authorization, bootID []string, tokenString string, sendTime int64,
 	requirement registry.Requirement, storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
 	identified := c.peer
+	identified.readBootID(bootID)
 	if err := identified.readAuthorization(authorization); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -52,9 +51,9 @@ type Options struct {
 	// LocalStore is nil if the process has no store.
 	LocalStore LocalStore
 
-	// TrustSameHostCallers accepts send times from the gateway's own host, so that such callers get the
-	// lease path. It is off because a hypervisor pause stops their clock together with the gateway's. Turn
-	// it on where processes stand for separate hosts. See journal/freshness.md.
+	// TrustSameHostCallers accepts send times from callers that do not prove that they run on another kernel, so that
+	// they get the lease path. It is off because a hypervisor pause may stop their clock together with the gateway's.
+	// Turn it on where processes stand for separate hosts. See journal/send-time.md.
 	TrustSameHostCallers bool
 	// TrustOwnClock gives the lease path to checks without a send time, which saves them two round trips.
 	// It is off because a pause that stops the guest's clocks then allows a stale answer. Turn it on only
@@ -88,28 +87,22 @@ type Gateway struct {
 	allowances    allowances
 	writeWorkers  workerPool
 	accessCache   accessCache
-	ownAddresses  ownAddresses
 }
 
 // New returns a gateway that refuses every request until Run has loaded the index.
-func New(options Options) (*Gateway, error) {
-	addresses, err := listOwnAddresses()
-	if err != nil {
-		return nil, fmt.Errorf("list the host's addresses: %w", err)
-	}
+func New(options Options) *Gateway {
 	gateway := &Gateway{
 		options:       options,
 		health:        health.NewServer(),
 		stopped:       make(chan struct{}),
 		snapshotSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		admission:     newAdmission(),
-		ownAddresses:  addresses,
 	}
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))
 	gateway.metrics = newMetrics(gateway)
 	gateway.publishHealth(false)
-	return gateway, nil
+	return gateway
 }
 
 // RegisterServices registers the check, registry and restore services, health and reflection.

@@ -177,7 +177,7 @@ func (n *node) connectPeers() error {
 	return nil
 }
 
-func (n *node) createGateway() (err error) {
+func (n *node) createGateway() error {
 	if !n.self.Gateway {
 		return nil
 	}
@@ -191,8 +191,8 @@ func (n *node) createGateway() (err error) {
 	if n.store != nil {
 		options.LocalStore = n.store
 	}
-	n.gateway, err = gateway.New(options)
-	return err
+	n.gateway = gateway.New(options)
+	return nil
 }
 
 func (n *node) createPlacement() {

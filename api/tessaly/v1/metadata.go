@@ -5,6 +5,10 @@ package tessalyv1
 // Unix nanoseconds. It is to the call's admin token what CheckRequest.send_time_unix_nanos is to a checked one.
 const SendTimeMetadataKey = "tessaly-send-time-unix-nanos"
 
+// BootIDMetadataKey is the gRPC metadata key, and the HTTP header, for the content of the caller's
+// /proc/sys/kernel/random/boot_id. A send time counts only with a boot ID that differs from the gateway's.
+const BootIDMetadataKey = "tessaly-boot-id"
+
 // AttemptTimeMetadataKey is the gRPC metadata key, and the HTTP header, that gives a unary write what
 // WriteCall.attempt_time_unix_nanos gives a streamed one. Its value is decimal.
 const AttemptTimeMetadataKey = "tessaly-attempt-time-unix-nanos"
