@@ -80,7 +80,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: The wall clock is over 50 ms from the majority's. At 100 ms the node stops leading and holding leases.
+          summary: The wall clock is over 50 ms from the majority's. At 100 ms the node stops holding leases.
       - alert: TessalyCertificateExpiring
         expr: tessaly_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
