@@ -66,7 +66,15 @@ func (c *agingCluster) waitForImages() {
 // listOldestTimes returns the oldest restorable time of each shard in each copy.
 func (c *agingCluster) listOldestTimes() map[string][]time.Time {
 	oldest := map[string][]time.Time{}
-	for _, status := range c.waitForCopies(func(status copyReport) error { return checkCount("interval_count", len(status.RestorableIntervals), 1) }) {
+	for _, status := range c.waitForCopies(func(status copyReport) error {
+		// Only a difference between the cluster's clock and the vault's may divide the history.
+		for _, gap := range status.Gaps {
+			if gap.LastSequence != 0 && gap.Reason != "clock_mismatch" {
+				return fmt.Errorf("gap has reason=%s, expected clock_mismatch", gap.Reason)
+			}
+		}
+		return checkCount("interval_count", min(len(status.RestorableIntervals), 1), 1)
+	}) {
 		for _, shard := range status.Shards {
 			oldest[status.Copy] = append(oldest[status.Copy], shard.RestorableIntervals[0].Start)
 		}

@@ -70,7 +70,7 @@ func newVaultHoldCommand(app *application) *cobra.Command {
 }
 
 func newVaultClockCommand(app *application) *cobra.Command {
-	return newCommandGroup("clock", "Confirm the vault's clock", newPolicyCommand(app, &cobra.Command{
+	return newCommandGroup("clock", "Confirm the vault's clock, or accept the cluster's commit times", newPolicyCommand(app, &cobra.Command{
 		Use:   "confirm",
 		Short: "Resume expiry after a clock jump or a long shutdown",
 		Long: `Vouch for this machine's clock. Each vault node whose own clock is within a minute of it resumes expiry; any
@@ -80,6 +80,18 @@ other refuses.`,
 	}, func([]string) (string, policyChange, error) {
 		return fmt.Sprintf("Is the true time %s?", time.Now().UTC().Format(time.RFC3339)), func(ctx context.Context, client vaultv1.VaultServiceClient) (*vaultv1.PolicyResponse, error) {
 			return client.ConfirmClock(ctx, &vaultv1.ConfirmClockRequest{Time: timestamppb.Now()})
+		}, nil
+	}), newPolicyCommand(app, &cobra.Command{
+		Use:   "accept-commit-times",
+		Short: "Allow restores to the times of clock_mismatch gaps",
+		Long: `Let restores select by the commit times archived so far, although they contradict the vault's clock. If the
+vault's clock was wrong, such restores are right. If the cluster's was, take the target time from a commit time, as
+'tessaly vault history' prints it, and not from another clock. This cannot be undone.`,
+		Example: `  tessaly vault clock accept-commit-times`,
+		Args:    cobra.NoArgs,
+	}, func([]string) (string, policyChange, error) {
+		return "Let restores rely on commit times that contradict the vault's clock?", func(ctx context.Context, client vaultv1.VaultServiceClient) (*vaultv1.PolicyResponse, error) {
+			return client.AcceptCommitTimes(ctx, new(vaultv1.AcceptCommitTimesRequest))
 		}, nil
 	}))
 }

@@ -52,6 +52,12 @@ func (v *vaultService) ConfirmClock(ctx context.Context, request *vaultv1.Confir
 	})
 }
 
+func (v *vaultService) AcceptCommitTimes(ctx context.Context, request *vaultv1.AcceptCommitTimesRequest) (*vaultv1.PolicyResponse, error) {
+	return changePolicy(ctx, v.server, request, vaultv1.VaultServiceClient.AcceptCommitTimes, nil, func(shard *history.Shard) error {
+		return shard.AcceptCommitTimes(ctx)
+	})
+}
+
 func (v *vaultService) OpenEpoch(ctx context.Context, request *vaultv1.OpenEpochRequest) (*vaultv1.PolicyResponse, error) {
 	return changePolicy(ctx, v.server, request, vaultv1.VaultServiceClient.OpenEpoch, request.GetShards(), func(shard *history.Shard) error {
 		return shard.OpenEpoch(ctx, v.server.getOperator(ctx))

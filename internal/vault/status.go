@@ -117,6 +117,13 @@ func (s *Server) describeShard(status ingest.ShardStatus) *vaultv1.ShardStatus {
 	for _, interval := range status.Shard.ListIntervals() {
 		described.RestorableIntervals = append(described.RestorableIntervals, &vaultv1.Interval{Start: convertTime(interval.FirstTime), End: convertTime(interval.LastTime)})
 	}
+	reliable := []*vaultv1.Interval{{}}
+	for _, mismatch := range status.Shard.ListClockMismatches() {
+		reliable[len(reliable)-1].End = convertTime(mismatch.GetStartTime())
+		reliable = append(reliable, &vaultv1.Interval{Start: convertTime(mismatch.GetEndTime())})
+	}
+	reliable[len(reliable)-1].End = convertTime(math.MaxInt64)
+	described.RestorableIntervals = intersectIntervals(described.GetRestorableIntervals(), reliable)
 	return described
 }
 
@@ -132,6 +139,18 @@ func (s *Server) listShardGaps(status ingest.ShardStatus) []*vaultv1.Gap {
 			})
 			gaps = append(gaps, gap)
 		}
+	}
+	for _, damage := range status.Shard.ListReadDamage() {
+		if damage.Entries != nil {
+			gaps = append(gaps, describeGaps(number, []history.Gap{*damage.Entries})...)
+		}
+	}
+	for _, mismatch := range status.Shard.ListClockMismatches() {
+		gaps = append(gaps, &vaultv1.Gap{
+			Shard: number, Reason: vaultv1.GapReason_GAP_REASON_CLOCK_MISMATCH, Permanent: true,
+			FirstSequence: mismatch.GetFirstSequence(), LastSequence: mismatch.GetLastSequence(),
+			Start: convertTime(mismatch.GetStartTime()), End: convertTime(mismatch.GetEndTime()),
+		})
 	}
 	// Silence is measured on the monotonic clock, so forged commit times cannot hide a stopped feed. A shard without
 	// any entry, as on an empty disk, has commit time zero, and so has a gap at once.
@@ -164,6 +183,9 @@ func (s *Server) listShardAlarms(status ingest.ShardStatus) (alarms []*vaultv1.A
 	}
 	for _, problem := range status.Problems {
 		raise(classifyProblem(problem), "%s: %v", problem.Task, problem.Err)
+	}
+	for _, damage := range status.Shard.ListReadDamage() {
+		raise(vaultv1.AlarmType_ALARM_TYPE_DAMAGE, "%v", damage)
 	}
 	if status.Shard.IsClockUnconfirmed() {
 		raise(vaultv1.AlarmType_ALARM_TYPE_CLOCK_UNCONFIRMED, "the clock has jumped, so expiry is suspended; check it and run 'tessaly vault clock confirm'")

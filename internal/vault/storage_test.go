@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
@@ -86,4 +87,47 @@ func TestForeignObjectsInABucketRaiseAnAlarmAndStopNothing(t *testing.T) {
 	h.waitUntilArchived("a1")
 	online, offline := h.countDamage("a1")
 	require.Zero(t, online+offline)
+}
+
+func TestLegalHoldIsSetOnEveryObjectOfABucket(t *testing.T) {
+	server := objectstoretest.StartMinIO(t)
+	bucket := server.CreateBucket(t)
+	h := prepareHarness(t, testShardCount, "a1")
+	h.clock.Jump(time.Since(h.clock.Now()))
+	h.configs["a1"].Storage.S3 = vault.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, CredentialsFile: server.CredentialsFile}
+	waitForHolds := func(expected bool) {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			objectCount := 0
+			for object := range server.Client.ListObjectsIter(t.Context(), bucket, minio.ListObjectsOptions{Recursive: true}) {
+				require.NoError(collector, object.Err)
+				status, err := server.Client.GetObjectLegalHold(t.Context(), bucket, object.Key, minio.GetObjectLegalHoldOptions{})
+				if minio.ToErrorResponse(err).Code != "NoSuchObjectLockConfiguration" {
+					require.NoError(collector, err)
+				}
+				require.Equal(collector, expected, status != nil && *status == minio.LegalHoldEnabled, "key=%s", object.Key)
+				objectCount++
+			}
+			require.GreaterOrEqual(collector, objectCount, 4*testShardCount)
+		}, waitTimeout, 50*time.Millisecond)
+	}
+	h.start("a1")
+	h.writeSegment(10, "a1")
+	for _, name := range []string{"case-1", "case-2"} {
+		h.waitUntilArchived("a1")
+		_, err := h.getClient("a1").AddLegalHold(t.Context(), &vaultv1.LegalHoldRequest{Name: name})
+		require.NoError(t, err)
+	}
+	waitForHolds(true)
+	_, err := h.getClient("a1").ReleaseLegalHold(t.Context(), &vaultv1.LegalHoldRequest{Name: "case-1"})
+	require.NoError(t, err)
+	h.writeSegment(10, "a1")
+	waitForHolds(true)
+
+	h.stops["a1"]()
+	require.NoError(t, os.RemoveAll(h.configs["a1"].DataDirectory))
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	_, err = h.getClient("a1").ReleaseLegalHold(t.Context(), &vaultv1.LegalHoldRequest{Name: "case-2"})
+	require.NoError(t, err)
+	waitForHolds(false)
 }

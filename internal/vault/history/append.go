@@ -22,16 +22,15 @@ const (
 // Append makes consecutive encoded entries after the head durable and readable, with one fsync. If one does
 // not extend the chain, it keeps those before it and returns ErrFork.
 func (s *Shard) Append(ctx context.Context, encodedEntries [][]byte) error {
-	if err := errors.Join(s.SealIfDue(ctx), s.archive.checkFreeSpace()); err != nil {
-		return err
-	}
+	// The chain is checked first, so that a full disk does not hide a fork.
+	sealErr := s.SealIfDue(ctx)
 	head := s.GetHead()
 	if s.head != nil {
 		head = s.head.descriptor.GetLast()
 	}
 	entries, last, chainErr := decodeChain(head, encodedEntries)
-	if len(entries) == 0 {
-		return chainErr
+	if err := errors.Join(sealErr, s.archive.checkFreeSpace()); err != nil || len(entries) == 0 {
+		return errors.Join(chainErr, err)
 	}
 	if s.head == nil {
 		var err error

@@ -94,8 +94,8 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 
 func (a *Archive) openShards(ctx context.Context) error {
 	numbers, err := listShards(ctx, a.options)
-	if err == nil && len(numbers) > 0 {
-		err = a.checkStoreIsPopulated(ctx)
+	for index := 0; err == nil && index < len(numbers); index++ {
+		err = a.checkShardIsStored(ctx, numbers[index])
 	}
 	if err != nil {
 		return err
@@ -122,7 +122,7 @@ func (a *Archive) Initialize(ctx context.Context, clusterID string, shardCount u
 		return fmt.Errorf("initialize archive: cluster_id=%q shard_count=%d, expected an ID and 1 to %d shards", clusterID, shardCount, token.MaxShardCount)
 	}
 	if pinnedID, pinnedCount := a.GetIdentity(); pinnedID != "" && (pinnedID != clusterID || pinnedCount != shardCount) {
-		return fmt.Errorf("initialize archive: cluster_id=%s shard_count=%d, expected %s and %d", clusterID, shardCount, pinnedID, pinnedCount)
+		return fmt.Errorf("%w: cluster_id=%s shard_count=%d, expected %s and %d", ErrFork, clusterID, shardCount, pinnedID, pinnedCount)
 	}
 	for number := range shardCount {
 		if _, err := a.GetShard(number); err == nil || !a.options.ownsShard(number) {

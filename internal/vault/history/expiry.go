@@ -73,6 +73,7 @@ func expireState(state *vaultpb.ShardState, floor *logentry.Position, firstManif
 	state.FirstManifest, state.Extents = firstManifest, clipExtents(state.GetExtents(), floor)
 	state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool { return image.GetPosition().GetSequence() < floor.GetSequence() })
 	state.PermanentGaps = slices.DeleteFunc(state.GetPermanentGaps(), func(gap *vaultpb.PermanentGap) bool { return gap.GetLast().GetSequence() <= floor.GetSequence() })
+	state.ClockMismatches = slices.DeleteFunc(state.GetClockMismatches(), func(mismatch *vaultpb.ClockMismatch) bool { return mismatch.GetEndTime() <= floor.GetCommitTime() })
 	state.LostManifests = slices.DeleteFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool { return lost.GetLast() < firstManifest })
 }
 
@@ -116,7 +117,7 @@ func (s *Shard) visitObjects(manifest *signedManifest, visit func(objectstore.Ob
 func (s *Shard) deleteExpiredObjects(ctx context.Context) error {
 	state, _ := s.getCommitted()
 	end := state.GetFirstManifest()
-	if end == s.deletedBelow || retention.IsExpirySuspended(state) {
+	if end == s.deletedBelow || retention.IsExpirySuspended(state) || state.GetFirstHeldManifest() != 0 {
 		return nil
 	}
 	overdue, err := s.deleteManifests(ctx, 0, end)

@@ -10,7 +10,8 @@ import (
 
 // SetHeadForked signs whether the stores contradict the head. While they do, AddHeadImage needs a pending epoch:
 // otherwise their next truncation would admit the other history as an ordinary gap.
-func (s *Shard) SetHeadForked(ctx context.Context, isForked bool) error {
+func (s *Shard) SetHeadForked(ctx context.Context, isForked bool) (err error) {
+	defer func() { s.hasUnsignedFork.Store(isForked && err != nil) }()
 	if s.GetState().GetHeadForked() == isForked {
 		return nil
 	}
@@ -45,8 +46,9 @@ func precedesEpoch(state *vaultpb.ShardState, gap Gap) bool {
 // CheckFork returns ErrFork while the state has a mark of SetHeadForked or MarkGapForked.
 func (s *Shard) CheckFork() error {
 	switch state := s.GetState(); {
-	case state.GetHeadForked():
-		return fmt.Errorf("%w: a store contradicts the entries through sequence=%d", ErrFork, getHead(state).GetSequence())
+	case state.GetHeadForked() || s.hasUnsignedFork.Load():
+		return fmt.Errorf("%w: the stores' history does not continue the entries through sequence=%d; if you know why, run 'tessaly vault epoch open --shard %d'",
+			ErrFork, getHead(state).GetSequence(), s.number)
 	case hasForkedGap(state):
 		return fmt.Errorf("%w: a store's entries do not connect the ends of the gap at first_sequence=%d", ErrFork, state.GetForkedGapSequence())
 	default:

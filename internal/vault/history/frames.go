@@ -24,14 +24,17 @@ type indexedFrame struct {
 }
 
 // ResolveTime returns the last entry committed at or before instant. It returns ErrNotCovered unless a
-// restorable interval includes instant.
+// restorable interval includes instant and the commit times around it are reliable.
 func (s *Shard) ResolveTime(instant int64) (sequence uint64, err error) {
 	for _, interval := range s.ListIntervals() {
 		if interval.FirstTime <= instant && instant <= interval.LastTime {
-			return s.searchTime(interval.FirstSequence, interval.LastSequence, instant)
+			if sequence, err = s.searchTime(interval.FirstSequence, interval.LastSequence, instant); err == nil {
+				err = s.checkCommitTimes(context.Background(), instant, sequence)
+			}
+			return sequence, err
 		}
 	}
-	return 0, fmt.Errorf("%w: shard=%d time=%s", ErrNotCovered, s.number, time.Unix(0, instant).UTC().Format(time.RFC3339Nano))
+	return 0, fmt.Errorf("%w: shard=%d time=%s", ErrNotCovered, s.number, formatTime(instant))
 }
 
 // searchTime returns the last sequence in (low, high] committed at or before instant, or low.
@@ -99,18 +102,7 @@ func (s *Shard) scanExtentActivity(ctx context.Context, after, last uint64, star
 
 // ReadEntries returns at least one consecutive encoded entry from firstSequence on, or ErrNotCovered.
 func (s *Shard) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte, error) {
-	if extent := findExtent(s.GetState(), firstSequence); extent == nil || firstSequence == extent.GetAfter().GetSequence() {
-		return nil, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, firstSequence)
-	}
-	indexed, err := s.findFrame(firstSequence)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := s.getReader(indexed.segmentID)
-	if err != nil {
-		return nil, err
-	}
-	frame, err := reader.ReadFrame(ctx, indexed.offset)
+	indexed, frame, err := s.readFrame(ctx, firstSequence)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +111,21 @@ func (s *Shard) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte
 		entries = append(entries, item.Data)
 	}
 	return entries, nil
+}
+
+// readFrame returns the frame that has the entry at sequence, or ErrNotCovered.
+func (s *Shard) readFrame(ctx context.Context, sequence uint64) (indexed indexedFrame, frame segment.Frame, err error) {
+	if extent := findExtent(s.GetState(), sequence); extent == nil || sequence == extent.GetAfter().GetSequence() {
+		return indexed, frame, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
+	}
+	if indexed, err = s.findFrame(sequence); err != nil {
+		return indexed, frame, err
+	}
+	reader, err := s.getReader(indexed.segmentID)
+	if err == nil {
+		frame, err = reader.ReadFrame(ctx, indexed.offset)
+	}
+	return indexed, frame, s.reportReadError(indexed.segmentID, err)
 }
 
 // ReadPosition returns the position at an archived sequence, or ErrNotCovered.

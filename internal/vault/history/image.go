@@ -59,12 +59,18 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 
 // AddHeadImage stores a store's image. One beyond the head becomes the head and leaves a gap before it. Any
 // other is accepted only while the head is not restorable. With a pending epoch it must be beyond the head, and
-// it starts that epoch.
+// it starts that epoch. Without one, an image of another epoch or cluster gives ErrFork.
 func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
 	if err := s.Seal(ctx); err != nil {
 		return err
 	}
 	head, epoch := s.GetHead(), s.GetState().GetPendingEpoch()
+	if epoch == nil {
+		if err := s.CheckReplicaPosition(position); err != nil {
+			return err
+		}
+		rows = s.requireContinuation(ctx, rows)
+	}
 	switch isBeyondHead := position.GetSequence() > head.GetSequence(); {
 	case epoch != nil:
 	case s.GetState().GetHeadForked():
@@ -74,10 +80,8 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 	case !isBeyondHead:
 		return s.AddImage(ctx, position, rows)
 	}
-	if position.GetSequence() <= head.GetSequence() || position.GetSequence() > maxSequence ||
-		position.GetCommitTime() <= head.GetCommitTime() || len(position.GetHash()) != sha256.Size {
-		return fmt.Errorf("add image: sequence=%d commit_time=%d hash=%x, expected a position after sequence=%d commit_time=%d",
-			position.GetSequence(), position.GetCommitTime(), position.GetHash(), head.GetSequence(), head.GetCommitTime())
+	if err := checkBeyondHead(position, head); err != nil {
+		return err
 	}
 	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(state *vaultpb.ShardState) {
 		if epoch != nil {
@@ -90,6 +94,27 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 			})
 		}
 	})
+}
+
+// AddAcceptedImage stores another copy's image beyond the head, which leaves a gap. It ends a fork, because that copy
+// has an epoch beyond the head: a vault operator has accepted the stores' history there.
+func (s *Shard) AddAcceptedImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
+	if err := s.Seal(ctx); err != nil {
+		return err
+	}
+	if err := checkBeyondHead(position, s.GetHead()); err != nil {
+		return fmt.Errorf("%w: %w", ErrFork, err)
+	}
+	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(state *vaultpb.ShardState) { state.HeadForked = false })
+}
+
+func checkBeyondHead(position, head *logentry.Position) error {
+	if position.GetSequence() <= head.GetSequence() || position.GetSequence() > maxSequence ||
+		position.GetCommitTime() <= head.GetCommitTime() || len(position.GetHash()) != sha256.Size {
+		return fmt.Errorf("add image: sequence=%d commit_time=%d hash=%x, expected a position after sequence=%d commit_time=%d",
+			position.GetSequence(), position.GetCommitTime(), position.GetHash(), head.GetSequence(), head.GetCommitTime())
+	}
+	return nil
 }
 
 // writeImage commits one manifest per segment, and a last one that declares the image complete.

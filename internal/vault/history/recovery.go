@@ -15,19 +15,23 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// checkStoreIsPopulated fails if the object store has no object of any shard. An unmounted volume or a mistyped prefix
-// looks like that, and opening a shard from its checkpoint would irreversibly sign its intact history as lost.
-func (a *Archive) checkStoreIsPopulated(ctx context.Context) error {
-	isPopulated := false
-	err := a.options.Store.List(ctx, shardNamePrefix, "", func(string) bool {
-		isPopulated = true
-		return false
-	})
-	if err != nil || isPopulated {
+// checkShardIsStored fails if the object store has no manifest of a shard that has a checkpoint. An unmounted volume
+// or a mistyped prefix looks like that, and opening the shard would irreversibly sign its intact history as lost.
+func (a *Archive) checkShardIsStored(ctx context.Context, number uint32) error {
+	checkpoint, err := a.options.readCheckpoint(number)
+	if checkpoint == nil {
 		return err
 	}
-	return fmt.Errorf("open archive: the object store is empty, but data_directory=%s has checkpoints; "+
-		"check the storage configuration and mounts, or empty that directory if the objects are lost", a.options.Directory)
+	isStored := false
+	err = a.options.listManifests(ctx, number, 0, func(uint64) bool {
+		isStored = true
+		return false
+	})
+	if err != nil || isStored {
+		return err
+	}
+	return fmt.Errorf("open archive: the object store has no manifest of shard=%d, but path=%s is its checkpoint; "+
+		"check the storage configuration and mounts, or remove that file and the shard's directory if its objects are lost", number, a.options.formatCheckpointPath(number))
 }
 
 func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) {

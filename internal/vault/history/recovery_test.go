@@ -30,7 +30,7 @@ func TestEmptyObjectStoreIsNotSignedAsLostHistory(t *testing.T) {
 	f.open()
 	require.Empty(t, listGapBounds(f.shard.ListGaps()))
 	f.requireState(10)
-	require.ErrorContains(t, err, "the object store is empty")
+	require.ErrorContains(t, err, "the object store has no manifest")
 }
 
 func TestOutdatedKeyringDoesNotDiscardTheOpenSegment(t *testing.T) {
@@ -60,8 +60,8 @@ func TestVolumeUnmountedUnderARunningNodeIsNotSignedAsLostHistory(t *testing.T) 
 	sealErr := f.shard.Seal(t.Context())
 	_, verifyErr := f.archive.Verify(t.Context())
 	require.Empty(t, listGapBounds(f.shard.ListGaps()))
-	require.ErrorContains(t, sealErr, "no longer has any object")
-	require.ErrorContains(t, verifyErr, "no longer has any object")
+	require.ErrorContains(t, sealErr, "check its mount")
+	require.ErrorContains(t, verifyErr, "check its mount")
 
 	require.NoError(t, f.options.FS.Remove("/objects"))
 	require.NoError(t, f.options.FS.Rename("/detached", "/objects"))
@@ -69,4 +69,28 @@ func TestVolumeUnmountedUnderARunningNodeIsNotSignedAsLostHistory(t *testing.T) 
 	f.reopen("/data")
 	f.requireState(20)
 	f.requireIntact()
+}
+
+func TestOtherFilesBelowTheMountPointAreNotSignedAsLostHistory(t *testing.T) {
+	for _, mountPoint := range []string{"/objects", "/objects/shard-0000"} {
+		f := newFixture(t, 1)
+		f.write(10)
+		f.reopen()
+		require.NoError(t, f.options.FS.Rename(mountPoint, "/detached"))
+		require.NoError(t, f.options.FS.MkdirAll("/objects/shard-0000/manifests", 0o700))
+		f.writeFile("/objects/shard-0000/README", []byte("mount the volume here"))
+		_, verifyErr := f.archive.Verify(t.Context())
+		require.Empty(t, listGapBounds(f.shard.ListGaps()), "mount_point=%s", mountPoint)
+		require.ErrorContains(t, verifyErr, "check its mount")
+
+		f.close()
+		f.options.Store = objectstore.NewDirectory(f.options.FS, "/objects")
+		require.ErrorContains(t, f.tryOpen(f.options), "check the storage configuration and mounts")
+
+		require.NoError(t, f.options.FS.RemoveAll(mountPoint))
+		require.NoError(t, f.options.FS.Rename("/detached", mountPoint))
+		f.open()
+		f.requireState(10)
+		f.requireIntact()
+	}
 }

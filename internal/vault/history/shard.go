@@ -46,6 +46,11 @@ type Shard struct {
 
 	// lastOwnName is the cursor of CheckForeignObjects.
 	lastOwnName string
+	holdCursor  holdCursor
+	readDamage  damageReports
+	// hasUnsignedFork is set if the stores contradict the head and that could not be signed, as on a full disk.
+	// The next entry from a store clears it.
+	hasUnsignedFork atomic.Bool
 
 	// commitMutex serializes manifests. uncertain is a manifest whose Create did not succeed; it may be
 	// stored, so its number can hold nothing else.
@@ -79,6 +84,7 @@ func (a *Archive) newShard(number uint32, lastRecorded time.Time) *Shard {
 		readers: map[uint64]*segment.Reader{},
 
 		appendRequests: make(chan struct{}, 1),
+		readDamage:     damageReports{segments: map[uint64]*ReadDamage{}},
 	}
 }
 
@@ -178,7 +184,7 @@ func (s *Shard) getCommitted() (*vaultpb.ShardState, uint64) {
 }
 
 // mergeEntries adds the entries of one segment to state, unless state has them. addition has one extent, and
-// the origin time and flags of those entries.
+// the origin time, flags and clock mismatches of those entries.
 func mergeEntries(state, addition *vaultpb.ShardState) {
 	added := addition.GetExtents()[0]
 	if coversExtent(state, added) {
@@ -187,6 +193,7 @@ func mergeEntries(state, addition *vaultpb.ShardState) {
 	state.Extents = addExtent(state.GetExtents(), added.GetAfter(), added.GetLast())
 	dropRedundantImports(state)
 	state.OriginTime = max(state.GetOriginTime(), addition.GetOriginTime())
+	state.ClockMismatches = mergeMismatches(state.GetClockMismatches(), addition.GetClockMismatches())
 	state.Flags = &vaultpb.CommitTimeFlags{
 		FutureCount: state.GetFlags().GetFutureCount() + addition.GetFlags().GetFutureCount(),
 		LateCount:   state.GetFlags().GetLateCount() + addition.GetFlags().GetLateCount(),

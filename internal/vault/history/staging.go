@@ -49,6 +49,7 @@ type stagedSegment struct {
 	descriptor *vaultpb.Segment
 	originTime int64
 	flags      vaultpb.CommitTimeFlags
+	detector   mismatchDetector
 }
 
 // hashingWriter hashes what it writes, so that sealing need not read the file again.
@@ -123,6 +124,7 @@ func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) er
 	if err := g.shard.archive.index.indexFrame(g.descriptor.GetHeader(), frame); err != nil {
 		return err
 	}
+	g.detector.addFrame(frame, g.descriptor.GetLast().GetCommitTime(), g.shard.GetState().GetClockMismatches())
 	g.descriptor.EndOffset, g.descriptor.Last = frame.EndOffset, last
 	for _, entry := range frame.entries {
 		if entry.GetSequence() == 1 {
@@ -140,9 +142,10 @@ func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) er
 // describeEntries returns the argument of mergeEntries.
 func (g *stagedSegment) describeEntries() *vaultpb.ShardState {
 	return &vaultpb.ShardState{
-		Extents:    addExtent(nil, g.descriptor.GetHeader().GetAfter(), g.descriptor.GetLast()),
-		OriginTime: g.originTime,
-		Flags:      &vaultpb.CommitTimeFlags{FutureCount: g.flags.GetFutureCount(), LateCount: g.flags.GetLateCount()},
+		Extents:         addExtent(nil, g.descriptor.GetHeader().GetAfter(), g.descriptor.GetLast()),
+		OriginTime:      g.originTime,
+		ClockMismatches: g.detector.mismatches,
+		Flags:           &vaultpb.CommitTimeFlags{FutureCount: g.flags.GetFutureCount(), LateCount: g.flags.GetLateCount()},
 	}
 }
 

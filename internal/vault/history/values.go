@@ -39,7 +39,7 @@ func (s *Shard) LoadValues(ctx context.Context, versions []*Version) error {
 		group.Go(func() error {
 			for index := next.Add(1) - 1; index < int64(len(reads)) && ctx.Err() == nil; index = next.Add(1) - 1 {
 				if err := s.loadDocuments(ctx, reads[index]); err != nil {
-					return fmt.Errorf("read document: shard=%d sequence=%d: %w", s.number, reads[index].versions[0].Sequence, err)
+					return fmt.Errorf("read document: shard=%d sequence=%d: %w", s.number, reads[index].versions[0].Sequence, s.reportReadError(reads[index].start.segmentID, err))
 				}
 			}
 			return ctx.Err()

@@ -14,6 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/keyring"
+	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/segment"
 )
 
@@ -132,6 +133,7 @@ func TestOfflineVerificationDetectsAMissingShard(t *testing.T) {
 	options := historytest.NewOptions(t)
 	historytest.OpenArchive(t, options, 2)
 	require.NoError(t, options.FS.RemoveAll("/objects/shard-0000"))
+	options.Store = objectstore.NewDirectory(options.FS, "/objects")
 	results, err := history.VerifyOffline(t.Context(), withDirectory(options, ""))
 	require.NoError(t, err)
 	require.Len(t, results[0].Damage, 1)

@@ -72,8 +72,8 @@ func (f *follower) advanceHead(ctx context.Context) error {
 		before := f.shard.GetHead().GetSequence()
 		err := f.followSource(ctx, source)
 		if errors.Is(err, history.ErrFork) && !source.isPeer {
-			if err := f.shard.SetHeadForked(ctx, true); err != nil {
-				return err
+			if signErr := f.shard.SetHeadForked(ctx, true); signErr != nil {
+				return errors.Join(err, signErr)
 			}
 			firstErr = fmt.Errorf("source=%s: %w", source.name, err)
 		}
@@ -87,14 +87,33 @@ func (f *follower) advanceHead(ctx context.Context) error {
 			firstErr, isTruncated = cmp.Or(firstErr, fmt.Errorf("source=%s: %w", source.name, err)), isTruncated || isOutOfRange(err)
 		}
 	}
-	if isTruncated && !f.shard.GetState().GetHeadForked() {
-		return f.takeStoreImage(ctx)
+	if isTruncated {
+		return f.skipTruncatedEntries(ctx)
 	}
 	return cmp.Or(firstErr, errNoReplica)
 }
 
+// skipTruncatedEntries continues from an image. A copy that is new, or missed the opening of an epoch, crosses the
+// boundary with the image of a copy that has it.
+func (f *follower) skipTruncatedEntries(ctx context.Context) error {
+	// The empty range makes a peer that does not know sequence_before_epoch answer that it has nothing.
+	request := f.buildImageRequest(1, 0)
+	request.SequenceBeforeEpoch = f.shard.GetHead().GetSequence()
+	if added, _, err := f.pullPeerImage(ctx, request, f.shard.AddAcceptedImage); added || err != nil {
+		return err
+	}
+	if f.shard.GetState().GetHeadForked() {
+		return f.shard.CheckFork()
+	}
+	return f.takeStoreImage(ctx)
+}
+
 // followSource returns nil when the stream ends, a better source appears or an image is requested.
 func (f *follower) followSource(ctx context.Context, source entrySource) error {
+	// A replica that is behind the head sends nothing, so its position is the only evidence of a fork.
+	if err := f.shard.CheckReplicaPosition(source.applied); err != nil {
+		return err
+	}
 	preferred := f.findPreferredStore()
 	request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: f.shard.GetHead().GetSequence() + 1}
 	for entries, err := range pullFrames(ctx, source, request, f.options.FlushInterval, f.shard.GetAppendRequests()) {
@@ -118,7 +137,8 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 }
 
 func (f *follower) isImageRequested() bool {
-	return f.needsImage.Load() || f.shard.GetState().GetPendingEpoch() != nil
+	state := f.shard.GetState()
+	return f.needsImage.Load() && !state.GetHeadForked() || state.GetPendingEpoch() != nil
 }
 
 func (f *follower) findPreferredStore() *Store {
@@ -133,7 +153,7 @@ func (f *follower) findPreferredStore() *Store {
 func (f *follower) listSources() (sources []entrySource, complete bool) {
 	replicas, complete := f.options.Stores.ListReplicas(f.shard.GetNumber())
 	for _, replica := range replicas {
-		sources = append(sources, entrySource{name: replica.Store.Name, client: replica.Store.feed})
+		sources = append(sources, entrySource{name: replica.Store.Name, applied: replica.GetApplied(), client: replica.Store.feed})
 	}
 	peers, allPeers := f.listPeers()
 	for _, peer := range peers {
@@ -160,6 +180,7 @@ func (f *follower) listPeers() (peers []Peer, complete bool) {
 func (f *follower) takeStoreImage(ctx context.Context) error {
 	replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber())
 	err := errNoReplica
+	var forkErr error
 	for _, replica := range replicas {
 		err = pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
 			return replica.Store.feed.ReadImage(ctx, &nodepb.SnapshotRequest{Shard: f.shard.GetNumber()})
@@ -172,7 +193,12 @@ func (f *follower) takeStoreImage(ctx context.Context) error {
 		}
 		if err = fmt.Errorf("take image: store=%s: %w", replica.Store.Name, err); !isSourceFailure(err) {
 			break
+		} else if errors.Is(err, history.ErrFork) {
+			forkErr = err
 		}
+	}
+	if forkErr != nil {
+		return errors.Join(forkErr, f.shard.SetHeadForked(ctx, true))
 	}
 	return err
 }
@@ -207,8 +233,19 @@ func (f *follower) getStatus() ShardStatus {
 			status.Problems = append(status.Problems, Problem{Task: task, Err: err})
 		}
 	}
-	if err := f.shard.CheckFork(); err != nil && !errors.Is(f.problems[TaskFollow], history.ErrFork) {
+	if err := cmp.Or(f.shard.CheckFork(), f.checkReplicas()); err != nil && !errors.Is(f.problems[TaskFollow], history.ErrFork) {
 		status.Problems = append(status.Problems, Problem{Task: TaskFollow, Err: err})
 	}
 	return status
+}
+
+// checkReplicas returns ErrFork if any store contradicts the archive, also while another one extends it.
+func (f *follower) checkReplicas() error {
+	replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber())
+	for _, replica := range replicas {
+		if err := f.shard.CheckReplicaPosition(replica.GetApplied()); err != nil {
+			return fmt.Errorf("store=%s: %w", replica.Store.Name, err)
+		}
+	}
+	return nil
 }

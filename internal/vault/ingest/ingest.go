@@ -99,6 +99,9 @@ func (g *Ingester) Run(ctx context.Context) {
 	tasks.Go(func() {
 		g.repeat(ctx, comparePeriod, func() { g.visitFollowers(ctx, "list objects", (*follower).checkForeignObjects) })
 	})
+	tasks.Go(func() {
+		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "legal holds", (*follower).applyLegalHolds) })
+	})
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
 	}
@@ -138,7 +141,8 @@ func (g *Ingester) IsInitialized() bool {
 }
 
 func (g *Ingester) pollStores(ctx context.Context) error {
-	shardCount, err := g.options.Stores.poll(ctx, g.computeAcknowledgements)
+	_, pinnedCount := g.options.Archive.GetIdentity()
+	shardCount, err := g.options.Stores.poll(ctx, pinnedCount, g.computeAcknowledgements)
 	if err != nil {
 		return err
 	}
@@ -149,20 +153,21 @@ func (g *Ingester) pollStores(ctx context.Context) error {
 // That is the head, which the archive publishes after its fsync, unless the store may have entries of a gap that
 // can still be filled.
 func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedResponse) map[uint32]uint64 {
-	firstSequences := map[uint32]uint64{}
+	replicas := map[uint32]*nodepb.FeedReplica{}
 	for _, replica := range description.GetReplicas() {
-		firstSequences[replica.GetShard()] = replica.GetFirstSequence()
+		replicas[replica.GetShard()] = replica
 	}
 	archived := map[uint32]uint64{}
 	for _, shard := range g.options.Archive.ListShards() {
 		// A sequence of another history would let the stores truncate entries that no copy has.
-		if state := shard.GetState(); state.GetHeadForked() || state.GetPendingEpoch() != nil {
+		state, replica := shard.GetState(), replicas[shard.GetNumber()]
+		if state.GetHeadForked() || state.GetPendingEpoch() != nil || shard.CheckReplicaPosition(replica.GetApplied()) != nil {
 			continue
 		}
 		// The head is read before the gaps, so none below it is missed.
 		sequence := shard.GetHead().GetSequence()
 		for _, gap := range shard.ListGaps() {
-			if !gap.Permanent && firstSequences[shard.GetNumber()] <= gap.Last.GetSequence() {
+			if !gap.Permanent && replica.GetFirstSequence() <= gap.Last.GetSequence() {
 				sequence = min(sequence, gap.After.GetSequence())
 			}
 		}

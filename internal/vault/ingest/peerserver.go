@@ -68,12 +68,16 @@ func (p *PeerServer) ReadImage(request *vaultpb.ReadImageRequest, stream grpc.Se
 	if err != nil {
 		return convertReadError(err)
 	}
-	candidates := []uint64{request.GetFirstSequence()}
+	first, last := request.GetFirstSequence(), request.GetLastSequence()
+	if before := request.GetSequenceBeforeEpoch(); before != 0 {
+		first, last = before+1, shard.GetEpochStart()
+	}
+	candidates := []uint64{first}
 	for _, interval := range shard.ListIntervals() {
-		candidates = append(candidates, max(interval.FirstSequence, request.GetFirstSequence()))
+		candidates = append(candidates, max(interval.FirstSequence, first))
 	}
 	for _, sequence := range candidates {
-		if sequence <= request.GetLastSequence() && shard.IsRestorable(sequence) {
+		if sequence <= last && shard.IsRestorable(sequence) {
 			return convertReadError(sendImage(shard, sequence, stream))
 		}
 	}

@@ -13,9 +13,12 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// repair fills gaps and replaces lost images. It also retries permanent gaps, less often, because a copy that
-// was itself damaged may have been repaired since.
+// repair signs the damage that reads have found, fills gaps and replaces lost images. It also retries permanent gaps,
+// less often, because a copy that was itself damaged may have been repaired since.
 func (f *follower) repair(ctx context.Context) error {
+	if err := f.shard.RecordReadDamage(ctx); err != nil {
+		return err
+	}
 	now := f.options.Clock.Monotonic()
 	retryPermanent := now >= f.nextPermanentRetry
 	if retryPermanent {
@@ -37,7 +40,7 @@ func (f *follower) repair(ctx context.Context) error {
 		if f.shard.IsRestorable(last) {
 			last--
 		}
-		if _, _, err := f.pullPeerImage(ctx, extent.GetAfter().GetSequence(), last); err != nil {
+		if _, _, err := f.pullPeerImage(ctx, f.buildImageRequest(extent.GetAfter().GetSequence(), last), f.shard.AddImage); err != nil {
 			return err
 		}
 	}
@@ -60,7 +63,7 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 			allLack = allLack && isLacking
 		}
 	}
-	changed, peersLack, err := f.pullPeerImage(ctx, after+1, gap.Last.GetSequence()-1)
+	changed, peersLack, err := f.pullPeerImage(ctx, f.buildImageRequest(after+1, gap.Last.GetSequence()-1), f.shard.AddImage)
 	if err != nil || changed || !allLack || !peersLack || gap.Permanent {
 		return changed, err
 	}
@@ -93,14 +96,18 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 	}
 }
 
-// pullPeerImage stores another copy's state at a sequence in [first, last]. allLack reports that every copy
-// answered that it has none.
-func (f *follower) pullPeerImage(ctx context.Context, first, last uint64) (added, allLack bool, err error) {
+// buildImageRequest selects a state at a sequence in [first, last].
+func (f *follower) buildImageRequest(first, last uint64) *vaultpb.ReadImageRequest {
+	return &vaultpb.ReadImageRequest{Shard: f.shard.GetNumber(), FirstSequence: first, LastSequence: last}
+}
+
+// pullPeerImage passes another copy's state to store. allLack reports that every copy answered that it has none.
+func (f *follower) pullPeerImage(ctx context.Context, request *vaultpb.ReadImageRequest, store imageStoreFunc) (added, allLack bool, err error) {
 	peers, allLack := f.listPeers()
 	for _, peer := range peers {
 		err := pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
-			return peer.Client.ReadImage(ctx, &vaultpb.ReadImageRequest{Shard: f.shard.GetNumber(), FirstSequence: first, LastSequence: last})
-		}, f.shard.AddImage)
+			return peer.Client.ReadImage(ctx, request)
+		}, store)
 		if err == nil || !isSourceFailure(err) {
 			return err == nil, false, err
 		}
@@ -119,6 +126,8 @@ func (f *follower) buildImageIfDue(ctx context.Context) error {
 func (f *follower) checkForeignObjects(ctx context.Context) error {
 	return f.shard.CheckForeignObjects(ctx)
 }
+
+func (f *follower) applyLegalHolds(ctx context.Context) error { return f.shard.ApplyLegalHolds(ctx) }
 
 // verifyDueHistory verifies the share of the history that corresponds to the time since its last call.
 func (f *follower) verifyDueHistory(ctx context.Context) error {

@@ -35,7 +35,9 @@ const (
 type entrySource struct {
 	name   string
 	isPeer bool
-	client interface {
+	// applied is the position of a store's replica at the last poll.
+	applied *logentry.Position
+	client  interface {
 		PullEntries(context.Context, *nodepb.PullEntriesRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[nodepb.EntryBatch], error)
 	}
 }
@@ -158,10 +160,11 @@ func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEnt
 	}
 }
 
+// imageStoreFunc is a method of history.Shard that stores an image.
+type imageStoreFunc func(context.Context, *logentry.Position, history.RowBatches) error
+
 // pullImage passes a stream's position and rows to store.
-func pullImage(ctx context.Context, open func(context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error),
-	store func(context.Context, *logentry.Position, history.RowBatches) error,
-) error {
+func pullImage(ctx context.Context, open func(context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error), store imageStoreFunc) error {
 	next, stop := iter.Pull2(receiveMessages(ctx, imageTimeout, open))
 	defer stop()
 	first, err, _ := next()

@@ -106,8 +106,8 @@ func (s *Stores) ListStores() []*Store {
 type acknowledgementFunc func(*nodepb.DescribeFeedResponse) map[uint32]uint64
 
 // poll sends every store its acknowledgements, and replaces all descriptions at once so that they are
-// comparable. It returns the cluster's shard count, or why no store reported one.
-func (s *Stores) poll(ctx context.Context, computeAcknowledgements acknowledgementFunc) (shardCount uint32, err error) {
+// comparable. It returns the cluster's shard count, or why that is unknown. pinnedCount is the archive's, or zero.
+func (s *Stores) poll(ctx context.Context, pinnedCount uint32, computeAcknowledgements acknowledgementFunc) (shardCount uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	stores := s.ListStores()
@@ -120,16 +120,18 @@ func (s *Stores) poll(ctx context.Context, computeAcknowledgements acknowledgeme
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	members := map[string]bool{}
+	members, reportCounts := map[string]bool{}, map[uint32]int{}
 	for index, store := range stores {
 		store.description = descriptions[index]
-		shardCount = max(shardCount, store.description.GetShardCount())
+		if reported := store.description.GetShardCount(); reported != 0 {
+			reportCounts[reported]++
+		}
 		for _, member := range store.description.GetStores() {
 			members[member.GetName()] = true
 			errs[index] = cmp.Or(errs[index], s.updateMember(member))
 		}
 	}
-	if shardCount == 0 {
+	if len(reportCounts) == 0 {
 		return 0, fmt.Errorf("no store reports a bootstrapped cluster: %w", cmp.Or(cmp.Or(errs...), errors.New("shard_count=0")))
 	}
 	s.members = members
@@ -139,7 +141,25 @@ func (s *Stores) poll(ctx context.Context, computeAcknowledgements acknowledgeme
 			delete(s.stores, name)
 		}
 	}
-	return shardCount, nil
+	return selectShardCount(reportCounts, pinnedCount)
+}
+
+// selectShardCount takes the number of stores that report each shard count. A new archive pins the count for good, so
+// it needs a majority of the stores that answer, and never believes one alone.
+func selectShardCount(reportCounts map[uint32]int, pinnedCount uint32) (uint32, error) {
+	if reportCounts[pinnedCount] > 0 {
+		return pinnedCount, nil
+	}
+	storeCount := 0
+	for _, reportCount := range reportCounts {
+		storeCount += reportCount
+	}
+	for shardCount, reportCount := range reportCounts {
+		if pinnedCount != 0 || reportCount >= 2 && 2*reportCount > storeCount {
+			return shardCount, nil
+		}
+	}
+	return 0, fmt.Errorf("stores_by_shard_count=%v, expected a majority of at least two stores to agree", reportCounts)
 }
 
 func (s *Stores) pollStore(ctx context.Context, store *Store, computeAcknowledgements acknowledgementFunc) (*nodepb.DescribeFeedResponse, error) {

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,8 +33,8 @@ type Directory struct {
 	// syncedDirectories holds the directories whose own entries are known to be durable.
 	syncedDirectories sync.Map
 	clearTemporary    func() error
-	// hasSubdirectory is set once root is known to have a subdirectory. No operation removes one.
-	hasSubdirectory atomic.Bool
+	// knownObjects maps the name of a top-level directory to a knownObject.
+	knownObjects sync.Map
 }
 
 // NewDirectory returns a store rooted at root. It writes nothing before the first Create.
@@ -48,8 +47,8 @@ func NewDirectory(fileSystem vfs.FS, root string) *Directory {
 // Create hard-links the source, which writes no byte twice and fails if the name exists. A source on
 // another file system is copied first.
 func (d *Directory) Create(_ context.Context, name string, source Source, _ time.Time) (string, error) {
-	// A write below an empty mount point would be hidden by the next mount, and would defeat checkRoot.
-	if err := d.checkRoot(); err != nil {
+	// A write below a mount point would be hidden by the next mount, and would defeat checkVolume.
+	if err := d.checkVolume(name); err != nil {
 		return "", fmt.Errorf("create object: name=%s: %w", name, err)
 	}
 	if !fs.ValidPath(name) {
@@ -82,7 +81,7 @@ func (d *Directory) Create(_ context.Context, name string, source Source, _ time
 		d.syncedDirectories.Delete(path.Dir(target))
 		return "", fmt.Errorf("create object: name=%s: %w", name, err)
 	}
-	d.recordExistingName(name)
+	d.recordObject(name)
 	return "", nil
 }
 
@@ -115,7 +114,7 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 		_ = file.Close()
 	}
 	if err != nil {
-		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapNotExist(err))
+		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapNotExist(object.Name, err))
 	}
 	return nil
 }
@@ -124,14 +123,19 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 func (d *Directory) Stat(_ context.Context, object Object) (Object, int64, error) {
 	info, err := d.fs.Stat(path.Join(d.root, object.Name))
 	if err != nil {
-		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, d.mapNotExist(err))
+		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, d.mapNotExist(object.Name, err))
 	}
-	d.recordExistingName(object.Name)
+	if _, isKnown := d.knownObjects.Load(getTopDirectory(object.Name)); !isKnown {
+		d.recordObject(object.Name)
+	}
 	return object, info.Size(), nil
 }
 
 // List implements Store.
 func (d *Directory) List(ctx context.Context, prefix, after string, visit func(name string) bool) error {
+	if err := d.checkVolume(prefix); err != nil {
+		return fmt.Errorf("list objects: prefix=%s: %w", prefix, err)
+	}
 	_, err := d.listDirectory(ctx, prefix[:strings.LastIndexByte(prefix, '/')+1], prefix, after, visit)
 	return err
 }
@@ -161,10 +165,7 @@ func (d *Directory) listDirectory(ctx context.Context, directory, prefix, after 
 // readDirectory returns the sorted names below the root, with a slash after each subdirectory.
 func (d *Directory) readDirectory(directory string) ([]string, error) {
 	children, err := d.fs.List(path.Join(d.root, directory))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(children) == 0 {
-		err = d.checkRoot()
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	names := make([]string, 0, len(children))
@@ -187,36 +188,20 @@ func (d *Directory) readDirectory(directory string) ([]string, error) {
 // ExtendLock does nothing, because Directory records no lock.
 func (d *Directory) ExtendLock(context.Context, Object, time.Time) error { return nil }
 
+// SetLegalHold does nothing, for the same reason.
+func (d *Directory) SetLegalHold(context.Context, Object, bool) error { return nil }
+
 // DeleteExpired implements Store.
 func (d *Directory) DeleteExpired(_ context.Context, object Object) error {
-	if err := d.mapNotExist(d.fs.Remove(path.Join(d.root, object.Name))); err != nil && !errors.Is(err, ErrNotFound) {
+	if err := d.mapNotExist(object.Name, d.fs.Remove(path.Join(d.root, object.Name))); err != nil && !errors.Is(err, ErrNotFound) {
 		return fmt.Errorf("delete object: name=%s: %w", object.Name, err)
 	}
 	return nil
 }
 
-func (d *Directory) mapNotExist(err error) error {
+func (d *Directory) mapNotExist(name string, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(d.checkRoot(), ErrNotFound)
-	}
-	return err
-}
-
-func (d *Directory) recordExistingName(name string) {
-	if strings.Contains(name, "/") {
-		d.hasSubdirectory.Store(true)
-	}
-}
-
-// checkRoot fails if root has become empty or absent, as it does when its volume is unmounted. The objects may be
-// intact then, so they must not be reported as ErrNotFound.
-func (d *Directory) checkRoot() error {
-	if !d.hasSubdirectory.Load() {
-		return nil
-	}
-	children, err := d.fs.List(d.root)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(children) == 0 {
-		return fmt.Errorf("directory=%s no longer has any object; check its mount", d.root)
+		return cmp.Or(d.checkVolume(name), ErrNotFound)
 	}
 	return err
 }

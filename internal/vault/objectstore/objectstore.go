@@ -51,6 +51,8 @@ type Store interface {
 	List(ctx context.Context, prefix, after string, visit func(name string) (more bool)) error
 	// ExtendLock locks the object until at least retainUntil. An earlier time changes nothing.
 	ExtendLock(ctx context.Context, object Object, retainUntil time.Time) error
+	// SetLegalHold forbids the deletion of the object, whatever its lock, until a call with isHeld false.
+	SetLegalHold(ctx context.Context, object Object, isHeld bool) error
 	// DeleteExpired removes an object whose retention has ended. An absent object is not an error.
 	DeleteExpired(ctx context.Context, object Object) error
 }

@@ -138,6 +138,22 @@ func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Tim
 	return nil
 }
 
+// SetLegalHold implements Store.
+func (s *S3) SetLegalHold(ctx context.Context, object Object, isHeld bool) error {
+	object, err := s.resolveVersion(ctx, object)
+	if err != nil {
+		return err
+	}
+	status := minio.LegalHoldDisabled
+	if isHeld {
+		status = minio.LegalHoldEnabled
+	}
+	if err := s.client.PutObjectLegalHold(ctx, s.bucket, s.prefix+object.Name, minio.PutObjectLegalHoldOptions{VersionID: object.Version, Status: &status}); err != nil {
+		return fmt.Errorf("set legal hold: name=%s: %w", object.Name, s.mapVersionError(ctx, object, err))
+	}
+	return nil
+}
+
 // DeleteExpired implements Store.
 func (s *S3) DeleteExpired(ctx context.Context, object Object) error {
 	object, err := s.resolveVersion(ctx, object)

@@ -125,8 +125,11 @@ type ReadImageRequest struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	LastSequence  uint64                 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, it replaces the range: the source sends its first state above this sequence, provided that an operator
+	// has opened an epoch there or later.
+	SequenceBeforeEpoch uint64 `protobuf:"varint,4,opt,name=sequence_before_epoch,json=sequenceBeforeEpoch,proto3" json:"sequence_before_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadImageRequest) Reset() {
@@ -180,6 +183,13 @@ func (x *ReadImageRequest) GetLastSequence() uint64 {
 	return 0
 }
 
+func (x *ReadImageRequest) GetSequenceBeforeEpoch() uint64 {
+	if x != nil {
+		return x.SequenceBeforeEpoch
+	}
+	return 0
+}
+
 var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
@@ -197,11 +207,12 @@ const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"HeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"t\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"\xa8\x01\n" +
 	"\x10ReadImageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
-	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence2\xad\x02\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x122\n" +
+	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch2\xad\x02\n" +
 	"\vPeerService\x12o\n" +
 	"\fCompareHeads\x12..tessaly.vault.internal.v1.CompareHeadsRequest\x1a/.tessaly.vault.internal.v1.CompareHeadsResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12Z\n" +

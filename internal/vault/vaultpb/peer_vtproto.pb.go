@@ -200,6 +200,11 @@ func (m *ReadImageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SequenceBeforeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SequenceBeforeEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
 		i--
@@ -297,6 +302,9 @@ func (m *ReadImageRequest) SizeVT() (n int) {
 	}
 	if m.LastSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
+	if m.SequenceBeforeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SequenceBeforeEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -808,6 +816,25 @@ func (m *ReadImageRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequenceBeforeEpoch", wireType)
+			}
+			m.SequenceBeforeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SequenceBeforeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1340,6 +1367,25 @@ func (m *ReadImageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequenceBeforeEpoch", wireType)
+			}
+			m.SequenceBeforeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SequenceBeforeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

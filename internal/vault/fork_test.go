@@ -1,0 +1,142 @@
+package vault_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
+)
+
+// addMutation commits an entry with one mutation on shard 0.
+func (h *harness) addMutation(mutation *logentry.Mutation) {
+	h.clock.Advance(time.Second)
+	h.cluster.UseLog(0, func(log *historytest.Log) {
+		log.Add(&logentry.Entry{CommitTime: h.clock.Now().UnixNano(), Mutations: []*logentry.Mutation{mutation}})
+	})
+}
+
+func (h *harness) bootstrapShard() {
+	h.rewind(0, 0)
+	h.addMutation(logentry.NewOriginMutation(h.clock.Now().UnixNano()))
+}
+
+func (h *harness) startEpoch(epoch, startSequence uint64) {
+	value, err := (&logentry.RecoveryRow{Epoch: epoch, StartSequence: startSequence}).MarshalVT()
+	require.NoError(h, err)
+	h.addMutation(&logentry.Mutation{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value})
+}
+
+func TestClusterBehindTheArchiveWithOtherEntriesIsAFork(t *testing.T) {
+	h := newHarness(t, "a1")
+	h.write(20)
+	h.waitUntilArchived("a1")
+	h.stops["a1"]()
+	h.rewind(0, 5)
+	h.write(5)
+	h.cluster.ClearAcknowledgements()
+	h.start("a1")
+	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
+	require.Eventually(t, func() bool { return h.cluster.GetAcknowledged("a", "a", 1) == 25 }, waitTimeout, 10*time.Millisecond)
+	require.Zero(t, h.cluster.GetAcknowledged("a", "a", 0), "the store must keep the entries that the vault lacks")
+}
+
+func TestOtherHistoryWithATruncatedLogIsAFork(t *testing.T) {
+	for name, histories := range map[string]struct{ archived, other func(*harness) }{
+		"new cluster":                       {(*harness).bootstrapShard, (*harness).bootstrapShard},
+		"new cluster after one without row": {func(h *harness) { h.write(1) }, (*harness).bootstrapShard},
+		"first epoch":                       {(*harness).bootstrapShard, func(h *harness) { h.rewind(0, 5); h.startEpoch(7, 1<<32) }},
+		"later epoch":                       {func(h *harness) { h.startEpoch(6, 1) }, func(h *harness) { h.startEpoch(7, 12) }},
+		"earlier epoch":                     {func(h *harness) { h.startEpoch(6, 1) }, func(h *harness) { h.rewind(0, 0) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := prepareHarness(t, testShardCount, "a1")
+			histories.archived(h)
+			h.write(10)
+			h.start("a1")
+			h.waitUntilArchived("a1")
+			h.stops["a1"]()
+			histories.other(h)
+			h.write(30)
+			h.cluster.Truncate(0)
+			h.start("a1")
+			status := h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
+			require.EqualValues(t, 11, status.GetShards()[0].GetArchivedSequence())
+
+			_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
+			require.NoError(t, err)
+			h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+				assert.Empty(t, status.GetAlarms())
+				assert.EqualValues(t, 2, status.GetShards()[0].GetEpoch())
+			})
+		})
+	}
+}
+
+func TestCopyCrossesAnEpochThatWasOpenedOnAnother(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1", "b1", "c1")
+	h.write(10)
+	for _, name := range []string{"a1", "b1"} {
+		h.start(name)
+		h.waitUntilArchived(name)
+		h.stops[name]()
+	}
+	h.startEpoch(7, 11)
+	h.write(9)
+	h.cluster.Truncate(0)
+	// An empty copy has nothing that the stores could contradict, so its history is no approval.
+	h.start("c1")
+	h.waitUntilArchived("c1", gap{0, entriesMissing, 1, 20, false})
+	for _, name := range []string{"a1", "b1"} {
+		h.start(name)
+		h.waitUntilAlarm(name, vaultv1.AlarmType_ALARM_TYPE_FORK)
+	}
+
+	_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
+	require.NoError(t, err)
+	h.waitUntilArchived("b1", gap{0, entriesMissing, 11, 20, true})
+	h.write(5)
+	h.waitUntilArchived("a1", gap{0, vaultv1.GapReason_GAP_REASON_EPOCH_BOUNDARY, 11, 20, true})
+	require.Empty(t, h.waitUntilArchived("b1", gap{0, entriesMissing, 11, 20, true}).GetAlarms())
+}
+
+func TestTruncatedLogOfTheSameClusterAndEpochIsAGap(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	h.bootstrapShard()
+	h.startEpoch(7, 1)
+	h.write(8)
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	h.stops["a1"]()
+	h.write(10)
+	h.cluster.Truncate(0)
+	h.start("a1")
+	require.Empty(t, h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 20, true}).GetAlarms())
+}
+
+func TestOneStoreCannotDecideTheShardCount(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	h.cluster.SetReportedShardCount("a", 200)
+	h.start("a1")
+	status := h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		assert.True(t, status.GetShardCount() > 0 || len(status.GetAlarms()) > 0)
+	})
+	require.Zero(t, status.GetShardCount())
+
+	h.cluster.SetReportedShardCount("a", testShardCount)
+	h.write(1)
+	require.EqualValues(t, testShardCount, h.waitUntilArchived("a1").GetShardCount())
+}
+
+func TestClusterWithAnotherShardCountIsAFork(t *testing.T) {
+	h := newHarness(t, "a1")
+	h.write(1)
+	h.waitUntilArchived("a1")
+	h.cluster.SetReportedShardCount("a", 3)
+	h.cluster.SetReportedShardCount("b", 3)
+	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
+}

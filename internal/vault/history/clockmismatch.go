@@ -1,0 +1,160 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const (
+	// maxCommitTimeError is the difference between the cluster's clock and the vault's that a restore tolerates.
+	maxCommitTimeError = 2 * time.Second
+	// minFrozenSpan is how long entries must arrive with frozen commit times before the cluster's clock counts as
+	// behind. A shorter run comes from ordinary skew between two leaders.
+	minFrozenSpan = time.Second
+	// maxClockMismatches bounds a manifest. Beyond it, the nearest two are joined.
+	maxClockMismatches = 64
+)
+
+// mismatchDetector compares the commit times of consecutive frames with their receipt times.
+//
+// An entry that arrives before its commit time shows a clock that is ahead. A late one proves nothing, because the
+// vault may lag. But a leader whose clock is behind the last commit time adds 1 ns per entry, which a backlog does
+// not do for long. Either way a mismatch lasts until commit times follow a clock again.
+type mismatchDetector struct {
+	mismatches []*vaultpb.ClockMismatch
+	// frozen is the current run of 1 ns steps, and frozenReceiptTime when its first entry arrived.
+	frozen            *vaultpb.ClockMismatch
+	frozenReceiptTime int64
+}
+
+// addFrame takes the commit time before the frame's first entry, and the mismatches of the earlier segments.
+func (d *mismatchDetector) addFrame(frame decodedFrame, previous int64, earlier []*vaultpb.ClockMismatch) {
+	var found *vaultpb.ClockMismatch
+	isOpen := findMismatch(earlier, previous) != nil || findMismatch(d.mismatches, previous) != nil
+	for _, entry := range frame.entries {
+		sequence, commitTime := entry.GetSequence(), entry.GetCommitTime()
+		isFrozen, delay := commitTime == previous+1, time.Duration(frame.ReceiptTime-commitTime)
+		if !isFrozen {
+			d.frozen = nil
+		} else if d.frozen == nil {
+			d.frozen, d.frozenReceiptTime = &vaultpb.ClockMismatch{FirstSequence: sequence, StartTime: previous}, frame.ReceiptTime
+		}
+		isBehind := isFrozen && delay > maxCommitTimeError && time.Duration(frame.ReceiptTime-d.frozenReceiptTime) >= minFrozenSpan
+		isWrong := isBehind || delay < -maxCommitTimeError
+		if isWrong || isOpen {
+			if found == nil && isBehind {
+				found = proto.CloneOf(d.frozen)
+			} else if found == nil {
+				found = &vaultpb.ClockMismatch{FirstSequence: sequence, StartTime: cmp.Or(previous, frame.ReceiptTime)}
+			}
+			found.LastSequence, found.EndTime = sequence, commitTime
+			if isOpen = isWrong || isFrozen; isOpen {
+				found.EndTime++
+			}
+		}
+		previous = commitTime
+	}
+	if found != nil {
+		d.mismatches = mergeMismatches(d.mismatches, []*vaultpb.ClockMismatch{found})
+	}
+}
+
+func findMismatch(mismatches []*vaultpb.ClockMismatch, instant int64) *vaultpb.ClockMismatch {
+	for _, mismatch := range mismatches {
+		if mismatch.GetStartTime() < instant && instant < mismatch.GetEndTime() {
+			return mismatch
+		}
+	}
+	return nil
+}
+
+// mergeMismatches returns the union of two lists, and modifies neither.
+func mergeMismatches(left, right []*vaultpb.ClockMismatch) []*vaultpb.ClockMismatch {
+	merged := slices.Concat(left, right)
+	slices.SortFunc(merged, func(left, right *vaultpb.ClockMismatch) int {
+		return cmp.Compare(left.GetStartTime(), right.GetStartTime())
+	})
+	computeDistance := func(index int) int64 { return merged[index].GetStartTime() - merged[index-1].GetEndTime() }
+	for len(merged) > 1 {
+		nearest := 1
+		for index := 2; index < len(merged); index++ {
+			if computeDistance(index) < computeDistance(nearest) {
+				nearest = index
+			}
+		}
+		if computeDistance(nearest) > 0 && len(merged) <= maxClockMismatches {
+			break
+		}
+		first, second := merged[nearest-1], merged[nearest]
+		merged = slices.Replace(merged, nearest-1, nearest+1, &vaultpb.ClockMismatch{
+			FirstSequence: min(first.GetFirstSequence(), second.GetFirstSequence()), LastSequence: max(first.GetLastSequence(), second.GetLastSequence()),
+			StartTime: first.GetStartTime(), EndTime: max(first.GetEndTime(), second.GetEndTime()),
+		})
+	}
+	return merged
+}
+
+// ListClockMismatches returns, in time order, the mismatches that no operator has accepted.
+func (s *Shard) ListClockMismatches() (mismatches []*vaultpb.ClockMismatch) {
+	state := s.GetState()
+	for _, mismatch := range state.GetClockMismatches() {
+		if acceptedUntil := state.GetCommitTimesAcceptedUntil(); mismatch.GetEndTime() > acceptedUntil {
+			mismatch = proto.CloneOf(mismatch)
+			mismatch.StartTime = max(mismatch.GetStartTime(), acceptedUntil-1)
+			mismatches = append(mismatches, mismatch)
+		}
+	}
+	return mismatches
+}
+
+// AcceptCommitTimes signs that ResolveTime may rely on the commit times through the head.
+func (s *Shard) AcceptCommitTimes(ctx context.Context) error {
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.CommitTimesAcceptedUntil = s.GetHead().GetCommitTime() + 1
+		return nil
+	})
+}
+
+// checkCommitTimes returns ErrNotCovered if sequence, the last one with a commit time at or before instant, may not
+// be the last one that had committed by then. An instant in the vault's future can only be meant as a commit time.
+func (s *Shard) checkCommitTimes(ctx context.Context, instant int64, sequence uint64) (err error) {
+	state := s.GetState()
+	if instant < state.GetCommitTimesAcceptedUntil() || time.Unix(0, instant).Sub(s.options.Clock.Now()) > maxCommitTimeError {
+		return nil
+	}
+	mismatch := findMismatch(s.ListClockMismatches(), instant)
+	if mismatch == nil && state.GetFlags().GetFutureCount() > 0 {
+		mismatch, err = s.readUnlistedMismatch(ctx, instant, sequence)
+	}
+	if mismatch == nil {
+		return err
+	}
+	return fmt.Errorf("%w: shard=%d: commit times contradict the vault's clock from %s to %s",
+		ErrNotCovered, s.number, formatTime(mismatch.GetStartTime()), formatTime(mismatch.GetEndTime()))
+}
+
+// readUnlistedMismatch judges the entry after sequence by its segment. Manifests from before
+// ShardState.clock_mismatches only count the entries that arrived before their commit time.
+func (s *Shard) readUnlistedMismatch(ctx context.Context, instant int64, sequence uint64) (*vaultpb.ClockMismatch, error) {
+	previous, err := s.GetCommitTime(sequence)
+	if err != nil || previous == instant {
+		return nil, err
+	}
+	indexed, frame, err := s.readFrame(ctx, sequence+1)
+	if err != nil {
+		return nil, err
+	}
+	if next := indexed.commitTimes[sequence+1-indexed.firstSequence]; time.Duration(next-frame.ReceiptTime) > maxCommitTimeError {
+		return &vaultpb.ClockMismatch{StartTime: previous, EndTime: next}, nil
+	}
+	return nil, nil
+}
+
+func formatTime(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339Nano) }

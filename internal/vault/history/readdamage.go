@@ -1,0 +1,92 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// ReadDamage is the error of a read that has found a sealed segment damaged or missing.
+type ReadDamage struct {
+	// Entries is what the segment held, or nil for part of an image.
+	Entries *Gap
+	err     error
+}
+
+func (d *ReadDamage) Error() string { return d.err.Error() }
+
+func (d *ReadDamage) Unwrap() error { return d.err }
+
+// damageReports holds each segment's ReadDamage, by its ID, until RecordReadDamage has examined it.
+type damageReports struct {
+	mutex    sync.Mutex
+	segments map[uint64]*ReadDamage
+}
+
+func (r *damageReports) clone() map[uint64]*ReadDamage {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.segments)
+}
+
+// reportReadError returns err, the result of reading a segment. If that proves damage, it adds what is lost.
+func (s *Shard) reportReadError(segmentID uint64, err error) error {
+	if !isDamage(err) {
+		return err
+	}
+	descriptor, descriptorErr := s.getDescriptor(segmentID)
+	if descriptorErr != nil || descriptor.GetSize() == 0 || !isSegmentNeeded(s.GetState(), descriptor) {
+		return err
+	}
+	after, last := descriptor.GetHeader().GetAfter(), descriptor.GetLast()
+	damage := &ReadDamage{err: fmt.Errorf("shard=%d has lost part of the image at sequence=%d time=%s: %w", s.number, last.GetSequence(), formatTime(last.GetCommitTime()), err)}
+	if descriptor.GetImageId() == 0 {
+		damage = &ReadDamage{Entries: &Gap{After: after, Last: last}, err: fmt.Errorf("shard=%d has a gap: first_sequence=%d last_sequence=%d start=%s end=%s: %w",
+			s.number, after.GetSequence()+1, last.GetSequence(), formatTime(after.GetCommitTime()), formatTime(last.GetCommitTime()), err)}
+	}
+	s.readDamage.mutex.Lock()
+	defer s.readDamage.mutex.Unlock()
+	s.readDamage.segments[segmentID] = damage
+	return damage
+}
+
+// ListReadDamage returns what reads have found and RecordReadDamage has not signed yet.
+func (s *Shard) ListReadDamage() []*ReadDamage {
+	return slices.SortedFunc(maps.Values(s.readDamage.clone()), func(left, right *ReadDamage) int { return cmp.Compare(left.Error(), right.Error()) })
+}
+
+// RecordReadDamage verifies the segments of ListReadDamage like Verify, and signs the loss of those that fail. A read
+// does not do that itself, because it may hold maintenanceMutex, and because this reads every manifest.
+func (s *Shard) RecordReadDamage(ctx context.Context) error {
+	reported := s.readDamage.clone()
+	if len(reported) == 0 {
+		return nil
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	state, last := s.getCommitted()
+	audit := s.newRepairingAuditor(ctx, state, new(int64))
+	checkSegment := audit.checkSegment
+	audit.checkSegment = func(descriptor *vaultpb.Segment) error {
+		if reported[descriptor.GetHeader().GetId()] == nil {
+			return nil
+		}
+		return checkSegment(descriptor)
+	}
+	err := audit.run(ctx, state.GetFirstManifest(), last)
+	if err == nil && len(audit.damage) > 0 {
+		err = s.recordDamage(ctx, audit)
+	}
+	if err != nil {
+		return fmt.Errorf("record damage: shard=%d: %w", s.number, err)
+	}
+	s.readDamage.mutex.Lock()
+	defer s.readDamage.mutex.Unlock()
+	maps.DeleteFunc(s.readDamage.segments, func(id uint64, _ *ReadDamage) bool { return reported[id] != nil })
+	return nil
+}
