@@ -370,3 +370,5 @@ func TestEveryUnaryMethodHasARoute(t *testing.T) {
 	}
 	require.ElementsMatch(t, expected, routed)
 }
+
+func (c mockConnection) LocalAddr() net.Addr { return c.RemoteAddr() }

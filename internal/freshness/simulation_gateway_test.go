@@ -171,7 +171,7 @@ func readNothing() freshness.Dependencies { return freshness.Dependencies{} }
 
 func (g *simulatedGateway) startCheck() {
 	w := g.world
-	revealedAtStart, token, sendTime := w.history.revealed, w.random.IntN(tokenCount), g.readClocks().Wall
+	revealedAtStart, token, sendTime := w.history.revealed, w.random.IntN(tokenCount), int64(1)
 	if w.callersHaveClocks {
 		sendTime = wallOrigin + int64(w.now-w.drawDuration(clock.MaxSkew))
 	}
@@ -179,6 +179,10 @@ func (g *simulatedGateway) startCheck() {
 		sendTime = 0
 	}
 	g.execute(func() {
+		if sendTime == 1 {
+			// The earliest send time that counts.
+			sendTime = g.readClocks().Wall - int64(499*time.Millisecond)
+		}
 		var rows []change
 		state := g.table
 		read := func() (dependencies freshness.Dependencies) {
