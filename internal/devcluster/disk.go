@@ -26,15 +26,6 @@ func (c *Cluster) RestoreData(name string) error {
 	})
 }
 
-// ClearRuntimeDirectory removes a stopped node's runtime directory, as a reboot would.
-func (c *Cluster) ClearRuntimeDirectory(name string) error {
-	return c.updateStoppedNode(name, func(*Node) error { return os.RemoveAll(c.getRuntimeDirectory(name)) })
-}
-
-func (c *Cluster) getRuntimeDirectory(name string) string {
-	return filepath.Join(c.getNodeDirectory(name), "runtime")
-}
-
 func (c *Cluster) getSavedDataDirectory(name string) string {
 	return filepath.Join(c.getNodeDirectory(name), "saved-data")
 }

@@ -35,6 +35,8 @@ func (c *Cluster) startNode(manifest *Manifest, node *Node) (err error) {
 	arguments := []string{"serve", "--config", provision.Directory(c.directory).NodeConfigFile(node.Name)}
 	if node.HasRole(RoleVault) {
 		arguments = []string{"vault", "serve", "--config", vault.Directory(c.directory).NodeConfigFile(node.Name)}
+	} else if err := c.createRuntimeDirectory(manifest, node.Name); err != nil {
+		return err
 	}
 	command := exec.Command(manifest.Binary, arguments...)
 	command.Env = manifest.buildEnvironment(node)
@@ -111,6 +113,11 @@ func (c *Cluster) Destroy() error {
 
 func (c *Cluster) stopProcesses(manifest *Manifest, signal syscall.Signal) error {
 	nodesErr := c.stopNodes(manifest, ListNames(manifest.Nodes), signal)
+	for _, node := range manifest.Nodes {
+		if node.PID == 0 {
+			nodesErr = errors.Join(nodesErr, c.removeRuntimeDirectory(manifest, node.Name))
+		}
+	}
 	if err := killProcess(c.getProxyDirectory(), manifest.ProxyPID); err != nil {
 		return errors.Join(nodesErr, err)
 	}

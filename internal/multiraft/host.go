@@ -39,6 +39,7 @@ type Host struct {
 	tickInterval time.Duration
 	log          *raftlog.Log
 	mark         *highWaterMark
+	incarnations *incarnations
 	metrics      *metrics
 	confirmer    *confirmer
 	output       stagedOutput
@@ -110,7 +111,7 @@ func Open(options Options) (*Host, error) {
 	h.health.Store(&storeHealth{canLead: true})
 	h.confirmer = newConfirmer(h)
 	h.metrics = newMetrics(h)
-	if err = h.mark.open(options, h.log.Sequence()); err == nil {
+	if err = h.openIncarnations(); err == nil {
 		err = h.recoverReplicas()
 	}
 	if err != nil {

@@ -18,6 +18,11 @@ const inquiryRoundCount = 2
 // performs no I/O and reads no clock.
 type inquiry struct {
 	storeID uint64
+	// incarnation is the store's. A report counts only if its sender has seen no higher one.
+	incarnation uint64
+	// isResuming means that the replica was verified in this incarnation. Every voter would know of a later
+	// one, so the report of one suffices.
+	isResuming bool
 	// round counts the completed rounds. A report counts only if it was requested in the current one.
 	round   int
 	replied map[uint64]bool
@@ -43,6 +48,13 @@ func getReportedPosition(report *nodepb.ReplicaReport) raftlog.Position {
 func (q *inquiry) addContact(storeID uint64) { q.contacts[storeID] = true }
 
 func (q *inquiry) isComplete() bool { return q.round == inquiryRoundCount }
+
+// canResume reports whether the replica has lost nothing, and may start as it is.
+func (q *inquiry) canResume() bool {
+	return q.isResuming && (q.round > 0 || slices.ContainsFunc(q.listVoters(), func(storeID uint64) bool {
+		return storeID != q.storeID && q.replied[storeID]
+	}))
+}
 
 // addReport records a reply to a request that was sent while q.round was requestRound.
 func (q *inquiry) addReport(storeID uint64, requestRound int, report *nodepb.ReplicaReport) {

@@ -152,7 +152,7 @@ func (h *Host) openReplica(log *raftlog.Group, record *nodepb.ReplicaRecord) (er
 	return nil
 }
 
-// start joins the log to the state machine's applied state, and starts Raft or its verification.
+// start joins the log to the state machine's applied state, and starts its verification.
 func (r *Replica) start() error {
 	applied := r.machine.AppliedState()
 	if voters := r.record.BootstrapVoters; applied.Index == 0 && len(voters) > 0 {
@@ -169,11 +169,7 @@ func (r *Replica) start() error {
 	defer r.mutex.Unlock()
 	r.applied, r.configuration, r.readableIndex = applied, applied.Configuration, applied.Index
 	context.AfterFunc(r.ctx, r.stop)
-	if r.record.VerifiedEpoch == r.host.mark.epoch {
-		r.startRaft()
-	} else {
-		r.inquiry = newInquiry(r.host.options.StoreID, report)
-	}
+	r.startInquiry(report)
 	return nil
 }
 

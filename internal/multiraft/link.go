@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raftlog"
@@ -157,6 +159,9 @@ func (l *link) run() {
 	for h.waitUntilStarted(h.ctx) && l.waitForItems(h.ctx) {
 		err := l.runStream()
 		l.sendQueue(nil)
+		if status.Code(err) == codes.Aborted {
+			_, _ = h.requestReports(l.storeID, nil) // It learns the newer incarnation, or the next stream fails too.
+		}
 		if !sleepContext(h.ctx, h.tickInterval) {
 			return
 		}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"os"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,25 +13,27 @@ import (
 
 const (
 	kernelBootIDPath = "/proc/sys/kernel/random/boot_id"
-	// A mark is version[4] boot_id_hash[8] epoch[8] sequence[8] checksum[8], little-endian.
-	markVersion = 1
+	// A mark is version[4] boot_id_hash[8] incarnation[8] sequence[8] checksum[8], little-endian.
+	// No peer has seen the incarnation in a mark of version 1, so that is no evidence.
+	markVersion = 2
 	markSize    = 36
 )
 
 // highWaterMark records the log's frame sequence outside the data directory, after each fsync and
 // before anything that depends on it is sent. It is not synced, so it holds only within one boot.
 //
-// If the log has reached the mark at startup, it has lost nothing since the mark's epoch began, and
-// replicas verified in that epoch remain verified. Otherwise a new epoch begins.
+// If the log has reached the mark at startup, the store continues the mark's incarnation, and has lost
+// nothing unless a peer has seen a later one.
 type highWaterMark struct {
-	// file is nil if there is no runtime directory or boot ID.
-	file       vfs.File
-	bootIDHash uint64
-	epoch      uint64
+	// file is nil if there is no runtime directory in memory, or no boot ID.
+	file        vfs.File
+	bootIDHash  uint64
+	incarnation atomic.Uint64
 }
 
-func (m *highWaterMark) open(options Options, logSequence uint64) (err error) {
-	m.epoch = rand.Uint64() | 1 // Zero is the epoch of a replica that was never verified.
+// open takes the given incarnation unless the stored mark vouches for the log.
+func (m *highWaterMark) open(options Options, logSequence, incarnation uint64) (err error) {
+	m.incarnation.Store(incarnation)
 	bootID := []byte(options.BootID)
 	if len(bootID) == 0 {
 		bootID, _ = os.ReadFile(kernelBootIDPath) // Other systems have none, and so no mark.
@@ -47,8 +49,14 @@ func (m *highWaterMark) open(options Options, logSequence uint64) (err error) {
 	if err != nil {
 		return fmt.Errorf("open high-water mark %s: %w", path, err)
 	}
-	if epoch, sequence, isValid := m.read(); isValid && sequence <= logSequence {
-		m.epoch = epoch
+	if descriptor := m.file.Fd(); descriptor != vfs.InvalidFd && !isInMemory(descriptor) {
+		options.Logger.Warn("runtime_directory is not on tmpfs and could be rolled back with the data, so each restart needs every other voter",
+			"runtime_directory", options.RuntimeDirectory)
+		err, m.file = m.file.Close(), nil
+		return err
+	}
+	if stored, sequence, isValid := m.read(); isValid && sequence <= logSequence {
+		m.incarnation.Store(stored)
 	} else if isValid {
 		options.Logger.Warn("the data directory is an older copy", "log_sequence", logSequence, "high_water_mark", sequence)
 	}
@@ -56,16 +64,16 @@ func (m *highWaterMark) open(options Options, logSequence uint64) (err error) {
 }
 
 // read reports whether the file holds an intact mark of this boot.
-func (m *highWaterMark) read() (epoch, sequence uint64, isValid bool) {
+func (m *highWaterMark) read() (incarnation, sequence uint64, isValid bool) {
 	stored := make([]byte, markSize)
 	count, _ := m.file.ReadAt(stored, 0) // An unreadable mark is no evidence, like a missing one.
-	epoch, sequence = binary.LittleEndian.Uint64(stored[12:]), binary.LittleEndian.Uint64(stored[20:])
-	return epoch, sequence, bytes.Equal(stored[:count], m.encode(epoch, sequence))
+	incarnation, sequence = binary.LittleEndian.Uint64(stored[12:]), binary.LittleEndian.Uint64(stored[20:])
+	return incarnation, sequence, bytes.Equal(stored[:count], m.encode(incarnation, sequence))
 }
 
-func (m *highWaterMark) encode(epoch, sequence uint64) []byte {
+func (m *highWaterMark) encode(incarnation, sequence uint64) []byte {
 	encoded := binary.LittleEndian.AppendUint32(make([]byte, 0, markSize), markVersion)
-	for _, value := range [...]uint64{m.bootIDHash, epoch, sequence} {
+	for _, value := range [...]uint64{m.bootIDHash, incarnation, sequence} {
 		encoded = binary.LittleEndian.AppendUint64(encoded, value)
 	}
 	return binary.LittleEndian.AppendUint64(encoded, xxhash.Sum64(encoded))
@@ -76,7 +84,7 @@ func (m *highWaterMark) advance(sequence uint64) error {
 	if m.file == nil {
 		return nil
 	}
-	if _, err := m.file.WriteAt(m.encode(m.epoch, sequence), 0); err != nil {
+	if _, err := m.file.WriteAt(m.encode(m.incarnation.Load(), sequence), 0); err != nil {
 		return fmt.Errorf("write high-water mark: %w", err)
 	}
 	return nil

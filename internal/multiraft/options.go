@@ -52,8 +52,7 @@ type Options struct {
 	OpenStateMachine func(replica *Replica) (StateMachine, error)
 
 	// RuntimeDirectory holds the high-water mark that proves, within one boot, that Directory is not
-	// an older copy. It must be outside the data directory and its backups, ideally on tmpfs. If it
-	// is empty, every restart needs replies from all other voters.
+	// an older copy. If it is empty or not on tmpfs, every restart needs replies from all other voters.
 	RuntimeDirectory string
 	// BootID identifies the current boot. The default is the kernel's boot ID.
 	BootID string

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -44,6 +45,14 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	return h.checkRunning()
 }
 
+// checkIncarnation refuses a process of a store that has since run from another copy of its disk.
+func (h *Host) checkIncarnation(header *nodepb.RaftHeader) error {
+	if newest := h.incarnations.record(header.FromStoreId, header.Incarnation); header.Incarnation != 0 && header.Incarnation < newest {
+		return status.Errorf(codes.Aborted, "from_store_id=%016x has incarnation=%016x, expected at least %016x", header.FromStoreId, header.Incarnation, newest)
+	}
+	return nil
+}
+
 func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch, nodepb.RaftStreamEnd]) error {
 	batch, err := stream.Recv()
 	if err != nil {
@@ -55,7 +64,7 @@ func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch,
 	}
 	receiver := &batchReceiver{host: s.host, header: header, peer: s.host.getPeer(header.FromStoreId), stepped: map[*Replica]struct{}{}}
 	for ; err == nil; batch, err = stream.Recv() {
-		if err := s.host.checkRunning(); err != nil {
+		if err := cmp.Or(s.host.checkRunning(), s.host.checkIncarnation(header)); err != nil {
 			return err
 		}
 		if err := receiver.receiveBatch(batch); err != nil {
@@ -127,6 +136,9 @@ func (s *service) SendSnapshot(stream grpc.ClientStreamingServer[nodepb.RaftSnap
 	if err := s.host.checkHeader(stream.Context(), first.GetHeader()); err != nil {
 		return err
 	}
+	if err := s.host.checkIncarnation(first.Header); err != nil {
+		return err
+	}
 	r := s.host.Replica(first.Group)
 	if r == nil {
 		return status.Errorf(codes.Unavailable, "group=%d has no replica on this store", first.Group)
@@ -141,9 +153,10 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	if err := s.host.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
+	newest := s.host.incarnations.record(request.Header.FromStoreId, request.Header.Incarnation)
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)
 	}
-	return &nodepb.InspectReplicasResponse{Reports: reports}, nil
+	return &nodepb.InspectReplicasResponse{Reports: reports, NewestIncarnation: newest}, nil
 }

@@ -45,6 +45,13 @@ func (r *Replica) ForceVerification() error {
 	return <-finished
 }
 
+// startInquiry requires r.mutex.
+func (r *Replica) startInquiry(own *nodepb.ReplicaReport) {
+	r.inquiry = newInquiry(r.host.options.StoreID, own)
+	r.inquiry.incarnation = r.host.incarnations.getOwn()
+	r.inquiry.isResuming = r.record.VerifiedEpoch == r.inquiry.incarnation
+}
+
 // getVoteFloor requires r.mutex.
 func (r *Replica) getVoteFloor() raftlog.Position {
 	return raftlog.Position{Index: r.record.FloorIndex, Term: r.record.FloorTerm}
@@ -54,7 +61,7 @@ func (r *Replica) getVoteFloor() raftlog.Position {
 // which has capacity 1. It requires r.mutex.
 func (r *Replica) storeVerification(hardState *raftlog.HardState, floor raftlog.Position, finished chan<- error) {
 	r.inquiry = nil
-	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = r.host.mark.epoch, floor.Index, floor.Term
+	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = r.host.incarnations.getOwn(), floor.Index, floor.Term
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
 		err = r.log.Enqueue(raftlog.Write{HardState: hardState, Metadata: metadata}, func(err error) {
@@ -95,6 +102,7 @@ func (r *Replica) recordVoters(index uint64) {
 // question asks a peer about one replica in one round of its inquiry.
 type question struct {
 	replica *Replica
+	inquiry *inquiry
 	round   int
 }
 
@@ -137,15 +145,23 @@ func (h *Host) logAwaitedStores() {
 func (r *Replica) addQuestions(questions map[uint64][]question) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	q := r.inquiry
 	switch {
-	case r.inquiry == nil:
-	case r.inquiry.isComplete():
-		hardState, floor := r.inquiry.conclude(r.log.HardState(), r.log.LastPosition())
-		r.storeVerification(&hardState, floor, make(chan error, 1)) // A failure of the log stops the host.
-	default:
-		for _, storeID := range r.inquiry.listRecipients() {
-			questions[storeID] = append(questions[storeID], question{replica: r, round: r.inquiry.round})
+	case q == nil:
+	case q.incarnation != r.host.incarnations.getOwn():
+		r.startInquiry(q.reports[q.storeID])
+		sendSignal(r.host.verifierSignal)
+	case !q.canResume() && !q.isComplete():
+		for _, storeID := range q.listRecipients() {
+			questions[storeID] = append(questions[storeID], question{replica: r, inquiry: q, round: q.round})
 		}
+	case !r.host.incarnations.use(q.incarnation):
+	case q.canResume():
+		r.inquiry = nil
+		r.startRaft()
+	default:
+		hardState, floor := q.conclude(r.log.HardState(), r.log.LastPosition())
+		r.storeVerification(&hardState, floor, make(chan error, 1)) // A failure of the log stops the host.
 	}
 }
 
@@ -161,9 +177,9 @@ func (h *Host) askPeer(p *peer, storeID uint64, questions []question) {
 	for i, q := range questions {
 		r := q.replica
 		r.mutex.Lock()
-		if r.inquiry != nil {
+		if r.inquiry == q.inquiry {
 			r.inquiry.addReport(storeID, q.round, reports[i])
-			hasAdvanced = hasAdvanced || r.inquiry.round > q.round
+			hasAdvanced = hasAdvanced || r.inquiry.round > q.round || r.inquiry.canResume()
 		}
 		r.mutex.Unlock()
 	}
@@ -186,6 +202,10 @@ func (h *Host) requestReports(storeID uint64, questions []question) ([]*nodepb.R
 	response, err := client.InspectReplicas(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	if newest := response.NewestIncarnation; newest > request.Header.Incarnation {
+		h.observeOwnIncarnation(storeID, newest)
+		return nil, fmt.Errorf("newest_incarnation=%016x, expected %016x", newest, request.Header.Incarnation)
 	}
 	if len(response.Reports) != len(questions) {
 		return nil, fmt.Errorf("report_count=%d, expected %d", len(response.Reports), len(questions))

@@ -18,7 +18,7 @@ func (s *testStore) waitForTicks() {
 	}
 }
 
-func TestRestartWithinOneBootNeedsNoOtherVoter(t *testing.T) {
+func TestRestartWithinOneBootNeedsOneOtherVoter(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, nil)
 	c.commit(testGroup, "a")
@@ -26,8 +26,48 @@ func TestRestartWithinOneBootNeedsNoOtherVoter(t *testing.T) {
 	c.stores[1].stop()
 	c.stores[2].stop()
 	c.stores[2].start()
-	require.True(t, c.stores[2].getReplica().IsVerified())
 	require.Contains(t, c.waitForConvergence(testGroup, 2, 3), "a")
+}
+
+func TestMarkOfAnEarlierIncarnationIsNoEvidence(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	moved := c.stores[2]
+	moved.stop()
+	older, firstMark := moved.copyDisk(), moved.runtimeDirectory
+	moved.runtimeDirectory = vfs.NewMem()
+	moved.start()
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.stores[3].stop()
+	c.commit(testGroup, "revocation")
+	c.stores[1].stop()
+	moved.restoreDisk(older)
+	moved.runtimeDirectory = firstMark
+	c.stores[3].start()
+	for range 2 {
+		moved.start()
+		c.requireWaitingForStore1()
+		moved.stop()
+	}
+	moved.start()
+	c.stores[1].start()
+	require.Contains(t, c.waitForConvergence(testGroup, 1, 2, 3), "revocation")
+}
+
+// The process has been paused, and a copy of its disk has run meanwhile.
+func TestProcessOfAnEarlierIncarnationStops(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	paused := c.stores[2]
+	c.stores[1].host.incarnations.record(paused.id, newIncarnation(paused.host.incarnations.getOwn()))
+	require.ErrorContains(t, <-paused.runResult, "newer than this process")
+	paused.runResult <- nil
+	paused.stop()
+	c.stores[1].stop()
+	paused.start()
+	c.requireWaitingForStore1()
+	c.stores[1].start()
+	c.waitForConvergence(testGroup, 1, 2, 3)
 }
 
 func TestWholeClusterRestartsUnaidedAfterPowerLoss(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 const protocolVersion = 1
 
 func (h *Host) newHeader(toStoreID uint64) *nodepb.RaftHeader {
-	return &nodepb.RaftHeader{ProtocolVersion: protocolVersion, FromStoreId: h.options.StoreID, ToStoreId: toStoreID}
+	return &nodepb.RaftHeader{ProtocolVersion: protocolVersion, FromStoreId: h.options.StoreID, ToStoreId: toStoreID, Incarnation: h.incarnations.getOwn()}
 }
 
 // decodeMessage accepts only what one host sends to another. The result shares encoded's memory.

@@ -53,7 +53,7 @@ func TestWritesSurviveTheLeadersLossOfItsUnsyncedLog(t *testing.T) {
 	sequence := leader.createAccounts("account", accountCount)
 	leader.setIsolated(true)
 	disk := leader.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-	// With its high-water mark, the leader votes at once and needs no reply from the stopped follower.
+	// With its high-water mark, the leader needs no reply from the stopped follower.
 	_, err := vfs.Clone(leader.fs, disk, "/run", "/run")
 	require.NoError(t, err)
 	cluster.listOtherNodes(leader)[0].stop()
@@ -62,7 +62,6 @@ func TestWritesSurviveTheLeadersLossOfItsUnsyncedLog(t *testing.T) {
 
 	leader.fs = disk
 	leader.start()
-	require.True(t, leader.getRaft().IsVerified())
 	require.Less(t, leader.getRaft().Status().LastIndex, cluster.listOtherNodes(leader)[1].getRaft().Status().LastIndex)
 	leader.setIsolated(false)
 	require.Greater(t, cluster.waitForLeader(0).write(buildIssueToken("account/0")).GetRevision(), sequence)
