@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -15,6 +16,10 @@ const (
 	// and fsyncs also seem slow while they wait for a CPU, so that delay is the longer one.
 	slowLinksDelayTicks = 2 * electionTicks
 	slowDiskDelayTicks  = 10 * electionTicks
+	// blockedDelayTicks lets a Blocker recover that only waited for a CPU.
+	blockedDelayTicks = electionTicks / 2
+	// blockedLaggingTicks is how long a store counts as lagging after it has given up a blocked leadership.
+	blockedLaggingTicks = 25 * electionTicks
 	// handoverRetryTicks separates two attempts, because each can refuse proposals for an election
 	// timeout.
 	handoverRetryTicks = 3 * electionTicks
@@ -40,6 +45,8 @@ type electionState struct {
 	unfitTicks int64
 	// handoverTick is this leader's latest attempt to do so, or zero.
 	handoverTick int64
+	// laggingUntil is a duration since clockOrigin. The host reads it without the replica's lock.
+	laggingUntil atomic.Int64
 }
 
 func (e *electionState) observeLeadership(leadership Leadership) {
@@ -144,7 +151,9 @@ func (r *Replica) mayCampaign() bool {
 	if r.log.LastPosition().IsOlderThan(r.getVoteFloor()) {
 		return false
 	}
-	return r.isFitToLead() || r.election.leaderlessTicks > maxLeaderlessTicks
+	// A new leader serves nothing until it has applied its log.
+	isOutranked := r.host.health.Load().isLagging && slices.ContainsFunc(r.configuration.Voters, r.host.canServeAtOnce)
+	return r.isFitToLead() && !isOutranked || r.election.leaderlessTicks > maxLeaderlessTicks
 }
 
 func (r *Replica) isFitToLead() bool {
@@ -156,28 +165,36 @@ func (r *Replica) canSucceed(follower FollowerStatus) bool {
 	return slices.Contains(r.configuration.Voters, follower.StoreID) && follower.CaughtUp && follower.CanLead
 }
 
-// considerHandover moves the leadership away from a store with a slow disk, slow links or a CanLead objection.
+// considerHandover moves the leadership away from a store with a slow disk, slow links, a CanLead objection or
+// a blocked state machine.
 func (r *Replica) considerHandover() {
 	e, health := &r.election, r.host.health.Load()
-	if r.isFitToLead() {
+	blocker, isBlocker := r.machine.(Blocker)
+	isBlocked := isBlocker && blocker.IsBlocked()
+	if r.isFitToLead() && !isBlocked {
 		e.unfitTicks, e.handoverTick = 0, 0
 		return
 	}
 	e.unfitTicks++
 	isStalled, delayTicks := r.host.isStalled(health), int64(slowDiskDelayTicks)
-	if health.hasSlowLinks() {
+	if isBlocked {
+		delayTicks = blockedDelayTicks
+	} else if health.hasSlowLinks() {
 		delayTicks = slowLinksDelayTicks
 	}
 	if health.canLead && !isStalled && e.unfitTicks < delayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
 		return
 	}
-	successorID := r.chooseSuccessor(health)
+	successorID := r.chooseSuccessor(health, isBlocked)
 	if successorID == 0 {
 		return
 	}
+	if isBlocked {
+		e.laggingUntil.Store(int64(time.Since(clockOrigin) + blockedLaggingTicks*r.host.tickInterval))
+	}
 	r.host.metrics.handovers.Inc()
 	r.logger.Warn("handing over leadership", "successor", formatStoreID(successorID), "sync_latency", health.syncLatency,
-		"round_trip", health.roundTrip, "can_lead", health.canLead)
+		"round_trip", health.roundTrip, "can_lead", health.canLead, "blocked", isBlocked)
 	if (isStalled || health.hasSlowLinks()) && e.handoverTick != 0 {
 		// The transfer failed: the successor needs entries from the stalled disk, or they arrive too late.
 		stepDown(r.node, successorID)
@@ -189,13 +206,14 @@ func (r *Replica) considerHandover() {
 
 // chooseSuccessor returns zero if no transfer would help: a group whose every quorum needs this
 // store is as slow as its disk under any leader.
-func (r *Replica) chooseSuccessor(health *storeHealth) uint64 {
+func (r *Replica) chooseSuccessor(health *storeHealth, isBlocked bool) uint64 {
 	followers := r.listFollowers()
-	if health.canLead && !r.configuration.HasQuorum(func(storeID uint64) bool { return findFollower(followers, storeID).Active }) {
+	if health.canLead && !isBlocked && !r.configuration.HasQuorum(func(storeID uint64) bool { return findFollower(followers, storeID).Active }) {
 		return 0
 	}
 	candidates := slices.DeleteFunc(followers, func(follower FollowerStatus) bool {
-		return !r.canSucceed(follower) || health.canLead && !r.host.isBetterLeader(follower.StoreID)
+		isBetter := !health.canLead || r.host.isBetterLeader(follower.StoreID) || isBlocked && r.host.canServeAtOnce(follower.StoreID)
+		return !r.canSucceed(follower) || !isBetter
 	})
 	// A new leader serves no write until it has applied its log.
 	isLagging := func(follower FollowerStatus) bool { return r.host.isLagging(follower.StoreID) }

@@ -77,7 +77,7 @@ func (h *Host) isStalled(health *storeHealth) bool {
 
 func (h *Host) measureHealth() {
 	latency := h.log.SyncLatency()
-	health := &storeHealth{syncLatency: latency.Latest, canLead: h.options.CanLead(), isLagging: h.options.IsLagging()}
+	health := &storeHealth{syncLatency: latency.Latest, canLead: h.options.CanLead(), isLagging: h.options.IsLagging() || h.wasRecentlyBlocked()}
 	if !h.isStalled(health) {
 		health.syncLatency = latency.Median
 	}
@@ -100,6 +100,16 @@ func (h *Host) IsOverloaded() bool {
 		health := h.getHealth(storeID)
 		return health != nil && health.isOverloaded
 	})
+}
+
+// wasRecentlyBlocked keeps a leadership from circling among stores that it blocks one after another.
+func (h *Host) wasRecentlyBlocked() bool {
+	for _, r := range h.getReplicaMap() {
+		if time.Since(clockOrigin) < time.Duration(r.election.laggingUntil.Load()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *Host) leadsAnyGroup() bool {
@@ -152,6 +162,12 @@ func (h *Host) getHealth(storeID uint64) *storeHealth {
 func (h *Host) isLagging(storeID uint64) bool {
 	health := h.getHealth(storeID)
 	return health != nil && health.isLagging
+}
+
+// canServeAtOnce reports whether the store could start a term without a delay, and is not much slower than this one.
+func (h *Host) canServeAtOnce(storeID uint64) bool {
+	health := h.getHealth(storeID)
+	return health != nil && health.canLead && !health.isLagging && !health.isSlowerThan(h.health.Load())
 }
 
 // isBetterLeader reports whether the store can lead and has a much faster disk or links than this one.

@@ -39,6 +39,13 @@ type StateMachine interface {
 	Destroy() error
 }
 
+// Blocker is a StateMachine that can tell when it fails to serve as the leader.
+type Blocker interface {
+	// IsBlocked is polled on the leader once per tick, with the replica's lock held, and must not block. While it
+	// returns true the leader hands over, if another voter is not lagging.
+	IsBlocked() bool
+}
+
 // SnapshotSource is an immutable view of a state machine. It is used concurrently with Apply.
 type SnapshotSource interface {
 	// Stream passes the state to send in chunks of 1 to MaxProposalSize bytes; about 1 MiB is best.

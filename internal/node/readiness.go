@@ -12,6 +12,9 @@ import (
 	"github.com/tessaly/registry/internal/placement"
 )
 
+// maxHealthyApplyLag exceeds the write stalls of a busy state database.
+const maxHealthyApplyLag = 2 * time.Second
+
 // readinessLogInterval is how often the node looks for a change of its problems to log.
 const readinessLogInterval = time.Second
 
@@ -35,6 +38,9 @@ func (n *node) listProblems() []string {
 	problems := n.listReadinessProblems()
 	if n.gateway != nil && n.findMembershipProblem() == "" {
 		problems = append(problems, n.listStoreProblems()...)
+	}
+	if n.store != nil && n.store.MeasureApplyLag() > maxHealthyApplyLag {
+		problems = append(problems, fmt.Sprintf("the state database is over %s behind the log", maxHealthyApplyLag))
 	}
 	if n.store != nil && n.isLowOnSpace() {
 		problems = append(problems, fmt.Sprintf("the disk has less than store.minimum_free_space=%s", n.config.Store.MinimumFreeSpace))

@@ -66,7 +66,6 @@ func (n *node) buildStoreOptions() store.Options {
 			AuthorizeStore:   n.authorizeStore,
 			ValidateVoters:   func(_ uint32, voters []uint64) error { return placement.ValidateVoters(n.topology, voters) },
 			CanLead:          n.canLead,
-			IsLagging:        func() bool { return n.placement.IsLagging() },
 			ElectionTimeout:  n.config.Raft.ElectionTimeout.Duration,
 			RetainedLogBytes: int64(n.config.Raft.RetainedLogSize),
 			SegmentSize:      int64(n.config.Raft.SegmentSize),

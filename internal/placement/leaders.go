@@ -79,12 +79,11 @@ func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 		m.lagDetector.laggingUntil = options.Clock.Monotonic() + recoveryDuration
 	}
 	now, shards := options.Clock.Monotonic(), options.DescribeShards()
-	isLagging, isLeaderBlocked := m.lagDetector.observe(m.listReplicas(), shards, now)
-	m.lagging.Store(isLagging)
+	m.lagging.Store(m.lagDetector.observe(m.listReplicas(), shards, now))
 	if m.balancingSuspended.Load() {
 		return nil
 	}
-	shedAll := isLeaderBlocked || options.IsLowOnSpace() || view.stores[options.Self.StoreId].node.GetDraining()
+	shedAll := options.IsLowOnSpace() || view.stores[options.Self.StoreId].node.GetDraining()
 	led := m.listLedReplicas()
 	m.transferBackoff.excludeFailedTargets(view, led, now)
 	var errs []error
@@ -93,7 +92,7 @@ func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 		if replica == nil {
 			continue
 		}
-		options.Logger.Info("transferring a leader", "group", planned.group, "to", NameStore(options.Topology, planned.targetID), "apply_blocked", isLeaderBlocked)
+		options.Logger.Info("transferring a leader", "group", planned.group, "to", NameStore(options.Topology, planned.targetID))
 		if err := replica.TransferLeadership(planned.targetID); err != nil {
 			errs = append(errs, fmt.Errorf("group=%d: %w", planned.group, err))
 		} else {
@@ -144,17 +143,15 @@ func (b *transferBackoff) excludeFailedTargets(view *clusterView, led []multiraf
 }
 
 // lagDetector compares each replica's progress with its commit index at the previous observation. Raft's
-// match index shows neither kind of lag that it detects.
+// match index does not show this lag.
 type lagDetector struct {
 	commitIndexes map[uint32]uint64
 	// laggingUntil is on the monotonic clock.
 	laggingUntil time.Duration
 }
 
-// observe reports isLagging if the state database has recently been behind, which would delay the start of
-// a new term but does not delay a running leader. It reports isLeaderBlocked if a led shard has stopped
-// taking committed entries, as it does once its apply queue is full, which delays every write.
-func (d *lagDetector) observe(replicas []multiraft.Status, shards map[uint32]ShardState, now time.Duration) (isLagging, isLeaderBlocked bool) {
+// observe reports whether the state database has recently been behind, which would delay the start of a new term.
+func (d *lagDetector) observe(replicas []multiraft.Status, shards map[uint32]ShardState, now time.Duration) (isLagging bool) {
 	commitIndexes := map[uint32]uint64{}
 	for _, status := range replicas {
 		shard, isShard := shards[status.Group]
@@ -165,21 +162,15 @@ func (d *lagDetector) observe(replicas []multiraft.Status, shards map[uint32]Sha
 		if shard.AppliedIndex < d.commitIndexes[status.Group] {
 			d.laggingUntil = now + recoveryDuration
 		}
-		if status.IsLeader && status.AppliedIndex < d.commitIndexes[status.Group] {
-			isLeaderBlocked = true
-		}
 	}
 	d.commitIndexes = commitIndexes
-	return now < d.laggingUntil, isLeaderBlocked
+	return now < d.laggingUntil
 }
 
 func (m *Manager) acceptsLeaders() bool {
 	member, found := m.options.Topology.NodeByStoreID(m.options.Self.StoreId)
-	return found && !member.Draining && m.options.CanLead() && !m.options.IsLowOnSpace() && !m.IsLagging()
+	return found && !member.Draining && m.options.CanLead() && !m.options.IsLowOnSpace() && !m.lagging.Load()
 }
-
-// IsLagging is the hook of the same name in multiraft.Options.
-func (m *Manager) IsLagging() bool { return m.lagging.Load() }
 
 // WaitForHandover returns once no follower can take over a group from this store, or ctx ends. The caller
 // has made CanLead false, upon which the Raft host hands its leaderships over.

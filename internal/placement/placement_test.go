@@ -271,20 +271,19 @@ func TestFailedTransfersBackOffUntilOneSucceeds(t *testing.T) {
 func TestLagDetector(t *testing.T) {
 	var detector lagDetector
 	for _, step := range []struct {
-		now                        time.Duration
-		commit, dispatched, stored uint64
-		isLagging, isLeaderBlocked bool
+		now            time.Duration
+		commit, stored uint64
+		isLagging      bool
 	}{
-		{0, 10, 9, 8, false, false},
-		{time.Second, 20, 19, 10, false, false},
-		{2 * time.Second, 30, 29, 19, true, false},
-		{3 * time.Second, 40, 29, 19, true, true},
-		{4 * time.Second, 40, 40, 40, true, false},
-		{3*time.Second + recoveryDuration, 40, 40, 40, false, false},
+		{0, 10, 8, false},
+		{time.Second, 20, 10, false},
+		{2 * time.Second, 30, 19, true},
+		{3 * time.Second, 40, 19, true},
+		{4 * time.Second, 40, 40, true},
+		{3*time.Second + recoveryDuration, 40, 40, false},
 	} {
-		replica := multiraft.Status{Group: 1, Leadership: multiraft.Leadership{IsLeader: true}, CommitIndex: step.commit, AppliedIndex: step.dispatched}
-		isLagging, isLeaderBlocked := detector.observe([]multiraft.Status{replica}, map[uint32]ShardState{1: {AppliedIndex: step.stored}}, step.now)
-		require.Equal(t, []bool{step.isLagging, step.isLeaderBlocked}, []bool{isLagging, isLeaderBlocked}, "now=%s", step.now)
+		isLagging := detector.observe([]multiraft.Status{{Group: 1, CommitIndex: step.commit}}, map[uint32]ShardState{1: {AppliedIndex: step.stored}}, step.now)
+		require.Equal(t, step.isLagging, isLagging, "now=%s", step.now)
 	}
 }
 

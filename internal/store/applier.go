@@ -42,6 +42,10 @@ type applier struct {
 	// queued has a value after a task was added, and urgent if the tasks must not wait for applyInterval.
 	queued, urgent chan struct{}
 	waiterCount    atomic.Int32
+	// isEnqueueBlocked is set while a task waits for space in the store's queue, which stops the shard's commits.
+	isEnqueueBlocked atomic.Bool
+	// runningSince is the enqueue time of the oldest task that was taken and has not finished, or zero.
+	runningSince atomic.Int64
 
 	mutex       sync.Mutex
 	tasks       []applyTask
@@ -91,6 +95,7 @@ func (a *applier) run() {
 		}
 		tasks = a.takeTasks(tasks)
 		a.runTasks(tasks)
+		a.runningSince.Store(0)
 		clear(tasks)
 		timer.Reset(applyInterval)
 	}
@@ -108,6 +113,7 @@ func (a *applier) takeTasks(spare []applyTask) []applyTask {
 // runTasks skips the tasks that remain when the applier stops.
 func (a *applier) runTasks(tasks []applyTask) {
 	for len(tasks) > 0 {
+		a.runningSince.Store(int64(tasks[0].enqueueTime))
 		dueTime := a.waitForDelay(tasks[0].enqueueTime)
 		count, byteCount := 1, tasks[0].byteCount
 		for tasks[0].run == nil && count < len(tasks) && tasks[count].run == nil && tasks[count].enqueueTime <= dueTime && byteCount < targetApplyBytes {
@@ -176,8 +182,12 @@ func (a *applier) enqueueWrite(entries []*logentry.Entry, state *storepb.Applied
 
 func (a *applier) enqueueTask(task applyTask) error {
 	task.enqueueTime, task.byteCount = a.store.options.Clock.Monotonic(), min(task.byteCount+applyTaskOverheadBytes, maxApplyQueueBytes)
-	if a.store.applyQueueBytes.Acquire(a.running, task.byteCount) != nil {
-		return a.buildStoppedError()
+	if !a.store.applyQueueBytes.TryAcquire(task.byteCount) {
+		a.isEnqueueBlocked.Store(true)
+		defer a.isEnqueueBlocked.Store(false)
+		if a.store.applyQueueBytes.Acquire(a.running, task.byteCount) != nil {
+			return a.buildStoppedError()
+		}
 	}
 	a.store.unappliedBytes.Add(task.byteCount)
 	a.mutex.Lock()
@@ -189,6 +199,14 @@ func (a *applier) enqueueTask(task applyTask) error {
 		sendSignal(a.urgent)
 	}
 	return nil
+}
+
+// measureLag returns how long the running tasks have waited. A queued one runs within applyInterval of them.
+func (a *applier) measureLag() time.Duration {
+	if since := time.Duration(a.runningSince.Load()); since != 0 {
+		return a.store.options.Clock.Monotonic() - since
+	}
+	return 0
 }
 
 func (a *applier) buildStoppedError() error {

@@ -163,6 +163,9 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
 		l.overlay.RemoveApplied(sequence)
 		l.appliedSequence = sequence
 	}
+	if l.overlay.ByteCount() < maxInFlightBytes[PriorityWrite] && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
+		l.replica.recordServingTime()
+	}
 	proposal := &draft{position: l.position}
 	for next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt); next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetBytes-proposal.byteCount) {
 		proposal.takenCount++

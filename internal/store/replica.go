@@ -32,6 +32,9 @@ type replica struct {
 	applier   *applier
 	// leader is set while this store leads the shard and has applied the inherited log.
 	leader atomic.Pointer[leader]
+	// servingTime is the monotonic time at which the led term's first entry committed, or its leader could last take
+	// a write. It is zero outside such a term.
+	servingTime atomic.Int64
 
 	// snapshotIndex is the index of the last snapshot installed by this process.
 	snapshotIndex          atomic.Uint64
@@ -192,6 +195,7 @@ func (r *replica) startLeader(index uint64) {
 		<-done
 	}
 	term, electionTime := r.ledTerm, r.electionTime
+	r.recordServingTime()
 	go func() {
 		defer close(done)
 		if r.applier.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetIndex() >= index }) != nil {
@@ -208,6 +212,7 @@ func (r *replica) endTerm() {
 		r.stopLeader()
 	}
 	r.ledTerm, r.stopLeader = 0, nil
+	r.servingTime.Store(0)
 }
 
 // TruncatableIndex implements multiraft.StateMachine.

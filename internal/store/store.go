@@ -150,6 +150,7 @@ func (s *Store) openHost() (err error) {
 	options.FS, options.Directory = s.options.FS, s.options.FS.PathJoin(s.options.DataDirectory, raftDirectoryName)
 	options.Logger, options.Metrics = s.options.Logger, s.options.Metrics
 	options.HasApplyBacklog = func() bool { return s.unappliedBytes.Load() >= applyBacklogBytes }
+	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
 	s.host, err = multiraft.Open(options)
 	return err
 }
