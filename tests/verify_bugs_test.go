@@ -40,7 +40,7 @@ type plantedBug struct {
 
 func startVerifiedCluster(t *testing.T) *devcluster.Cluster {
 	acquireClusterSlot(t)
-	cluster, err := verify.StartCluster(t.Context(), 1, io.Discard)
+	cluster, err := verify.StartCluster(t.Context(), devcluster.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
 	return cluster
@@ -123,6 +123,16 @@ func TestVerifyDetectsPlantedDataBugs(t *testing.T) {
 		})},
 		"revokes a longer prefix": {checker: checker.Revocation, proxy: plantRequestChange(func(request *tessalyv1.RevokePrefixRequest) {
 			request.Prefix += "other"
+		})},
+		"ignores required scopes": {checker: checker.Linearizability, proxy: faultyProxy{rewriteHTTPRequest: func(request *http.Request) {
+			query := request.URL.Query()
+			query.Del("scope")
+			request.URL.RawQuery = query.Encode()
+		}}},
+		"changes the last byte of a large document": {checker: checker.Durability, proxy: plantResponseChange(func(account *tessalyv1.Account) {
+			if len(account.Document) > 4096 {
+				account.Document[len(account.Document)-1]++
+			}
 		})},
 		"lacks half of the tokens": {checker: checker.FalseInvalid, proxy: plantResponseChange(func(response *tessalyv1.CheckResponse) {
 			if response.AccountUid%2 == 1 {

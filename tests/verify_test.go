@@ -1,16 +1,20 @@
 package tests
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/verify"
 	"github.com/tessaly/registry/internal/verify/checker"
+	"github.com/tessaly/registry/internal/verify/history"
 )
 
 func requireExercised(t *testing.T, report *verify.Report, names ...string) {
@@ -26,11 +30,13 @@ func requireExercised(t *testing.T, report *verify.Report, names ...string) {
 func TestSeededFaults(t *testing.T) {
 	t.Parallel()
 	for name, arguments := range map[string]string{
-		"processes":      "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
-		"network":        "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
-		"disks":          "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
-		"older majority": "--seed 4 --duration 3s --faults older-majority",
-		"membership":     "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
+		"processes":       "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
+		"network":         "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
+		"disks":           "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
+		"older majority":  "--seed 4 --duration 3s --faults older-majority",
+		"replacements":    "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
+		"forced recovery": "--seed 7 --duration 3s --faults force-recovery --gateways-per-zone 1",
+		"membership":      "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
 	} {
 		t.Run(name, func(t *testing.T) {
 			acquireClusterSlot(t)
@@ -42,6 +48,22 @@ func TestSeededFaults(t *testing.T) {
 				checker.VaultCompleteness, checker.VaultImmutability, checker.RestoreResult, checker.Recovery)
 		})
 	}
+}
+
+// TestRollingUpgradeProcedure runs the procedure of `verify --upgrade-from` with one executable on both sides, because a
+// clone may lack an older one. `make test-upgrade` starts from the last release.
+func TestRollingUpgradeProcedure(t *testing.T) {
+	cluster := startVerifiedCluster(t)
+	target, err := verify.BuildLocalTarget(cluster)
+	require.NoError(t, err)
+	recorded, err := verify.Record(t.Context(), verify.Options{
+		Target: target, Cluster: cluster, Duration: 4 * time.Second, IsUpgrade: true, FailoverTimeout: testTimeout, Progress: io.Discard,
+	})
+	require.NoError(t, err)
+	report := verify.BuildReport(recorded)
+	require.True(t, report.Passed, "%+v", report.Checkers)
+	require.Equal(t, map[string]int{history.UpgradeFault: len(devcluster.Zones)}, report.FaultCounts)
+	requireExercised(t, report, checker.Availability)
 }
 
 func TestVerifyMergesHistoriesOfAnExistingCluster(t *testing.T) {
@@ -74,14 +96,16 @@ func TestVerifyRejectsBadArguments(t *testing.T) {
 	runner := commandRunner{t: t, ctx: t.Context()}
 	otherVersion := writeTemporaryFile(t, `{"version": 2}`)
 	for arguments, expected := range map[string]string{
-		"--faults kil":                      `fault="kil"`,
-		"--faults drain":                    "nodes_per_zone=1",
-		"--duration 0s":                     "--duration=0s",
-		"--record-only":                     "requires --history",
-		"--prefix verify":                   "trailing slash",
-		"--config absent.toml --faults all": "faults come from outside",
-		"history a.jsonl b.jsonl":           "--clock-error",
-		"history " + otherVersion:           "version=2, expected 1",
+		"--faults kil":                            `fault="kil"`,
+		"--faults drain":                          "nodes_per_zone=1",
+		"--faults trust-disk --nodes-per-zone 2":  "nodes_per_zone=2",
+		"--config absent.toml --upgrade-from old": "need a local cluster",
+		"--duration 0s":                           "--duration=0s",
+		"--record-only":                           "requires --history",
+		"--prefix verify":                         "trailing slash",
+		"--config absent.toml --faults all":       "faults come from outside",
+		"history a.jsonl b.jsonl":                 "--clock-error",
+		"history " + otherVersion:                 "version=2, expected 1",
 	} {
 		_, stderr := runner.runText(exitUsage, append([]string{"verify"}, strings.Fields(arguments)...)...)
 		require.Contains(t, stderr, expected)

@@ -31,7 +31,8 @@ const (
 type verifySettings struct {
 	options      verify.Options
 	faults       []string
-	nodesPerZone int
+	cluster      devcluster.Options
+	upgradeFrom  string
 	historyPath  string
 	isRecordOnly bool
 }
@@ -49,10 +50,13 @@ the history and the logs. With --config it drives that cluster, where its accoun
 come from outside; add --vault-config to test the vault and restores. The environment's profiles are ignored.
 
 Faults: ` + strings.Join(fault.ListNames(), ", ") + `.
-"default" is all that suit the cluster except full-disk, which mounts a tmpfs; "all" includes it.`,
+"default" is all that suit the cluster except full-disk, which mounts a tmpfs; "all" includes it.
+
+With --upgrade-from the default is no fault, and then no check of a client with every gateway may fail.`,
 		Example: `  tessaly verify
   tessaly verify --duration 10m --seed 7 --faults partition,pause,clock --json
   tessaly verify --nodes-per-zone 2 --faults all
+  tessaly verify --upgrade-from /usr/local/bin/tessaly
   tessaly verify --config client.toml --vault-config vault-client.toml --history run.jsonl`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -76,7 +80,11 @@ Faults: ` + strings.Join(fault.ListNames(), ", ") + `.
 	flags.DurationVar(&settings.options.Duration, "duration", defaultVerifyDuration, "how long to send load and start faults")
 	flags.Uint64Var(&settings.options.Seed, "seed", 0, "selects the faults and each client's requests (default random)")
 	flags.StringSliceVar(&settings.faults, "faults", []string{"default"}, "comma-separated `list` of faults, or default, all or none")
-	flags.IntVar(&settings.nodesPerZone, "nodes-per-zone", 1, "stores in each zone of the local cluster")
+	flags.IntVar(&settings.cluster.NodesPerZone, "nodes-per-zone", 1, "stores in each zone of the local cluster")
+	flags.IntVar(&settings.cluster.GatewaysPerZone, "gateways-per-zone", 0, "additional nodes in each zone that are only gateways")
+	flags.StringVar(&settings.cluster.Binary, "server-binary", "", "run the local cluster with this tessaly `executable`")
+	flags.StringVar(&settings.upgradeFrom, "upgrade-from", "", "start the local cluster with this `executable`, and upgrade one zone at a time")
+	command.MarkFlagsMutuallyExclusive("server-binary", "upgrade-from")
 	flags.DurationVar(&settings.options.WaitTimeout, "recovery-timeout", verify.DefaultWaitTimeout, "limit of each wait for the cluster to serve or recover")
 	flags.StringVar(&settings.historyPath, "history", "", "save the history in this `file`")
 	flags.StringVar(&settings.options.Prefix, "prefix", "", "an unused `prefix` for all accounts; recorders that share it race on them")
@@ -91,14 +99,19 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 	if !flags.Changed("seed") {
 		s.options.Seed = rand.Uint64N(maxRandomSeed)
 	}
-	s.options.Progress = app.stderr
+	s.options.Progress, s.cluster.Progress = app.stderr, app.stderr
+	if s.options.IsUpgrade = s.upgradeFrom != ""; s.options.IsUpgrade {
+		if s.cluster.Binary = s.upgradeFrom; !flags.Changed("faults") {
+			s.faults = nil
+		}
+	}
 	switch {
 	case s.options.Duration <= 0 || s.options.Duration > maxVerifyDuration:
 		return newUsageError("--duration=%s, expected more than 0 and at most %s", s.options.Duration, maxVerifyDuration)
 	case s.options.WaitTimeout <= 0:
 		return newUsageError("--recovery-timeout=%s, expected a positive duration", s.options.WaitTimeout)
-	case s.nodesPerZone < 1:
-		return newUsageError("--nodes-per-zone=%d, expected 1 or more", s.nodesPerZone)
+	case s.cluster.NodesPerZone < 1:
+		return newUsageError("--nodes-per-zone=%d, expected 1 or more", s.cluster.NodesPerZone)
 	case s.options.Prefix != "" && !strings.HasSuffix(s.options.Prefix, "/"):
 		return newUsageError("--prefix=%q, expected a trailing slash", s.options.Prefix)
 	case s.isRecordOnly && s.historyPath == "":
@@ -106,8 +119,10 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 	case app.configPath == "" && (app.vaultConfigPath != "" || app.endpoint != ""):
 		return newUsageError("--vault-config and --endpoint require --config")
 	case app.configPath == "":
-		s.options.Faults, err = fault.ParseNames(s.faults, s.nodesPerZone)
+		s.options.Faults, err = fault.ParseNames(s.faults, s.cluster.NodesPerZone)
 		return withExitCode(exitUsage, err)
+	case flags.Changed("gateways-per-zone") || s.cluster.Binary != "":
+		return newUsageError("--gateways-per-zone, --server-binary and --upgrade-from need a local cluster, so they exclude --config")
 	case flags.Changed("nodes-per-zone") || flags.Changed("faults") && strings.Join(s.faults, ",") != "none":
 		return newUsageError("--faults and --nodes-per-zone need a local cluster; with --config, faults come from outside")
 	default:
@@ -117,7 +132,7 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 
 // verifyLocalCluster removes the cluster after a pass or an interrupt, and otherwise only stops it.
 func verifyLocalCluster(ctx context.Context, app *application, settings verifySettings) error {
-	cluster, err := verify.StartCluster(ctx, settings.nodesPerZone, app.stderr)
+	cluster, err := verify.StartCluster(ctx, settings.cluster)
 	if errors.Is(err, devcluster.ErrInvalidArgument) {
 		return withExitCode(exitUsage, err)
 	} else if err != nil {

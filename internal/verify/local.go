@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"crypto/tls"
-	"io"
 	"path/filepath"
 
 	"github.com/tessaly/registry/internal/devcluster"
@@ -23,11 +22,11 @@ var localConfiguration = map[string]any{
 }
 
 // StartCluster starts a local cluster with a vault in a temporary directory. The caller calls Destroy.
-func StartCluster(ctx context.Context, nodesPerZone int, progress io.Writer) (*devcluster.Cluster, error) {
-	return devcluster.UpTemporary(ctx, devcluster.Options{
-		NodesPerZone: nodesPerZone, ShardCount: localShardCount, ZoneRTT: devcluster.DefaultZoneRTT,
-		ConfigOverrides: localConfiguration, Progress: progress,
-	})
+// Options may set the number of nodes, the binary and the progress output.
+func StartCluster(ctx context.Context, options devcluster.Options) (*devcluster.Cluster, error) {
+	options.ShardCount, options.ZoneRTT, options.ConfigOverrides = localShardCount, devcluster.DefaultZoneRTT, localConfiguration
+	options.ConfigureWithBinary = options.Binary != ""
+	return devcluster.UpTemporary(ctx, options)
 }
 
 // BuildLocalTarget returns the public side of a local cluster. Its gateways have their node names.

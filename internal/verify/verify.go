@@ -39,6 +39,10 @@ type Options struct {
 	// Cluster, unless nil, is the local cluster behind Target. Faults names the faults to inject into it.
 	Cluster *devcluster.Cluster
 	Faults  []string
+	// IsUpgrade restarts one zone of Cluster after another with the current executable, at even intervals.
+	// FailoverTimeout then limits each check that must not fail. Zero selects the Go client's default.
+	IsUpgrade       bool
+	FailoverTimeout time.Duration
 	// WaitTimeout limits each wait for availability or recovery. Zero selects DefaultWaitTimeout.
 	WaitTimeout time.Duration
 	// Progress receives a line for each step and each fault.
@@ -51,7 +55,10 @@ func Record(ctx context.Context, options Options) (recorded *history.History, er
 	recorder, recorderID := history.NewRecorder(), strings.ToLower(rand.Text()[:recorderIDLength])
 	options.Prefix = cmp.Or(options.Prefix, "verify/"+recorderID+"/")
 	options.WaitTimeout = cmp.Or(options.WaitTimeout, DefaultWaitTimeout)
-	load, err := workload.New(workload.Options{Target: options.Target, Seed: options.Seed, Prefix: options.Prefix, RecorderID: recorderID}, recorder)
+	load, err := workload.New(workload.Options{
+		Target: options.Target, Seed: options.Seed, Prefix: options.Prefix, RecorderID: recorderID,
+		IsUpgrade: options.IsUpgrade, FailoverTimeout: options.FailoverTimeout,
+	}, recorder)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +73,7 @@ func Record(ctx context.Context, options Options) (recorded *history.History, er
 	}
 	current := &run{Options: options, recorder: recorder, load: load, injector: fault.NewInjector(fault.Options{
 		Cluster: options.Cluster, Recorder: recorder, Seed: options.Seed, Names: options.Faults,
-		WaitUntilServing: load.WaitUntilServing, WaitTimeout: options.WaitTimeout, Progress: options.Progress,
+		Load: load, WaitTimeout: options.WaitTimeout, Progress: options.Progress,
 	})}
 	if err = current.sendLoad(ctx); err == nil {
 		err = current.finish(ctx)
@@ -94,7 +101,11 @@ func (r *run) sendLoad(ctx context.Context) error {
 		defer close(stopped)
 		r.load.Run(loadCtx, stop)
 	}()
-	err := r.injector.Run(ctx, r.Duration)
+	injectFaults := r.injector.Run
+	if r.IsUpgrade {
+		injectFaults = r.injector.RunUpgrade
+	}
+	err := injectFaults(ctx, r.Duration)
 	if close(stop); err != nil {
 		cancel()
 	}

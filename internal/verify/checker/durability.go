@@ -12,6 +12,8 @@ const (
 	staleReadBound = 2 * time.Second
 	// attemptAgeBound is the documented age of an attempt time beyond which a gateway refuses the attempt.
 	attemptAgeBound = time.Minute
+	// restartBound is the time in which a node with a wrong clock is restarted with the right one after its fault's event.
+	restartBound = 20 * time.Second
 )
 
 // checkDurability requires that no record read returns a version that an acknowledged write had replaced.
@@ -28,7 +30,7 @@ func checkDurability(x *index, result *Result) {
 func checkStaleness(x *index, result *Result) {
 	for _, account := range x.partitions {
 		for _, read := range account.staleReads {
-			checkRecordRead(account, read, read.Start.Add(-staleReadBound-x.sumClockSteps(read)), result)
+			checkRecordRead(account, read, read.Start.Add(-staleReadBound-x.sumClockErrors(read)), result)
 		}
 	}
 }
@@ -39,6 +41,17 @@ func (x *index) sumClockSteps(event *history.Event) (sum time.Duration) {
 	for _, fault := range x.byKind[history.InjectFault] {
 		if step := fault.Fault.ClockOffset.Abs(); fault.Start <= event.End && event.Start <= fault.End.Add(step+staleReadBound) {
 			sum += step
+		}
+	}
+	return sum
+}
+
+// sumClockErrors is sumClockSteps plus the errors of the clocks with which nodes started.
+func (x *index) sumClockErrors(event *history.Event) time.Duration {
+	sum := x.sumClockSteps(event)
+	for _, fault := range x.byKind[history.InjectFault] {
+		if fault.Start <= event.End && event.Start <= fault.End.Add(restartBound) {
+			sum += fault.Fault.StartClockOffset.Abs()
 		}
 	}
 	return sum
@@ -89,7 +102,7 @@ func isVersionOf(write, read *history.Event) bool {
 func checkIdempotence(x *index, result *Result) {
 	for _, attempts := range x.attempts {
 		decided := filterEvents(attempts, isDecided)
-		for position := 1; position < len(decided); position++ {
+		for position := 1; position < len(decided) && x.isDurable(decided[0]); position++ {
 			first, repeat := decided[0], decided[position]
 			result.expect(first.Outcome == repeat.Outcome && first.Result == repeat.Result,
 				"a repeated request ID returned a different result", first, repeat)
@@ -103,7 +116,7 @@ func checkAttemptExpiry(x *index, result *Result) {
 	for _, attempt := range x.Events {
 		attemptTime := attempt.Request.AttemptTime
 		if attemptTime != 0 && attempt.Outcome != history.Unknown &&
-			attemptTime.Add(attemptAgeBound+clockSkewBound+x.sumClockSteps(attempt)) < attempt.Start {
+			attemptTime.Add(attemptAgeBound+clockSkewBound+x.sumClockErrors(attempt)) < attempt.Start {
 			result.expect(!isDecided(attempt), "an attempt was evaluated after its attempt time had expired", attempt)
 		}
 	}

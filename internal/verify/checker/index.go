@@ -22,6 +22,10 @@ type partition struct {
 	reads, staleReads []*history.Event
 	// restores holds the OpenRestore and ApplyRestore events whose range includes the name.
 	restores []*history.Event
+	// afterLoss is set if a command at lossTime may have lost some of the writes. It has all writes and reads, and the
+	// other fields end at that time; see applyLosses.
+	afterLoss *partition
+	lossTime  history.Time
 }
 
 // index is a history, grouped for the checkers.
@@ -32,6 +36,8 @@ type index struct {
 	attempts [][]*history.Event
 	// partitions is ordered by name.
 	partitions []*partition
+	// lossFaults are the faults that may have lost writes, oldest first.
+	lossFaults []*history.Event
 }
 
 func buildIndex(recorded *history.History) *index {
@@ -69,6 +75,10 @@ func buildIndex(recorded *history.History) *index {
 		for _, affected := range indexed.selectPartitions(event.Request) {
 			affected.restores = append(affected.restores, event)
 		}
+	}
+	indexed.lossFaults = filterEvents(indexed.byKind[history.InjectFault], func(fault *history.Event) bool { return fault.Fault.Loss != nil })
+	for _, account := range indexed.partitions {
+		indexed.applyLosses(account)
 	}
 	return indexed
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/verify/history"
 )
@@ -12,8 +13,14 @@ const (
 	minimumRate  = 0.5
 )
 
-// checkAvailability requires that the rest of the cluster served during each fault of one zone or of the vault.
+// checkAvailability requires that the rest of the cluster served during each fault of one zone or of the vault,
+// and that a rolling upgrade without other faults failed no check of a client that can fail over.
 func checkAvailability(x *index, result *Result) {
+	if !slices.ContainsFunc(x.byKind[history.InjectFault], func(fault *history.Event) bool { return fault.Fault.Name != history.UpgradeFault }) {
+		for _, check := range filterEvents(x.byKind[history.Check], func(check *history.Event) bool { return check.Protocol == history.FailoverProtocol }) {
+			result.expect(check.Outcome == history.OK, "a check failed during a rolling upgrade", append(x.selectFaults(check), check)...)
+		}
+	}
 	for _, wait := range x.byKind[history.AwaitAvailability] {
 		result.expect(wait.Outcome == history.OK, "the cluster did not serve during a fault that it must survive", append(x.selectFaults(wait), wait)...)
 	}

@@ -68,8 +68,9 @@ func (r *restoreReplay) step(event *history.Event) (isAllowed bool) {
 		return true
 	case event.Kind == history.Check && r.job != nil && event.Start < r.job.End:
 		// While the job runs, a token has the validity of one of the two end states.
-		tokenID, isValid := event.Request.TokenID, event.Result.State == history.StateActive
-		return isValid == (r.stateBeforeJob.GetTokenState(tokenID) == history.StateActive) ||
+		tokenID, isValid := event.Request.TokenID, event.Result.State.IsLive()
+		hasRequirement := event.Request.Scope+event.Request.Audience != ""
+		return hasRequirement && event.Result.State == history.StateInvalid || isValid == (r.stateBeforeJob.GetTokenState(tokenID) == history.StateActive) ||
 			isValid == (r.state.GetTokenState(tokenID) == history.StateActive)
 	}
 	next, isAllowed := r.state.Step(event)

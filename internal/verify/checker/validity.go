@@ -15,23 +15,30 @@ const (
 )
 
 // checkRevocation requires that no token is reported valid once a revocation of it was acknowledged, or was
-// revealed by an answer. It makes no exception for restores.
+// revealed by an answer. It makes no exception for restores, nor for a revocation that follows an operator's command.
 func checkRevocation(x *index, result *Result) {
 	for _, account := range x.partitions {
-		revocations := findRevocations(account)
-		for _, read := range account.reads {
-			if revocation := revocations[read.Request.TokenID]; revocation != nil && revocation.End < read.Start {
-				result.expect(read.Result.State != history.StateActive, "a token was reported valid after its revocation", revocation, read)
-			}
+		checkRevokedReads(account.reads, findRevocations(account, func(*history.Event) bool { return true }), result)
+		if whole := account.afterLoss; whole != nil {
+			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > account.lossTime })
+			checkRevokedReads(laterReads, findRevocations(whole, x.isDurable), result)
 		}
 	}
 }
 
-// findRevocations returns, by token ID, the response that first proved the token revoked.
-func findRevocations(account *partition) map[string]*history.Event {
+func checkRevokedReads(reads []*history.Event, revocations map[string]*history.Event, result *Result) {
+	for _, read := range reads {
+		if revocation := revocations[read.Request.TokenID]; revocation != nil && revocation.End < read.Start {
+			result.expect(!read.Result.State.IsLive(), "a token was reported valid after its revocation", revocation, read)
+		}
+	}
+}
+
+// findRevocations returns, by token ID, the response that first proved the token revoked, among those that isBinding accepts.
+func findRevocations(account *partition, isBinding func(*history.Event) bool) map[string]*history.Event {
 	revocations := map[string]*history.Event{}
 	addRevocation := func(tokenID string, event *history.Event) {
-		if known := revocations[tokenID]; known == nil || event.End < known.End {
+		if known := revocations[tokenID]; isBinding(event) && (known == nil || event.End < known.End) {
 			revocations[tokenID] = event
 		}
 	}
@@ -91,11 +98,13 @@ func checkFalseInvalid(x *index, result *Result) {
 		issues, changes := findIssues(account), slices.Concat(account.writes, account.restores)
 		for _, read := range account.reads {
 			issue := issues[read.Request.TokenID]
-			if read.Kind != history.Check || issue == nil || issue.End >= read.Start {
+			// A protocol that omits the reason does not tell an unmet requirement from an invalid token.
+			isAmbiguous := read.Result.State == history.StateInvalid && read.Request.Scope+read.Request.Audience != ""
+			if read.Kind != history.Check || issue == nil || issue.End >= read.Start || isAmbiguous {
 				continue
 			}
 			if !slices.ContainsFunc(changes, func(change *history.Event) bool { return change.Start <= read.End && canInvalidate(change, issue) }) {
-				result.expect(read.Result.State == history.StateActive, "a token was reported invalid although nothing invalidated it", issue, read)
+				result.expect(read.Result.State.IsLive(), "a token was reported invalid although nothing invalidated it", issue, read)
 			}
 		}
 	}
@@ -121,7 +130,7 @@ func canInvalidate(change, issue *history.Event) bool {
 func checkExpiry(x *index, result *Result) {
 	for _, check := range x.selectEvents(history.CheckExpiry, history.OK) {
 		switch tolerance := clockSkewBound + x.sumClockSteps(check); {
-		case check.End.Add(tolerance) < check.Request.ExpireTime:
+		case check.End.Add(tolerance) < check.Request.ExpireTime && !x.hasLostWrites(check):
 			result.expect(check.Result.State == history.StateActive, "a token was reported invalid before its expiry", check)
 		case check.Start.Add(-tolerance) > check.Request.ExpireTime:
 			result.expect(check.Result.State == history.StateExpired, "a token was not reported expired after its expiry", check)

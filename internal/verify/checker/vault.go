@@ -97,6 +97,9 @@ func isGapExact(gap history.VaultGap, shard history.VaultShard) bool {
 // checkPlan compares a copy's history with the acknowledged creations in a range that has no other write.
 // A restore would remove exactly the accounts whose commit time is after the target time.
 func checkPlan(x *index, plan *history.Event, result *Result) {
+	if x.hasLostWrites(plan) {
+		return
+	}
 	var expected uint64
 	for _, account := range x.selectPartitions(plan.Request) {
 		if account.name < plan.Request.RangeEnd && len(account.writes) > 0 && account.writes[0].Result.CommitTime > plan.Request.TargetTime {
@@ -125,7 +128,7 @@ func checkVaultImmutability(x *index, result *Result) {
 	heads, previous := map[position]history.VaultShard{}, map[string]*history.Event{}
 	for _, status := range x.selectEvents(history.GetVaultStatus, history.OK) {
 		hasFork := slices.ContainsFunc(status.Vault.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "fork") })
-		result.expect(!hasFork, "copy="+status.Node+" has alarms: "+strings.Join(status.Vault.Alarms, "; "), status)
+		result.expect(!hasFork || x.isRecovering(status), "copy="+status.Node+" has alarms: "+strings.Join(status.Vault.Alarms, "; "), status)
 		for _, shard := range status.Vault.Shards {
 			key := position{shard.Shard, shard.Epoch, shard.Sequence}
 			if seen, isSeen := heads[key]; !isSeen {

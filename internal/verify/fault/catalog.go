@@ -26,6 +26,10 @@ const (
 	rejoin = "rejoin"
 	// olderMajority needs a shard's three voters to be the cluster's only stores.
 	olderMajority = "older-majority"
+	// These lose a quorum of every shard, so they need the same.
+	trustDisk         = "trust-disk"
+	forceRecovery     = "force-recovery"
+	forceWithoutVault = "force-without-vault"
 )
 
 type definition struct {
@@ -66,9 +70,15 @@ var definitions = []definition{
 	{name: "empty-disk", class: classStateful, inject: (*Injector).eraseDisk},
 	{name: "older-disk", class: classStateful, inject: (*Injector).rollBackDisk},
 	{name: "vault-empty-disk", class: classStateful, inject: (*Injector).eraseVaultDisk},
+	{name: "replace-disks", class: classStateful, inject: (*Injector).replaceZoneDisks},
+	{name: "wrong-clock-start", class: classStateful, inject: (*Injector).startWithWrongClock},
 	{name: drain, class: classStateful, inject: (*Injector).drainStore},
 	{name: rejoin, class: classStateful, inject: (*Injector).removeNode},
 	{name: olderMajority, class: classExclusive, inject: (*Injector).rollBackMajority},
+	{name: trustDisk, class: classExclusive, inject: (*Injector).trustDisk},
+	{name: forceRecovery, class: classExclusive, inject: (*Injector).forceRecovery},
+	{name: forceWithoutVault, class: classExclusive, inject: (*Injector).forceRecovery},
+	{name: "rebuild", class: classExclusive, inject: (*Injector).rebuildCluster},
 	{name: fullDisk, class: classExclusive, inject: (*Injector).fillDisk},
 }
 
@@ -89,7 +99,7 @@ func ListNames() (names []string) {
 func ParseNames(list []string, nodesPerZone int) (names []string, err error) {
 	unsuitable := []string{drain, rejoin}
 	if nodesPerZone > 1 {
-		unsuitable = []string{olderMajority}
+		unsuitable = []string{olderMajority, trustDisk, forceRecovery, forceWithoutVault}
 	}
 	for _, name := range list {
 		switch {
@@ -99,7 +109,7 @@ func ParseNames(list []string, nodesPerZone int) (names []string, err error) {
 				return slices.Contains(unsuitable, candidate) || candidate == fullDisk && name == "default"
 			})...)
 		case slices.Contains(unsuitable, name):
-			return nil, fmt.Errorf("fault=%s does not suit nodes_per_zone=%d: %s needs 1, and %s and %s need more", name, nodesPerZone, olderMajority, drain, rejoin)
+			return nil, fmt.Errorf("fault=%s does not suit nodes_per_zone=%d: %s and %s need more than 1, and faults that lose a quorum need 1", name, nodesPerZone, drain, rejoin)
 		case slices.Contains(ListNames(), name):
 			names = append(names, name)
 		default:

@@ -47,15 +47,15 @@ func (i *Injector) fillDisk(ctx context.Context, zone string, injected *injectio
 	}
 	injected.hold = fullDiskHold
 	injected.undo = func(ctx context.Context) error {
-		err := errors.Join(resizeTmpfs(directory, tmpfsSize), i.Cluster.Refresh(), i.Cluster.StartNode(node.Name))
+		err := errors.Join(resizeTmpfs(directory, tmpfsSize), i.Cluster.Refresh(), i.startNodes(node.Name))
 		if err == nil {
 			err = i.awaitRecovery(ctx)
 		}
 		i.nodeWithFullDisk = ""
 		return errors.Join(err, i.Cluster.KillNodes(node.Name), os.CopyFS(staging, os.DirFS(directory)), unmount(directory),
-			os.Remove(directory), os.Rename(staging, directory), i.Cluster.StartNode(node.Name))
+			os.Remove(directory), os.Rename(staging, directory), i.startNodes(node.Name))
 	}
-	if err := errors.Join(os.CopyFS(directory, os.DirFS(staging)), os.RemoveAll(staging), i.Cluster.StartNode(node.Name)); err != nil {
+	if err := errors.Join(os.CopyFS(directory, os.DirFS(staging)), os.RemoveAll(staging), i.startNodes(node.Name)); err != nil {
 		return err
 	}
 	if err := i.awaitRecovery(ctx); err != nil {

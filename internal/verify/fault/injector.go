@@ -41,9 +41,18 @@ type Options struct {
 	Names []string
 	// WaitTimeout limits each wait for availability or recovery.
 	WaitTimeout time.Duration
+	Load        Load
+	Progress    io.Writer
+}
+
+// Load is what an Injector needs of the clients.
+type Load interface {
 	// WaitUntilServing returns once every gateway but the excluded ones commits writes and answers checks.
-	WaitUntilServing func(ctx context.Context, excluded []string) error
-	Progress         io.Writer
+	WaitUntilServing(ctx context.Context, excluded []string) error
+	// WaitUntilArchived returns once every vault copy has archived the time of the call.
+	WaitUntilArchived(ctx context.Context) error
+	// SuspendProcedures returns once no restore or other procedure of several writes runs. None starts before resume is called.
+	SuspendProcedures(ctx context.Context) (resume func(), err error)
 }
 
 // Injector runs episodes: it injects one to three faults, holds them, removes them and waits for recovery.
@@ -59,6 +68,8 @@ type Injector struct {
 	logOffsets  map[string]int64
 	// nodeWithFullDisk is allowed to exit.
 	nodeWithFullDisk string
+	// binaries has each zone's executable during a rolling upgrade. The current one is the empty string.
+	binaries map[string]string
 }
 
 // NewInjector returns an injector for a healthy cluster.
@@ -176,7 +187,7 @@ func (i *Injector) holdFaults(ctx context.Context, injections []*injection, hold
 	for _, zone := range zones {
 		excluded = append(excluded, i.listNodes(devcluster.RoleGateway, zone)...)
 	}
-	_ = i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.WaitUntilServing(ctx, excluded) })
+	_ = i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.Load.WaitUntilServing(ctx, excluded) })
 }
 
 // removeFaults records the faults, heals the network, and resumes or starts every node.
@@ -189,7 +200,7 @@ func (i *Injector) removeFaults(ctx context.Context, injections []*injection) (e
 		if node.Paused {
 			err = errors.Join(err, i.Cluster.ResumeNode(node.Name))
 		}
-		err = errors.Join(err, i.Cluster.StartNode(node.Name))
+		err = errors.Join(err, i.startNodes(node.Name))
 	}
 	for _, injected := range slices.Backward(injections) {
 		if injected.undo != nil {
@@ -204,7 +215,7 @@ func (i *Injector) awaitRecovery(ctx context.Context) error {
 		if err := i.WaitUntilHealthy(ctx); err != nil {
 			return err
 		}
-		return i.WaitUntilServing(ctx, nil)
+		return i.Load.WaitUntilServing(ctx, nil)
 	})
 	if i.isRecovered = err == nil; !i.isRecovered {
 		return errStalled

@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 // divergenceTime is how long a cluster takes writes that a saved disk lacks.
 const divergenceTime = 1500 * time.Millisecond
 
+var startClockOffsets = []time.Duration{-10 * time.Minute, -5 * time.Second, 5 * time.Second, 10 * time.Minute}
+
 // rebootNodes kills one store or all of them, and removes their proof that the disk is current.
 func (i *Injector) rebootNodes(_ context.Context, zone string, injected *injection) error {
 	names := []string{i.pickStore(zone, injected)}
@@ -25,7 +28,7 @@ func (i *Injector) rebootNodes(_ context.Context, zone string, injected *injecti
 	injected.Target = strings.Join(names, ",")
 	err := i.killNodes(names...)
 	for _, name := range names {
-		err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name), i.Cluster.StartNode(name))
+		err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name), i.startNodes(name))
 	}
 	return err
 }
@@ -33,19 +36,48 @@ func (i *Injector) rebootNodes(_ context.Context, zone string, injected *injecti
 // eraseDisk restarts a store with an empty disk. It joins as a new store, so every group changes its members.
 func (i *Injector) eraseDisk(_ context.Context, zone string, injected *injection) error {
 	name := i.pickStore(zone, injected)
-	return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.Cluster.StartNode(name))
+	return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.startNodes(name))
 }
 
 // eraseVaultDisk restarts one copy with an empty disk. It must pull its history from the stores and other copies.
 func (i *Injector) eraseVaultDisk(_ context.Context, zone string, injected *injection) error {
 	name := i.listNodes(devcluster.RoleVault, zone)[0]
 	injected.Target, injected.ErasedCopy = name, zone
-	return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.Cluster.StartNode(name))
+	return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.startNodes(name))
+}
+
+// replaceZoneDisks destroys every disk of a zone. Its nodes return empty when the fault is removed.
+func (i *Injector) replaceZoneDisks(ctx context.Context, zone string, injected *injection) error {
+	injected.ErasedCopy = zone
+	err := i.killZone(ctx, zone, injected)
+	for _, node := range i.Cluster.Manifest().Nodes {
+		if node.Zone == zone {
+			err = errors.Join(err, i.Cluster.WipeData(node.Name), i.Cluster.ClearRuntimeDirectory(node.Name))
+		}
+	}
+	return err
+}
+
+// startWithWrongClock restarts a node with a wrong clock. Half of the time another zone is down, so that the two running
+// zones contradict each other. The node returns with the right clock when the fault is removed.
+func (i *Injector) startWithWrongClock(_ context.Context, zone string, injected *injection) error {
+	name, offset := pick(i, i.listNodes(devcluster.RoleGateway, zone)), pick(i, startClockOffsets)
+	injected.Target, injected.StartClockOffset, injected.zones, injected.hold = fmt.Sprint(name, " by ", offset), offset, []string{zone}, maximumHold
+	restart := func(offset time.Duration) error {
+		return errors.Join(i.killNodes(name), i.Cluster.SetStartClockOffset(name, offset), i.startNodes(name))
+	}
+	injected.undo = func(context.Context) error { return restart(0) }
+	if i.hasChance(50) {
+		return restart(offset)
+	}
+	down := pick(i, listOtherZones(zone))
+	injected.Target, injected.zones = injected.Target+" while "+down+" is down", []string{zone, down}
+	return errors.Join(i.killNodes(i.listNodes(devcluster.RoleGateway, down)...), restart(offset))
 }
 
 // saveDisk copies a store's disk, and waits until the store has rejoined.
 func (i *Injector) saveDisk(ctx context.Context, name string) error {
-	if err := errors.Join(i.killNodes(name), i.Cluster.SaveData(name), i.Cluster.StartNode(name)); err != nil {
+	if err := errors.Join(i.killNodes(name), i.Cluster.SaveData(name), i.startNodes(name)); err != nil {
 		return err
 	}
 	return i.awaitRecovery(ctx)
@@ -57,7 +89,7 @@ func (i *Injector) startFromSavedDisk(name string) error {
 	if i.hasChance(50) {
 		err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name))
 	}
-	return errors.Join(err, i.Cluster.StartNode(name))
+	return errors.Join(err, i.startNodes(name))
 }
 
 // rollBackDisk restarts a store on an older copy of its disk.
@@ -84,7 +116,7 @@ func (i *Injector) rollBackMajority(ctx context.Context, zone string, injected *
 		return err
 	}
 	// The probe commits a write on every shard, so the isolated store is behind on all of them.
-	if i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.WaitUntilServing(ctx, []string{isolated}) }) != nil {
+	if i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.Load.WaitUntilServing(ctx, []string{isolated}) }) != nil {
 		return errStalled
 	}
 	sleep(ctx, divergenceTime)
@@ -106,7 +138,7 @@ func (i *Injector) drainStore(ctx context.Context, zone string, injected *inject
 func (i *Injector) removeNode(ctx context.Context, zone string, injected *injection) error {
 	name, member := i.pickStore(zone, injected), i.listNodes(devcluster.RoleStore, listOtherZones(zone)[0])[0]
 	injected.undo = func(ctx context.Context) error {
-		return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.Cluster.StartNode(name),
+		return errors.Join(i.killNodes(name), i.Cluster.WipeData(name), i.startNodes(name),
 			changeMembership(ctx, i, member, clusterService.AddNode, &tessalyv1.AddNodeRequest{Name: name}))
 	}
 	if err := changeMembership(ctx, i, member, clusterService.DrainNode, &tessalyv1.DrainNodeRequest{Name: name}); err != nil {

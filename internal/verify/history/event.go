@@ -107,9 +107,21 @@ const (
 	StateRevoked        State = "revoked"
 	StateExpired        State = "expired"
 	StateAccountDeleted State = "account_deleted"
+	// StateInsufficientScope and StateWrongAudience answer a check whose requirement an otherwise valid token does not meet.
+	StateInsufficientScope State = "insufficient_scope"
+	StateWrongAudience     State = "wrong_audience"
+	// StateUnmetRequirement is either of the two, in a protocol that does not tell them apart.
+	StateUnmetRequirement State = "unmet_requirement"
+	// StateRequirementIgnored is a valid answer whose field requirement_met contradicts the request. It is always wrong.
+	StateRequirementIgnored State = "requirement_ignored"
 	// StateInvalid is the answer of a protocol that omits the reason. It matches every state but StateActive.
 	StateInvalid State = "invalid"
 )
+
+// IsLive reports whether the state shows that a token is neither revoked, expired, deleted nor disabled.
+func (s State) IsLive() bool {
+	return s == StateActive || s == StateInsufficientScope || s == StateWrongAudience || s == StateUnmetRequirement || s == StateRequirementIgnored
+}
 
 // Time is nanoseconds since the Unix epoch.
 type Time int64
@@ -149,9 +161,13 @@ type Request struct {
 	Prefix  string `json:"prefix,omitzero"`
 	TokenID string `json:"token_id,omitzero"`
 	// NewTokenID is the token that an issue or a rotation creates.
-	NewTokenID       string `json:"new_token_id,omitzero"`
-	Scope            string `json:"scope,omitzero"`
+	NewTokenID string `json:"new_token_id,omitzero"`
+	// Scope and Audience are sorted lists, separated by spaces: those of a written record, or those that a check requires.
+	Scope    string `json:"scope,omitzero"`
+	Audience string `json:"audience,omitzero"`
+	// Document identifies a document's bytes, as their size and digest do. The workload generates them from DocumentIndex.
 	Document         string `json:"document,omitzero"`
+	DocumentIndex    uint64 `json:"document_index,omitzero"`
 	Disable          bool   `json:"disable,omitzero"`
 	Enable           bool   `json:"enable,omitzero"`
 	ExpectedRevision uint64 `json:"expected_revision,omitzero"`
@@ -169,12 +185,19 @@ type Result struct {
 	AccountUID uint64 `json:"account_uid,omitzero"`
 	Revision   uint64 `json:"revision,omitzero"`
 	Scope      string `json:"scope,omitzero"`
+	Audience   string `json:"audience,omitzero"`
 	Document   string `json:"document,omitzero"`
 	// TokenIDs is a listing: sorted, and joined by spaces.
 	TokenIDs   string `json:"token_ids,omitzero"`
 	CommitTime Time   `json:"commit_time,omitzero"`
 	Count      uint64 `json:"count,omitzero"`
 }
+
+// UpgradeFault is the name of the restart of one zone in a rolling upgrade.
+const UpgradeFault = "upgrade"
+
+// FailoverProtocol is the protocol of a check through a Go client that has every gateway.
+const FailoverProtocol = "failover_client"
 
 // Fault describes an injected fault.
 type Fault struct {
@@ -184,6 +207,11 @@ type Fault struct {
 	Minority []string `json:"minority,omitzero"`
 	// ClockOffset is the size of a clock step.
 	ClockOffset time.Duration `json:"clock_offset,omitzero"`
+	// StartClockOffset is the error of the clock with which a node started. It permits no wrong answer about an expiry.
+	StartClockOffset time.Duration `json:"start_clock_offset,omitzero"`
+	// Loss is set by an operator's command that overrides a lost quorum. The writes of this interval may be lost. It ends
+	// before the command is sent, and the event ends after the recovery is complete.
+	Loss *Interval `json:"loss,omitzero"`
 	// ErasedCopy names a vault copy whose disk was lost between Start and End.
 	ErasedCopy string `json:"erased_copy,omitzero"`
 }

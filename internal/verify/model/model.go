@@ -26,6 +26,8 @@ type token struct {
 	incarnation int
 	exists      bool
 	document    string
+	// scope and audience are the lists that the token names.
+	scope, audience string
 	// isRevoked is set by a revocation of the ID, and isCovered by one of the account, name or prefix.
 	isRevoked, isCovered bool
 }
@@ -95,9 +97,10 @@ func (s State) evaluate(kind history.Kind, request history.Request) (canCommit, 
 		canCommit = accountState != history.StateAbsent && !isMismatch && !isEnablingRevoked
 		canReject = isRevoked || isConditional && s.account.revision == 0
 	case history.IssueToken:
-		canCommit = accountState == history.StateActive && s.isUnused(request.NewTokenID)
+		canCommit = accountState == history.StateActive && s.isUnused(request.NewTokenID) && isSubset(request.Scope, s.account.scope)
 	case history.RotateToken:
 		canCommit = tokenState == history.StateActive && s.isUnused(request.NewTokenID)
+		canReject = !isSubset(s.getToken(request.TokenID).scope, s.account.scope)
 	case history.UpdateToken, history.DeleteToken:
 		canCommit = s.getToken(request.TokenID).exists
 		canReject = tokenState == history.StateRevoked || tokenState == history.StateAccountDeleted
@@ -123,10 +126,10 @@ func (s State) Apply(event *history.Event) State {
 	case history.DeleteAccount:
 		s.account, s.highestRevision = account{}, 0
 	case history.IssueToken:
-		s.issueToken(request.NewTokenID, request.Document)
+		s.issueToken(request.NewTokenID, token{document: request.Document, scope: request.Scope, audience: request.Audience})
 	case history.RotateToken:
 		s.editToken(request.TokenID).isRevoked = true
-		s.issueToken(request.NewTokenID, s.getToken(request.TokenID).document)
+		s.issueToken(request.NewTokenID, s.getToken(request.TokenID))
 	case history.UpdateToken:
 		s.editToken(request.TokenID).document = request.Document
 	case history.DeleteToken:
@@ -152,9 +155,10 @@ func (s *State) updateAccount(event *history.Event) {
 	s.highestRevision = max(s.highestRevision, event.Result.Revision)
 }
 
-func (s *State) issueToken(id, document string) {
+func (s *State) issueToken(id string, source token) {
 	issued := s.editToken(id)
-	issued.incarnation, issued.exists, issued.document = s.account.incarnation, true, document
+	issued.incarnation, issued.exists, issued.document = s.account.incarnation, true, source.document
+	issued.scope, issued.audience = source.scope, source.audience
 }
 
 func (s *State) coverTokens() {
@@ -219,11 +223,12 @@ func (s State) GetTokenState(id string) history.State {
 func (s State) Predict(kind history.Kind, tokenID string) history.Result {
 	switch state := s.GetTokenState(tokenID); {
 	case kind == history.Check && state == history.StateActive:
-		return history.Result{State: state, AccountUID: s.account.uid, Scope: s.account.scope}
+		return history.Result{State: state, AccountUID: s.account.uid, Scope: s.getGrantedScopes(tokenID)}
 	case kind == history.Check:
 		return history.Result{State: state}
 	case kind == history.GetToken && s.getToken(tokenID).exists:
-		return history.Result{State: state, Document: s.getToken(tokenID).document}
+		found := s.getToken(tokenID)
+		return history.Result{State: state, Document: found.document, Scope: found.scope, Audience: found.audience}
 	case kind == history.GetAccount:
 		return history.Result{
 			State: s.GetAccountState(), AccountUID: s.account.uid, Revision: s.account.revision,
@@ -245,6 +250,11 @@ func (s State) Predict(kind history.Kind, tokenID string) history.Result {
 // read compares a read with its prediction, and learns the UID and the revision if they were unknown.
 func (s State) read(event *history.Event) (State, bool) {
 	actual := event.Result
+	if event.Kind == history.Check && s.GetTokenState(event.Request.TokenID) == history.StateActive {
+		if reasons := s.listUnmetRequirements(event.Request); len(reasons) > 0 {
+			return s, actual.State == history.StateInvalid || actual.State == history.StateUnmetRequirement || slices.Contains(reasons, actual.State)
+		}
+	}
 	if event.Kind == history.Check && actual.State == history.StateInvalid {
 		return s, s.GetTokenState(event.Request.TokenID) != history.StateActive
 	}

@@ -41,7 +41,7 @@ func (w *worker) runAdminRound(ctx context.Context) {
 	account, scopes := parent+"account", []string{"tessaly:check:" + parent, "tessaly:read:" + parent, "tessaly:write:" + parent}
 	secret, id := client.GenerateToken(account, time.Now().Add(adminTokenLifetime))
 	setUp, requestID := []client.Operation{
-		client.CreateAccount{Name: account, Scopes: scopes}, client.IssueToken{Account: account, TokenID: id, Scopes: scopes, Audiences: []string{tokenAudience}},
+		client.CreateAccount{Name: account, Scopes: scopes}, client.IssueToken{Account: account, TokenID: id, Scopes: scopes},
 	}, client.WithRequestID(w.generateValue())
 	if w.retry(ctx, writeTimeout, func(ctx context.Context) error {
 		_, err := pick(w, w.gateways).leaseClient.WriteBatch(ctx, setUp, requestID)

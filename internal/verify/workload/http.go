@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -23,9 +25,6 @@ const (
 	protocolProxyAuth     = "/v1/auth"
 	protocolIntrospection = "/oauth2/introspect"
 	protocolTokenReview   = "/v1/tokenreview"
-
-	// tokenAudience is named by every token of the workload, because TokenReview accepts no token without one.
-	tokenAudience = "verify"
 
 	// httpPercent of the checks use one of httpProtocols.
 	httpPercent = 20
@@ -53,7 +52,7 @@ func (w *Workload) DiscoverHTTPAddresses(ctx context.Context) error {
 }
 
 func (g *gateway) checkWithHTTP(ctx context.Context, protocol, secret string, request history.Request) (history.Result, error) {
-	message, err := buildHTTPCheck(ctx, g.httpAddress, protocol, secret, request.HasSendTime)
+	message, err := buildHTTPCheck(ctx, g.httpAddress, protocol, secret, request)
 	if err != nil {
 		return history.Result{}, err
 	}
@@ -67,35 +66,46 @@ func (g *gateway) checkWithHTTP(ctx context.Context, protocol, secret string, re
 		return history.Result{}, err
 	case protocol == protocolProxyAuth && response.StatusCode == http.StatusUnauthorized:
 		return history.Result{State: history.StateInvalid}, nil
+	case protocol == protocolProxyAuth && response.StatusCode == http.StatusForbidden && strings.Contains(response.Header.Get("WWW-Authenticate"), "insufficient_scope"):
+		return history.Result{State: history.StateUnmetRequirement}, nil
 	case response.StatusCode != http.StatusOK:
 		return history.Result{}, fmt.Errorf("status=%d: %s", response.StatusCode, body)
 	default:
-		return parseHTTPAnswer(protocol, response.Header, body)
+		return parseHTTPAnswer(protocol, request, response.Header, body)
 	}
 }
 
-func buildHTTPCheck(ctx context.Context, address, protocol, secret string, hasSendTime bool) (*http.Request, error) {
-	url, header, body := "https://"+address+protocol, http.Header{"Content-Type": {"application/json"}}, ""
+func buildHTTPCheck(ctx context.Context, address, protocol, secret string, request history.Request) (*http.Request, error) {
+	header, query, body := http.Header{"Content-Type": {"application/json"}}, url.Values{}, ""
 	var sendTime int64
-	if hasSendTime {
+	if request.HasSendTime {
 		if sendTime = time.Now().UnixNano(); protocol != protocolJSON {
-			url += "?trust_send_time=true"
+			query.Set("trust_send_time", "true")
 			header.Set("Tessaly-Send-Time", fmt.Sprintf("%d.%09d", sendTime/int64(time.Second), sendTime%int64(time.Second)))
 		}
 	}
+	// The first release refuses a field that it does not know, so an absent requirement has none.
+	requirement := url.Values{"scope": {request.Scope}, "audience": {request.Audience}}
+	maps.DeleteFunc(requirement, func(_ string, values []string) bool { return values[0] == "" })
 	switch protocol {
 	case protocolJSON:
-		body = fmt.Sprintf(`{"token": %q, "send_time_unix_nanos": "%d"}`, secret, sendTime)
+		body = fmt.Sprintf(`{"token": %q, "send_time_unix_nanos": "%d"`, secret, sendTime)
+		for name, values := range requirement {
+			body += fmt.Sprintf(", %q: %q", name, values[0])
+		}
+		body += "}"
 	case protocolProxyAuth:
 		header.Set("Authorization", "Bearer "+secret)
+		maps.Copy(query, requirement)
 	case protocolIntrospection:
 		header.Set("Content-Type", "application/x-www-form-urlencoded")
-		body = "token=" + secret
+		requirement.Set("token", secret)
+		body = requirement.Encode()
 	default:
-		body = fmt.Sprintf(`{"apiVersion": "authentication.k8s.io/v1", "kind": "TokenReview", "spec": {"token": %q, "audiences": [%q]}}`,
-			secret, tokenAudience)
+		body = fmt.Sprintf(`{"apiVersion": "authentication.k8s.io/v1", "kind": "TokenReview", "spec": {"token": %q, "audiences": [%q]}}`, secret, request.Audience)
 	}
-	message, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+	location := url.URL{Scheme: "https", Host: address, Path: protocol, RawQuery: query.Encode()}
+	message, err := http.NewRequestWithContext(ctx, http.MethodPost, location.String(), strings.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -104,11 +114,11 @@ func buildHTTPCheck(ctx context.Context, address, protocol, secret string, hasSe
 }
 
 // parseHTTPAnswer converts a response with status 200.
-func parseHTTPAnswer(protocol string, header http.Header, body []byte) (history.Result, error) {
+func parseHTTPAnswer(protocol string, request history.Request, header http.Header, body []byte) (history.Result, error) {
 	switch protocol {
 	case protocolJSON:
 		answer := &tessalyv1.CheckResponse{}
-		return convertCheckResponse(answer, protojson.Unmarshal(body, answer))
+		return convertCheckResponse(request, answer, protojson.Unmarshal(body, answer))
 	case protocolProxyAuth:
 		return buildHTTPResult(true, header.Get("Tessaly-Account-Uid"), header.Get("Tessaly-Scopes"), nil)
 	case protocolIntrospection:
@@ -130,8 +140,7 @@ func parseHTTPAnswer(protocol string, header http.Header, body []byte) (history.
 			} `json:"status"`
 		}
 		err := json.Unmarshal(body, &answer)
-		// Each account of the workload has one scope.
-		scope := strings.TrimPrefix(strings.Join(answer.Status.User.Groups, " "), "tessaly:")
+		scope := strings.ReplaceAll(" "+strings.Join(answer.Status.User.Groups, " "), " tessaly:", " ")
 		return buildHTTPResult(answer.Status.Authenticated, answer.Status.User.UID, scope, err)
 	}
 }
@@ -145,5 +154,5 @@ func buildHTTPResult(isValid bool, hexadecimalUID, scope string, decodeErr error
 		return history.Result{State: history.StateInvalid}, nil
 	}
 	uid, _ := strconv.ParseUint(hexadecimalUID, 16, 64)
-	return history.Result{State: history.StateActive, AccountUID: uid, Scope: scope}, nil
+	return history.Result{State: history.StateActive, AccountUID: uid, Scope: joinList(strings.Fields(scope))}, nil
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"strings"
 
 	"google.golang.org/grpc"
 
@@ -24,16 +25,16 @@ func bindRequest[Request any](
 
 // buildOperation returns a write as an element of a batch, and as a call of its own method.
 func buildOperation(kind history.Kind, r history.Request) (*tessalyv1.Operation, unaryWrite) {
-	operation, document := &tessalyv1.Operation{}, []byte(r.Document)
+	operation, document := &tessalyv1.Operation{}, buildDocument(r)
 	switch kind {
 	case history.CreateAccount:
-		request := &tessalyv1.CreateAccountRequest{RequestId: r.ID, Name: r.Account, Scopes: []string{r.Scope}, Document: document}
+		request := &tessalyv1.CreateAccountRequest{RequestId: r.ID, Name: r.Account, Scopes: strings.Fields(r.Scope), Document: document}
 		operation.Kind = &tessalyv1.Operation_CreateAccount{CreateAccount: request}
 		return operation, bindRequest(registryService.CreateAccount, request)
 	case history.UpdateAccount:
 		request := &tessalyv1.UpdateAccountRequest{RequestId: r.ID, Name: r.Account, ExpectedRevision: r.ExpectedRevision, Disabled: getDisabled(r)}
 		if r.Scope != "" {
-			request.Scopes = &tessalyv1.ScopeList{Scopes: []string{r.Scope}}
+			request.Scopes = &tessalyv1.ScopeList{Scopes: strings.Fields(r.Scope)}
 		}
 		if r.Document != "" {
 			request.Document = document
@@ -49,7 +50,8 @@ func buildOperation(kind history.Kind, r history.Request) (*tessalyv1.Operation,
 		operation.Kind = &tessalyv1.Operation_RevokeAccount{RevokeAccount: request}
 		return operation, bindRequest(registryService.RevokeAccount, request)
 	case history.IssueToken:
-		request := &tessalyv1.IssueTokenRequest{RequestId: r.ID, Account: r.Account, TokenId: r.NewTokenID, Audiences: []string{tokenAudience}, Document: document}
+		request := &tessalyv1.IssueTokenRequest{RequestId: r.ID, Account: r.Account, TokenId: r.NewTokenID, Document: document}
+		request.Scopes, request.Audiences = strings.Fields(r.Scope), strings.Fields(r.Audience)
 		operation.Kind = &tessalyv1.Operation_IssueToken{IssueToken: request}
 		return operation, bindRequest(registryService.IssueToken, request)
 	case history.RotateToken:

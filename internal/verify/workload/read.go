@@ -15,6 +15,9 @@ import (
 // listPageSize exceeds the number of tokens of any account, so that a listing is one linearizable page.
 const listPageSize = 1000
 
+// errQuarantined is the outcome of a read whose state is unknown until an operator accepts a loss.
+var errQuarantined = errors.New("the token is quarantined")
+
 // query is one read.
 type query struct {
 	kind history.Kind
@@ -37,12 +40,15 @@ func (w *worker) read(ctx context.Context, destination *gateway, q query) *histo
 		if destination.httpAddress != "" && w.hasChance(httpPercent) {
 			event.Protocol = pick(w, httpProtocols)
 		}
+		w.setRequirement(&event.Request, event.Protocol)
 	}
 	event.Start = w.recorder.Now()
 	var err error
 	switch {
+	case event.Protocol == protocolClient && event.Request.HasSendTime:
+		event.Result, err = checkWithClient(ctx, destination.leaseClient, q.secret, event.Request)
 	case event.Protocol == protocolClient:
-		event.Result, err = destination.checkWithClient(ctx, q.secret, event.Request)
+		event.Result, err = checkWithClient(ctx, destination.barrierClient, q.secret, event.Request)
 	case slices.Contains(httpProtocols, event.Protocol):
 		event.Result, err = destination.checkWithHTTP(ctx, event.Protocol, q.secret, event.Request)
 	case q.kind == history.Check:
@@ -95,36 +101,39 @@ func (w *worker) readAccount(ctx context.Context, account string, groups [][]*ga
 	return nil
 }
 
-func (g *gateway) checkWithClient(ctx context.Context, secret string, request history.Request) (history.Result, error) {
-	sender := g.barrierClient
-	if request.HasSendTime {
-		sender = g.leaseClient
+func checkWithClient(ctx context.Context, sender *client.Client, secret string, request history.Request) (history.Result, error) {
+	requirement, err := client.NewRequirement(strings.Fields(request.Scope), request.Audience)
+	if err != nil {
+		return history.Result{}, err
 	}
-	answer, err := sender.Check(ctx, secret)
+	answer, err := sender.CheckRequired(ctx, secret, requirement)
 	switch {
 	case err != nil:
 		return history.Result{}, err
 	case answer.Valid:
-		return history.Result{State: history.StateActive, AccountUID: answer.AccountUID, Scope: strings.Clone(strings.Join(answer.Scopes, " "))}, nil
+		return history.Result{State: history.StateActive, AccountUID: answer.AccountUID, Scope: joinList(answer.Scopes)}, nil
 	default:
 		return history.Result{State: convertInvalidReason(answer.Reason)}, nil
 	}
 }
 
 func (g *gateway) checkWithGRPC(ctx context.Context, secret string, request history.Request) (history.Result, error) {
-	message := &tessalyv1.CheckRequest{Token: secret}
+	message := &tessalyv1.CheckRequest{Token: secret, Scope: request.Scope, Audience: request.Audience}
 	if request.HasSendTime {
 		message.SendTimeUnixNanos = time.Now().UnixNano()
 	}
-	return convertCheckResponse(g.checks.Check(ctx, message))
+	answer, err := g.checks.Check(ctx, message)
+	return convertCheckResponse(request, answer, err)
 }
 
-func convertCheckResponse(answer *tessalyv1.CheckResponse, err error) (history.Result, error) {
+func convertCheckResponse(request history.Request, answer *tessalyv1.CheckResponse, err error) (history.Result, error) {
 	switch {
 	case err != nil:
 		return history.Result{}, err
+	case answer.Result == tessalyv1.CheckResult_CHECK_RESULT_VALID && answer.RequirementMet != (request.Scope+request.Audience != ""):
+		return history.Result{State: history.StateRequirementIgnored}, nil
 	case answer.Result == tessalyv1.CheckResult_CHECK_RESULT_VALID:
-		return history.Result{State: history.StateActive, AccountUID: answer.AccountUid, Scope: strings.Join(answer.Scopes, " ")}, nil
+		return history.Result{State: history.StateActive, AccountUID: answer.AccountUid, Scope: joinList(answer.Scopes)}, nil
 	default:
 		return history.Result{State: convertInvalidReason(answer.InvalidReason)}, nil
 	}
@@ -156,14 +165,19 @@ func (g *gateway) readRecord(ctx context.Context, q query) (history.Result, erro
 		}
 		return history.Result{
 			State: convertRecordState(account.State), AccountUID: account.Uid, Revision: account.Revision,
-			Scope: strings.Join(account.Scopes, " "), Document: string(account.Document),
+			Scope: joinList(account.Scopes), Document: digestDocument(account.Document),
 		}, nil
 	case history.GetToken:
 		token, err := g.registry.GetToken(ctx, &tessalyv1.GetTokenRequest{TokenId: q.id, AllowStale: q.allowStale})
 		if err != nil {
 			return history.Result{}, err
 		}
-		return history.Result{State: convertRecordState(token.State), Document: string(token.Document)}, nil
+		if token.State == client.StateQuarantined {
+			return history.Result{}, errQuarantined
+		}
+		return history.Result{
+			State: convertRecordState(token.State), Scope: joinList(token.Scopes), Audience: joinList(token.Audiences), Document: digestDocument(token.Document),
+		}, nil
 	default:
 		page, err := g.registry.ListTokens(ctx, &tessalyv1.ListTokensRequest{Account: q.account, PageSize: listPageSize})
 		var ids []string

@@ -99,7 +99,7 @@ func (r *restoreRound) restore(ctx context.Context, targetTime history.Time) (hi
 	if r.recorder.AddResult(opening, err); err != nil {
 		return 0, err
 	}
-	for range r.random.IntN(fencedWriteCount + 1) {
+	for count := r.random.IntN(fencedWriteCount + 1); count > 0 && !r.options.IsUpgrade; count-- {
 		r.send(ctx, pick(r.worker, []history.Kind{history.UpdateAccount, history.IssueToken}), pick(r.worker, r.names))
 	}
 	application := &history.Event{Kind: history.ApplyRestore, Request: request, Start: r.recorder.Now()}

@@ -150,6 +150,17 @@ func (w *Workload) connectGateway(endpoint Endpoint) error {
 	return nil
 }
 
+func (w *Workload) connectFailoverClient() (err error) {
+	options := client.Options{TLS: w.target.TLS, CheckTimeout: w.options.FailoverTimeout}
+	for _, endpoint := range w.target.Gateways {
+		options.Endpoints = append(options.Endpoints, client.Endpoint{Address: endpoint.Address})
+	}
+	if w.failoverClient, err = client.New(options); err == nil {
+		w.closers = append(w.closers, w.failoverClient)
+	}
+	return err
+}
+
 func (w *Workload) connectCopy(endpoint Endpoint) error {
 	connection, err := dial(endpoint.Address, w.target.VaultTLS)
 	if err != nil {

@@ -55,7 +55,7 @@ func (w *worker) pickWriteKind() history.Kind {
 func (w *worker) pickHotAccount() string {
 	slot := w.random.Int64N(hotAccountCount)
 	generation := (int64(w.recorder.Now()) + slot*int64(hotAccountLifetime)/hotAccountCount) / int64(hotAccountLifetime)
-	return fmt.Sprintf("%shot/%d-%d/account", w.options.Prefix, generation, slot)
+	return buildAccountName(fmt.Sprintf("%shot/%d-%d", w.options.Prefix, generation, slot))
 }
 
 // pickToken returns one of the account's newest tokens, or a token that is not issued if it has none.
@@ -71,23 +71,27 @@ func (w *worker) buildRequest(kind history.Kind, account string) history.Request
 	request := history.Request{Account: account}
 	switch kind {
 	case history.CreateAccount:
-		request.Scope, request.Document = w.generateValue(), w.generateValue()
+		request.Scope = w.generateAccountScopes(account)
+		w.setDocument(&request)
 	case history.UpdateAccount:
 		switch percentile := w.random.IntN(100); {
 		case percentile < 35:
-			request.Document = w.generateValue()
+			w.setDocument(&request)
 		case percentile < 55:
-			request.Scope = w.generateValue()
+			request.Scope = w.generateAccountScopes(account)
 		default:
 			request.Disable, request.Enable = percentile < 65, percentile >= 65
 		}
 	case history.IssueToken:
-		request.NewTokenID, request.Document = w.accounts.generateToken(account).id, w.generateValue()
+		request.NewTokenID = w.accounts.generateToken(account).id
+		w.setDocument(&request)
+		w.setTokenAttributes(&request)
 	case history.RotateToken:
 		request.TokenID = w.pickToken(account).id
 		request.NewTokenID = w.accounts.generateToken(account).id
 	case history.UpdateToken:
-		request.TokenID, request.Document = w.pickToken(account).id, w.generateValue()
+		request.TokenID = w.pickToken(account).id
+		w.setDocument(&request)
 	case history.DeleteToken, history.RevokeToken:
 		request.TokenID = w.pickToken(account).id
 	case history.RevokePrefix:
@@ -115,7 +119,7 @@ func (w *worker) writeHotAccount(ctx context.Context) {
 // advanceSentinels issues a token on a new account, and revokes the oldest sentinel in a random way.
 // A gateway that has been paused or cut off knows that token as valid, so it is the one to ask about.
 func (w *worker) advanceSentinels(ctx context.Context) {
-	account := w.buildPrivatePrefix("sentinel") + w.generateValue() + "/account"
+	account := buildAccountName(w.buildPrivatePrefix("sentinel") + w.generateValue())
 	w.accounts.addAccount(account, true)
 	w.write(ctx, history.CreateAccount, w.buildRequest(history.CreateAccount, account), 0)
 	w.write(ctx, history.IssueToken, w.buildRequest(history.IssueToken, account), 0)
@@ -146,6 +150,21 @@ func (w *worker) readAnyRecord(ctx context.Context) {
 	}
 	if account := w.pickAccountToRead(); account != "" {
 		w.readWithTimeout(ctx, w.primary, w.buildQuery(account), timeout)
+	}
+}
+
+// checkWithFailover checks a token as an application does: through a client that has every gateway.
+func (w *worker) checkWithFailover(ctx context.Context) {
+	account := w.pickAccountToRead()
+	if account == "" {
+		return
+	}
+	if token := w.pickToken(account); token.secret != "" {
+		request := history.Request{Account: account, TokenID: token.id, HasSendTime: true}
+		event := &history.Event{Kind: history.Check, Protocol: history.FailoverProtocol, Request: request, Start: w.recorder.Now()}
+		var err error
+		event.Result, err = checkWithClient(ctx, w.failoverClient, token.secret, request)
+		w.recorder.AddResult(event, err)
 	}
 }
 

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/verify/history"
@@ -27,8 +30,9 @@ const (
 	// tokenLifetime exceeds every run plus every clock step, so only the tokens of watchExpiry expire.
 	tokenLifetime = 48 * time.Hour
 
-	readersPerGateway = 6
-	writersPerGateway = 2
+	readersPerGateway   = 6
+	writersPerGateway   = 2
+	failoverReaderCount = 8
 )
 
 // Options configures a Workload.
@@ -39,6 +43,10 @@ type Options struct {
 	Prefix string
 	// RecorderID is unique among the recorders that share Prefix.
 	RecorderID string
+	// IsUpgrade limits the load to requests that the first release answers as the current code does, and adds checks through
+	// a client that fails over, with FailoverTimeout or, if that is zero, the client's default timeout.
+	IsUpgrade       bool
+	FailoverTimeout time.Duration
 }
 
 // Workload is the set of clients of one recorder.
@@ -49,16 +57,24 @@ type Workload struct {
 	gateways []*gateway
 	copies   []*vaultCopy
 	closers  []io.Closer
+	// failoverClient has every gateway.
+	failoverClient *client.Client
+	// Each running procedure holds one unit of procedures; see SuspendProcedures.
+	procedures *semaphore.Weighted
 
 	accounts    accountPool
 	ledger      ledger
+	expiring    expiringTokens
 	valueCount  atomic.Uint64
 	workerCount atomic.Uint64
 }
 
 // New returns a workload that has sent nothing. The caller closes it.
 func New(options Options, recorder *history.Recorder) (*Workload, error) {
-	w := &Workload{target: options.Target, options: options, recorder: recorder}
+	w := &Workload{target: options.Target, options: options, recorder: recorder, procedures: semaphore.NewWeighted(math.MaxInt32)}
+	if err := w.connectFailoverClient(); err != nil {
+		return nil, err
+	}
 	for _, endpoint := range w.target.Gateways {
 		if err := w.connectGateway(endpoint); err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to gateway=%s: %w", endpoint.Name, err), w.Close())
@@ -111,17 +127,40 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 		}
 		repeat(primary, sentinelInterval, (*worker).advanceSentinels)
 	}
-	repeat(w.gateways[0], retryInterval, (*worker).watchExpiry)
+	repeat(w.gateways[0], retryInterval, w.guardProcedure((*worker).watchExpiry))
+	repeat(nil, retryInterval, (*worker).checkEarlierExpiry)
+	for index := 0; index < failoverReaderCount && w.options.IsUpgrade; index++ {
+		repeat(nil, readInterval, (*worker).checkWithFailover)
+	}
 	for _, observed := range w.copies {
 		repeat(nil, statusInterval, func(sender *worker, ctx context.Context) { sender.observeCopy(ctx, observed) })
 	}
 	if len(w.copies) > 0 {
-		repeat(w.gateways[0], ledgerInterval, (*worker).appendLedgerEntry)
-		repeat(w.gateways[0], restoreInterval, (*worker).runRestoreRound)
+		repeat(w.gateways[0], ledgerInterval, w.guardProcedure((*worker).appendLedgerEntry))
+		repeat(w.gateways[0], restoreInterval, w.guardProcedure((*worker).runRestoreRound))
 	}
 	repeat(nil, expiredAttemptInterval, (*worker).sendExpiredAttempt)
-	repeat(nil, retryInterval, (*worker).runAdminRound)
+	repeat(nil, retryInterval, w.guardProcedure((*worker).runAdminRound))
 	workers.Wait()
+}
+
+// guardProcedure returns a step that SuspendProcedures holds back.
+func (w *Workload) guardProcedure(step func(*worker, context.Context)) func(*worker, context.Context) {
+	return func(sender *worker, ctx context.Context) {
+		if w.procedures.Acquire(ctx, 1) == nil {
+			defer w.procedures.Release(1)
+			step(sender, ctx)
+		}
+	}
+}
+
+// SuspendProcedures waits for the running restores and other steps that rely on their own earlier writes, and holds back
+// new ones until resume is called. All other load continues.
+func (w *Workload) SuspendProcedures(ctx context.Context) (resume func(), err error) {
+	if err := w.procedures.Acquire(ctx, math.MaxInt32); err != nil {
+		return nil, fmt.Errorf("wait for a restore or another procedure to finish: %w", err)
+	}
+	return func() { w.procedures.Release(math.MaxInt32) }, nil
 }
 
 // pause waits for a random time with the given mean, and reports whether ctx is still active.

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -137,14 +138,14 @@ func classifyReason(reason client.ErrorReason) history.Outcome {
 func buildClientOperation(kind history.Kind, request history.Request) client.Operation {
 	switch kind {
 	case history.CreateAccount:
-		return client.CreateAccount{Name: request.Account, Scopes: []string{request.Scope}, Document: []byte(request.Document)}
+		return client.CreateAccount{Name: request.Account, Scopes: strings.Fields(request.Scope), Document: buildDocument(request)}
 	case history.UpdateAccount:
 		update := client.UpdateAccount{Name: request.Account, ExpectedRevision: request.ExpectedRevision, Disabled: getDisabled(request)}
 		if request.Scope != "" {
-			update.Scopes = &[]string{request.Scope}
+			update.Scopes = new(strings.Fields(request.Scope))
 		}
 		if request.Document != "" {
-			update.Document = new([]byte(request.Document))
+			update.Document = new(buildDocument(request))
 		}
 		return update
 	case history.DeleteAccount:
@@ -152,11 +153,14 @@ func buildClientOperation(kind history.Kind, request history.Request) client.Ope
 	case history.RevokeAccount:
 		return client.RevokeAccount{Name: request.Account}
 	case history.IssueToken:
-		return client.IssueToken{Account: request.Account, TokenID: request.NewTokenID, Audiences: []string{tokenAudience}, Document: []byte(request.Document)}
+		return client.IssueToken{
+			Account: request.Account, TokenID: request.NewTokenID, Document: buildDocument(request),
+			Scopes: strings.Fields(request.Scope), Audiences: strings.Fields(request.Audience),
+		}
 	case history.RotateToken:
 		return client.RotateToken{TokenID: request.TokenID, NewTokenID: request.NewTokenID}
 	case history.UpdateToken:
-		return client.UpdateToken{TokenID: request.TokenID, Document: []byte(request.Document)}
+		return client.UpdateToken{TokenID: request.TokenID, Document: buildDocument(request)}
 	case history.DeleteToken:
 		return client.DeleteToken{TokenID: request.TokenID}
 	case history.RevokeToken:
