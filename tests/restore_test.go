@@ -161,10 +161,7 @@ func TestRestoreKeepsWritesAfterTheFence(t *testing.T) {
 func TestRestoreOfOnePrincipalsChanges(t *testing.T) {
 	c := startRestoreCluster(t, devcluster.Options{})
 	admin := c.createAccountWithToken("jobs/cleanup", "tessaly:write")
-	cleanup := c.openClient(func(options *client.Options) {
-		options.TLS = options.TLS.Clone()
-		options.TLS.Certificates, options.TLS.GetClientCertificate, options.AdminToken = nil, nil, admin.Token
-	})
+	cleanup := c.openAdminClient(admin.Token)
 	c.commitWrite(client.CreateAccount{Name: "app/by-operator"})
 	target := c.commitWrite(client.CreateAccount{Name: "app/by-job"}).CommitTime
 	_, err := cleanup.Write(c.ctx, client.DeleteAccount{Name: "app/by-job"})

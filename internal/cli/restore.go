@@ -50,19 +50,20 @@ func setRestoreAction(app *application, command *cobra.Command, authority restor
 }
 
 func newRestorePlanCommand(app *application) *cobra.Command {
+	var listsAccounts bool
 	command := &cobra.Command{
 		Use:   "plan " + restoreUsage,
 		Short: "Show what a restore would change",
 		Long:  `Show what a restore would change, and write nothing. It needs only the vault operator's profile.`,
 		Example: `  tessaly restore plan --prefix payments/ --to '10m ago'
-  tessaly restore plan --prefix '' --to 2027-01-07T14:30:00Z --changed-by client:cleanup`,
+  tessaly restore plan --all --to 2027-01-07T14:30:00Z --changed-by client:cleanup --list-accounts`,
 	}
+	command.Flags().BoolVar(&listsAccounts, "list-accounts", false, "list every account that regains access")
 	setRestoreAction(app, command, vaultAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
-		plan, err := s.planRestore(ctx, restore.BuildSpecification())
+		_, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification(), ListAllRegrantedAccounts: listsAccounts})
 		if err != nil {
 			return err
 		}
-		output := newRestorePlanOutput(restore.BuildSpecification(), plan)
 		return app.printResult(output, output.printText)
 	})
 	return command
@@ -122,12 +123,12 @@ func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) err
 	if err := checkNotCancelled(job); err != nil {
 		return err
 	}
-	plan, err := s.planRestore(ctx, job.GetSpecification())
+	plan, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: job.GetSpecification()})
 	if err != nil {
 		return err
 	}
 	s.app.printProgress("Job %s was opened by %s at %s.", jobID, job.GetOpenedBy(), convertTimestamp(job.GetOpenTime()))
-	newRestorePlanOutput(job.GetSpecification(), plan).printText(s.app.stderr)
+	output.printText(s.app.stderr)
 	// A script that names the job has made the decision already.
 	if isTerminal(s.app.stdin) {
 		if err := s.app.confirm(ctx, "Approve this restore?"); err != nil {
@@ -144,7 +145,7 @@ func newRestoreRunCommand(app *application) *cobra.Command {
 		Long: `Show the plan, ask for confirmation, open and approve the job, and wait until every shard has finished. It needs
 both profiles. An interrupt ends the wait, not the job.
 
-The exit code is 1 if the job was cancelled, or left an account because its name was given to another account
+The exit code is 1 if the job failed or was cancelled, or left an account because its name was given to another account
 during the restore.`,
 		Example: `  tessaly restore run --prefix payments/ --to '10m ago'
   tessaly restore run --start a --end m --to '2027-01-07 15:30:00+01:00' --yes --json`,
@@ -157,11 +158,11 @@ during the restore.`,
 
 func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore) error {
 	specification := restore.BuildSpecification()
-	plan, err := s.planRestore(ctx, specification)
+	plan, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: specification})
 	if err != nil {
 		return err
 	}
-	newRestorePlanOutput(specification, plan).printText(s.app.stderr)
+	output.printText(s.app.stderr)
 	if plan.GetStaleSince() != nil {
 		return withExitCode(exitUnavailable, errors.New("no copy of the vault reaches every shard of the live cluster; no job was opened"))
 	}
@@ -175,15 +176,24 @@ func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore)
 	s.app.printProgress("Opened job %s.", job.GetJobId())
 	// The approval names the confirmed specification, not the one that the live cluster returned.
 	if err := s.approveRestore(ctx, job.GetJobId(), specification, plan); err != nil {
-		if getExitCode(err) == exitUnavailable {
-			return err
-		}
-		if _, cancelErr := s.cancelRestore(ctx, job.GetJobId()); cancelErr != nil {
-			s.app.printProgress("Warning: job %s was refused, but is still open: %v", job.GetJobId(), cancelErr)
+		if getExitCode(err) != exitUnavailable {
+			s.cancelRefusedRestore(ctx, job.GetJobId())
 		}
 		return err
 	}
-	return s.waitForRestore(ctx, job.GetJobId(), &vaultv1.RestoreApproval{PlannedChanges: plan.GetChanges()})
+	err = s.waitForRestore(ctx, job.GetJobId(), &vaultv1.RestoreApproval{PlannedChanges: plan.GetChanges()})
+	if errors.Is(err, errNoCopyCanApply) {
+		s.cancelRefusedRestore(ctx, job.GetJobId())
+	}
+	return err
+}
+
+func (s *restoreSession) cancelRefusedRestore(ctx context.Context, jobID string) {
+	if _, err := s.cancelRestore(ctx, jobID); err != nil {
+		s.app.printProgress("Warning: job %s was refused, but is still open: %v", jobID, err)
+	} else {
+		s.app.printProgress("Cancelled job %s.", jobID)
+	}
 }
 
 func newRestoreStatusCommand(app *application) *cobra.Command {

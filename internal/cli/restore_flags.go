@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	restoreUsage = "(--prefix P | --start K --end K) --to TIME"
+	restoreUsage = "(--prefix P | --start K --end K | --all) --to TIME"
 	// maxRelativeDays keeps a number of days within the range of time.Duration.
 	maxRelativeDays = 100_000
 )
@@ -20,6 +20,7 @@ const (
 // restoreFlags describe a restore.
 type restoreFlags struct {
 	readFlags
+	selectsAll        bool
 	target            string
 	changedBy         string
 	blockedPrincipals []string
@@ -27,14 +28,17 @@ type restoreFlags struct {
 
 func (f *restoreFlags) register(command *cobra.Command) {
 	f.registerKeyRange(command)
+	command.Flags().BoolVar(&f.selectsAll, "all", false, "every account")
 	command.Flags().StringVar(&f.target, "to", "", "restore the state at this `time`, inclusive: RFC 3339 with an offset, or relative as in '10m ago'")
 	command.Flags().StringVar(&f.changedBy, "changed-by", "", "restore only the accounts that this `principal` changed after that time")
-	command.Flags().StringArrayVar(&f.blockedPrincipals, "block", nil, "refuse this `principal`'s writes in the range while the job is open (repeatable)")
-	command.MarkFlagsOneRequired("prefix", "start", "end")
+	command.Flags().StringArrayVar(&f.blockedPrincipals, "block", nil, "refuse this `principal`'s writes in the range while the job is open, and give its account no access back (repeatable)")
 	cobra.CheckErr(command.MarkFlagRequired("to"))
 }
 
 func (f *restoreFlags) buildRestore() (client.Restore, error) {
+	if f.selectsAll == (f.keyRange != client.KeyRange{}) {
+		return client.Restore{}, newUsageError("expected exactly one range: --prefix P, --start K and --end K, or --all")
+	}
 	target, err := parseTargetTime(f.target, time.Now())
 	if err != nil {
 		return client.Restore{}, err

@@ -14,6 +14,9 @@ import (
 	"github.com/tessaly/registry/client"
 )
 
+// maxPrintedAccounts bounds the text's list of the accounts that regain access, unless all were requested.
+const maxPrintedAccounts = 20
+
 type restoreSpecificationOutput struct {
 	Prefix            string    `json:"prefix,omitempty"`
 	Start             string    `json:"start,omitempty"`
@@ -24,25 +27,29 @@ type restoreSpecificationOutput struct {
 }
 
 type restoreChangesOutput struct {
-	AccountsRecreated uint64 `json:"accounts_recreated"`
-	AccountsReverted  uint64 `json:"accounts_reverted"`
-	AccountsRemoved   uint64 `json:"accounts_removed"`
-	TokensRecreated   uint64 `json:"tokens_recreated"`
-	TokensReverted    uint64 `json:"tokens_reverted"`
-	TokensRemoved     uint64 `json:"tokens_removed"`
-	RestoredBytes     uint64 `json:"restored_bytes"`
+	AccountsRecreated    uint64 `json:"accounts_recreated"`
+	AccountsReverted     uint64 `json:"accounts_reverted"`
+	AccountsRemoved      uint64 `json:"accounts_removed"`
+	TokensRecreated      uint64 `json:"tokens_recreated"`
+	TokensReverted       uint64 `json:"tokens_reverted"`
+	TokensRemoved        uint64 `json:"tokens_removed"`
+	RestoredBytes        uint64 `json:"restored_bytes"`
+	RevocationsReapplied uint64 `json:"revocations_reapplied"`
 }
 
 type restorePlanOutput struct {
 	restoreSpecificationOutput
 	restoreChangesOutput
-	KeptRevocationCount        uint64            `json:"kept_revocation_count"`
-	RegrantedAccountCount      uint64            `json:"regranted_account_count"`
-	RegrantedAdminAccountCount uint64            `json:"regranted_admin_account_count"`
-	RegrantedAdminAccounts     []string          `json:"regranted_admin_accounts"`
-	UndoneWrites               map[string]uint64 `json:"undone_writes"`
-	HistoryIncomplete          bool              `json:"history_incomplete"`
-	StaleSince                 timestamp         `json:"stale_since"`
+	KeptRevocationCount        uint64               `json:"kept_revocation_count"`
+	RegrantedAccountCount      uint64               `json:"regranted_account_count"`
+	RegrantedAccounts          []string             `json:"regranted_accounts"`
+	RegrantedAdminAccountCount uint64               `json:"regranted_admin_account_count"`
+	RegrantedAdminAccounts     []string             `json:"regranted_admin_accounts"`
+	UndoneWrites               map[string]uint64    `json:"undone_writes"`
+	HistoryIncomplete          bool                 `json:"history_incomplete"`
+	StaleSince                 timestamp            `json:"stale_since"`
+	EarlierWrites              *earlierWritesOutput `json:"earlier_writes,omitempty"`
+	listsAllAccounts           bool
 }
 
 type restoreOutput struct {
@@ -57,12 +64,14 @@ type restoreOutput struct {
 	ShardCount         uint32    `json:"shard_count"`
 	FinishedShardCount uint32    `json:"finished_shard_count"`
 	restoreChangesOutput
-	TokensSkipped  uint64            `json:"tokens_skipped"`
-	ConflictCount  uint64            `json:"conflict_count"`
-	Conflicts      []string          `json:"conflicts"`
-	KeptWriteCount uint64            `json:"kept_write_count"`
-	KeptWrites     []keptWriteOutput `json:"kept_writes"`
-	Problems       []string          `json:"problems,omitempty"`
+	TokensSkipped        uint64            `json:"tokens_skipped"`
+	ConflictCount        uint64            `json:"conflict_count"`
+	Conflicts            []string          `json:"conflicts"`
+	KeptWriteCount       uint64            `json:"kept_write_count"`
+	KeptWrites           []keptWriteOutput `json:"kept_writes"`
+	OverriddenWriteCount uint64            `json:"overridden_write_count"`
+	OverriddenWrites     []keptWriteOutput `json:"overridden_writes"`
+	Problems             []string          `json:"problems,omitempty"`
 }
 
 type keptWriteOutput struct {
@@ -107,7 +116,7 @@ func newRestoreChangesOutput(report *tessalyv1.RestoreReport) restoreChangesOutp
 	return restoreChangesOutput{
 		AccountsRecreated: report.GetAccountsRecreated(), AccountsReverted: report.GetAccountsReverted(), AccountsRemoved: report.GetAccountsRemoved(),
 		TokensRecreated: report.GetTokensRecreated(), TokensReverted: report.GetTokensReverted(), TokensRemoved: report.GetTokensRemoved(),
-		RestoredBytes: report.GetRestoredBytes(),
+		RestoredBytes: report.GetRestoredBytes(), RevocationsReapplied: report.GetRevocationsReapplied(),
 	}
 }
 
@@ -121,6 +130,7 @@ func (o restoreChangesOutput) listFields(layout string) []field {
 		{"Accounts", fmt.Sprintf(layout, o.AccountsRecreated, o.AccountsReverted, o.AccountsRemoved)},
 		{"Tokens", fmt.Sprintf(layout, o.TokensRecreated, o.TokensReverted, o.TokensRemoved)},
 		{"Size", formatRestoredBytes(float64(o.RestoredBytes))},
+		{"Revocations from the vault", formatNonzero(o.RevocationsReapplied)},
 	}
 }
 
@@ -134,9 +144,10 @@ func formatRestoredBytes(count float64) string {
 	return fmt.Sprintf("%.4g %s", count, unit)
 }
 
-func newRestorePlanOutput(specification *tessalyv1.RestoreSpecification, plan *vaultv1.RestorePlan) *restorePlanOutput {
+func newRestorePlanOutput(request *vaultv1.PlanRestoreRequest, plan *vaultv1.RestorePlan) *restorePlanOutput {
 	output := &restorePlanOutput{
-		restoreSpecificationOutput: newRestoreSpecificationOutput(specification), restoreChangesOutput: newRestoreChangesOutput(plan.GetChanges()),
+		restoreSpecificationOutput: newRestoreSpecificationOutput(request.GetSpecification()), restoreChangesOutput: newRestoreChangesOutput(plan.GetChanges()),
+		RegrantedAccounts: append([]string{}, plan.GetRegrantedAccounts()...), listsAllAccounts: request.GetListAllRegrantedAccounts(),
 		KeptRevocationCount: plan.GetKeptRevocationCount(), RegrantedAccountCount: plan.GetRegrantedAccountCount(),
 		RegrantedAdminAccountCount: plan.GetRegrantedAdminAccountCount(), RegrantedAdminAccounts: append([]string{}, plan.GetRegrantedAdminAccounts()...),
 		UndoneWrites: map[string]uint64{}, HistoryIncomplete: plan.GetHistoryIncomplete(), StaleSince: convertTimestamp(plan.GetStaleSince()),
@@ -150,6 +161,11 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 		{"Revocations that stay", strconv.FormatUint(o.KeptRevocationCount, 10)},
 		{"Accounts that regain access", strconv.FormatUint(o.RegrantedAccountCount, 10)},
 	})...)
+	if o.listsAllAccounts || o.RegrantedAccountCount <= maxPrintedAccounts {
+		printRestoreList(output, []string{"ACCOUNT THAT REGAINS ACCESS"}, o.RegrantedAccountCount, convertAll(o.RegrantedAccounts, newSingleCellRow))
+	} else {
+		_, _ = fmt.Fprintln(output, "\n'tessaly restore plan --list-accounts' lists the accounts that regain access.")
+	}
 	printRestoreList(output, []string{"ADMIN ACCOUNT THAT REGAINS ACCESS"}, o.RegrantedAdminAccountCount, convertAll(o.RegrantedAdminAccounts, newSingleCellRow))
 	principals := slices.SortedFunc(maps.Keys(o.UndoneWrites), func(left, right string) int {
 		return cmp.Or(cmp.Compare(o.UndoneWrites[right], o.UndoneWrites[left]), cmp.Compare(left, right))
@@ -157,6 +173,7 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 	printRestoreList(output, []string{"PRINCIPAL", "WRITES TO UNDO"}, uint64(len(principals)), convertAll(principals, func(principal string) []string {
 		return []string{principal, strconv.FormatUint(o.UndoneWrites[principal], 10)}
 	}))
+	o.EarlierWrites.printText(output, func(target timestamp) string { return "--to " + target.String() })
 	if o.HistoryIncomplete {
 		_, _ = fmt.Fprintln(output, "\nThe vault lacks some entries after the target time, so it may undercount revocations and writes. Every revocation stays.")
 	}
@@ -179,6 +196,12 @@ func printRestoreList(output io.Writer, header []string, totalCount uint64, rows
 	}
 }
 
+func newKeptWriteOutput(write *tessalyv1.KeptWrite) keptWriteOutput {
+	return keptWriteOutput{Account: write.GetAccount(), TokenID: write.GetTokenId(), Field: write.GetField()}
+}
+
+func (o keptWriteOutput) listCells() []string { return []string{o.Account, o.TokenID, o.Field} }
+
 // newRestoreOutput accepts a nil approval.
 func newRestoreOutput(job *client.RestoreStatus, approval *vaultv1.GetApprovalResponse) *restoreOutput {
 	report := job.GetReport()
@@ -189,9 +212,8 @@ func newRestoreOutput(job *client.RestoreStatus, approval *vaultv1.GetApprovalRe
 		ShardCount: job.GetShardCount(), FinishedShardCount: job.GetFinishedShardCount(),
 		restoreChangesOutput: newRestoreChangesOutput(report), TokensSkipped: report.GetTokensSkipped(),
 		ConflictCount: report.GetConflictCount(), Conflicts: append([]string{}, report.GetConflicts()...), KeptWriteCount: report.GetKeptWriteCount(),
-		KeptWrites: convertAll(report.GetKeptWrites(), func(kept *tessalyv1.KeptWrite) keptWriteOutput {
-			return keptWriteOutput{Account: kept.GetAccount(), TokenID: kept.GetTokenId(), Field: kept.GetField()}
-		}),
+		KeptWrites:           convertAll(report.GetKeptWrites(), newKeptWriteOutput),
+		OverriddenWriteCount: report.GetOverriddenWriteCount(), OverriddenWrites: convertAll(report.GetOverriddenWrites(), newKeptWriteOutput),
 	}
 	if job.GetCloseTime() == nil {
 		output.Problems = approval.GetProblems()
@@ -207,9 +229,8 @@ func (app *application) printRestore(job *client.RestoreStatus, approval *vaultv
 		}, o.restoreSpecificationOutput.listFields(), []field{
 			{"Opened by", o.OpenedBy}, {"Approved by", o.ApprovedBy}, {"Open time", o.OpenTime.String()}, {"Close time", o.CloseTime.String()},
 		}, o.restoreChangesOutput.listFields("%d recreated, %d reverted, %d removed"), []field{{"Tokens skipped", formatNonzero(o.TokensSkipped)}})...)
-		printRestoreList(output, []string{"ACCOUNT WRITTEN DURING THE RESTORE", "TOKEN", "KEPT"}, o.KeptWriteCount, convertAll(o.KeptWrites, func(kept keptWriteOutput) []string {
-			return []string{kept.Account, kept.TokenID, kept.Field}
-		}))
+		printRestoreList(output, []string{"ACCOUNT NOT FULLY RESTORED", "TOKEN", "KEPT"}, o.KeptWriteCount, convertAll(o.KeptWrites, keptWriteOutput.listCells))
+		printRestoreList(output, []string{"ACCOUNT WRITTEN DURING THE RESTORE", "TOKEN", "UNDONE"}, o.OverriddenWriteCount, convertAll(o.OverriddenWrites, keptWriteOutput.listCells))
 		printRestoreList(output, []string{"ACCOUNT NOT RESTORED (UID CONFLICT)"}, o.ConflictCount, convertAll(o.Conflicts, newSingleCellRow))
 		printRestoreList(output, []string{"PROBLEM"}, 0, convertAll(o.Problems, newSingleCellRow))
 	})

@@ -16,6 +16,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/vault/restore"
 )
 
 // approvalReadTimeout bounds the optional part of a status, so that a silent copy does not hold it up.
@@ -70,7 +71,7 @@ type restoreMethod[Request, Response any] func(vaultv1.RestoreServiceClient, con
 // callRestoreCopies calls each copy of vault in parallel.
 func callRestoreCopies[Request, Response any](ctx context.Context, vault *vaultClient, method restoreMethod[Request, Response], request Request) []copyResult[Response] {
 	return callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		response, err := method(vaultv1.NewRestoreServiceClient(connection), ctx, request)
+		response, err := method(vaultv1.NewRestoreServiceClient(connection), ctx, request, grpc.MaxCallRecvMsgSize(restore.MaxPlanSize))
 		if status.Code(err) == codes.OutOfRange {
 			err = withExitCode(exitFailure, errors.New(status.Convert(err).Message()))
 		}
@@ -125,20 +126,27 @@ func (s *restoreSession) cancelRestore(ctx context.Context, jobID string) (*clie
 	return s.callAnyCopy(ctx, vaultv1.RestoreServiceClient.CancelRestore, jobID)
 }
 
-// planRestore asks one copy after another, because a plan is costly and the copies' histories can differ. A plan
-// takes as long as its range is large, so --timeout does not apply.
-func (s *restoreSession) planRestore(ctx context.Context, specification *tessalyv1.RestoreSpecification) (plan *vaultv1.RestorePlan, err error) {
-	for index := range s.vault.copies {
-		result := callRestoreCopies(ctx, s.selectCopy(index), vaultv1.RestoreServiceClient.PlanRestore, &vaultv1.PlanRestoreRequest{Specification: specification})[0]
-		if result.err == nil && result.value.GetStaleSince() == nil {
-			return result.value, nil
+func (s *restoreSession) planRestore(ctx context.Context, specification *tessalyv1.RestoreSpecification) (*vaultv1.RestorePlan, error) {
+	plan, _, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: specification})
+	return plan, err
+}
+
+// reviewRestore returns a plan, and what an operator is shown of it. It asks one copy after another, because a plan is
+// costly and the copies' histories can differ. A plan takes as long as its range is large, so --timeout does not apply.
+func (s *restoreSession) reviewRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (plan *vaultv1.RestorePlan, output *restorePlanOutput, err error) {
+	var source *vaultClient
+	for index := 0; index < len(s.vault.copies) && (plan == nil || plan.GetStaleSince() != nil); index++ {
+		result := callRestoreCopies(ctx, s.selectCopy(index), vaultv1.RestoreServiceClient.PlanRestore, request)[0]
+		if err = selectError(err, result.err); result.err == nil && (plan == nil || result.value.GetStaleSince() == nil) {
+			plan, source = result.value, s.selectCopy(index)
 		}
-		plan, err = cmp.Or(plan, result.value), selectError(err, result.err)
 	}
-	if plan != nil {
-		return plan, nil
+	if plan == nil {
+		return nil, nil, err
 	}
-	return nil, err
+	output = newRestorePlanOutput(request, plan)
+	output.EarlierWrites = findEarlierWrites(ctx, source, request.GetSpecification())
+	return plan, output, nil
 }
 
 // openRestore names the job in an error that leaves the outcome unknown.
@@ -176,7 +184,8 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 	return errs[0]
 }
 
-// readApproval returns what the reachable copies know about a job, which is nothing without a vault profile.
+// readApproval returns what the reachable copies know about a job, which is nothing without a vault profile. A shard
+// is unservable only if every copy has answered, and each that has the approval says so.
 func (s *restoreSession) readApproval(ctx context.Context, jobID string) *vaultv1.GetApprovalResponse {
 	total := new(vaultv1.GetApprovalResponse)
 	if s.vault == nil {
@@ -184,7 +193,9 @@ func (s *restoreSession) readApproval(ctx context.Context, jobID string) *vaultv
 	}
 	ctx, cancel := context.WithTimeout(ctx, approvalReadTimeout)
 	defer cancel()
-	for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.GetApproval, &vaultv1.RestoreJobRequest{JobId: jobID}) {
+	results := callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.GetApproval, &vaultv1.RestoreJobRequest{JobId: jobID})
+	total.UnservableShards = listUnservableShards(results)
+	for _, result := range results {
 		total.Approval = cmp.Or(total.GetApproval(), result.value.GetApproval())
 		for _, problem := range result.value.GetProblems() {
 			total.Problems = append(total.Problems, fmt.Sprintf("vault copy %s: %s", result.copyName, problem))
@@ -194,4 +205,15 @@ func (s *restoreSession) readApproval(ctx context.Context, jobID string) *vaultv
 		}
 	}
 	return total
+}
+
+func listUnservableShards(results []copyResult[*vaultv1.GetApprovalResponse]) (shards []uint32) {
+	for _, result := range results {
+		shards = append(shards, result.value.GetUnservableShards()...)
+	}
+	return slices.DeleteFunc(shards, func(shard uint32) bool {
+		return slices.ContainsFunc(results, func(result copyResult[*vaultv1.GetApprovalResponse]) bool {
+			return result.err != nil || result.value.GetApproval() != nil && !slices.Contains(result.value.GetUnservableShards(), shard)
+		})
+	})
 }

@@ -1,10 +1,15 @@
 package cli
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/client"
 )
 
 func TestParseTargetTime(t *testing.T) {
@@ -51,4 +56,27 @@ func TestRestoreProgressShowsRateAndRemainingTime(t *testing.T) {
 	progress.planned = restoreChangesOutput{}
 	_, text = progress.describe(start.Add(2 * time.Second))
 	require.Equal(t, "2500 records, 1000/s, 1.5 MB/s", text)
+}
+
+func TestRestoreNeedsExactlyOneExplicitRange(t *testing.T) {
+	for _, flags := range []restoreFlags{{}, {selectsAll: true, readFlags: readFlags{keyRange: client.KeyRange{End: "m"}}}} {
+		flags.target = "1m ago"
+		_, err := flags.buildRestore()
+		require.ErrorContains(t, err, "exactly one range")
+		require.Equal(t, exitUsage, getExitCode(err))
+	}
+	restore, err := (&restoreFlags{selectsAll: true, target: "1m ago"}).buildRestore()
+	require.NoError(t, err)
+	require.Zero(t, restore.Range)
+}
+
+func TestShardIsUnservableOnlyIfNoCopyCanApplyIt(t *testing.T) {
+	type result = copyResult[*vaultv1.GetApprovalResponse]
+	buildResult := func(shards ...uint32) result {
+		return result{value: &vaultv1.GetApprovalResponse{Approval: new(vaultv1.RestoreApproval), UnservableShards: shards}}
+	}
+	unapproved := result{value: new(vaultv1.GetApprovalResponse)}
+	require.Equal(t, []uint32{2}, slices.Compact(listUnservableShards([]result{buildResult(1, 2), buildResult(2, 3), unapproved})))
+	require.Empty(t, listUnservableShards([]result{buildResult(1), buildResult()}))
+	require.Empty(t, listUnservableShards([]result{buildResult(1), {err: context.DeadlineExceeded}}))
 }

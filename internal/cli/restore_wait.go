@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,6 +22,9 @@ const (
 	// eraseLine moves a terminal's cursor to the start of its line, and clears that.
 	eraseLine = "\r\x1b[K"
 )
+
+// errNoCopyCanApply ends the wait for a job that stays open.
+var errNoCopyCanApply = errors.New("no copy of the vault can apply the job")
 
 // restoreProgress shows a job's progress on stderr: as a bar on a terminal, and otherwise as lines.
 type restoreProgress struct {
@@ -50,7 +54,12 @@ func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, appro
 			progress.update(job, time.Now())
 		}
 		if time.Since(progress.changeTime) >= restoreStallInterval {
-			progress.printProblems(err, s.readApproval(ctx, jobID).GetProblems())
+			stall := s.readApproval(ctx, jobID)
+			if shards := stall.GetUnservableShards(); err == nil && len(shards) > 0 {
+				progress.erase()
+				return fmt.Errorf("%w: job=%s shard=%d: %s", errNoCopyCanApply, jobID, shards[0], stall.GetProblems()[0])
+			}
+			progress.printProblems(err, stall.GetProblems())
 		}
 		<-ticker.C
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/vault/anomaly"
 	"github.com/tessaly/registry/internal/vault/history"
 )
@@ -43,6 +44,8 @@ type timelineOutput struct {
 	Anomalies        []anomalyOutput `json:"anomalies"`
 	SuspectPrincipal string          `json:"suspect_principal,omitempty"`
 	SuggestedTime    timestamp       `json:"suggested_time"`
+	// EarlierWrites is what SuspectPrincipal wrote at or before SuggestedTime, also before the window.
+	EarlierWrites *earlierWritesOutput `json:"earlier_writes,omitempty"`
 }
 
 type seriesOutput struct {
@@ -72,8 +75,9 @@ func newVaultTimelineCommand(app *application) *cobra.Command {
 		Use:   "timeline",
 		Short: "Chart writes per second, and suggest the time to restore to",
 		Long: `Chart the archived writes per second by operation and principal, list the bursts, and print the instant
-before the first anomalous write of the most suspect principal. That time is a suggestion: check it with
-'tessaly restore plan'. The window must begin before the incident.`,
+before the first anomalous write of the most suspect principal. It also lists that principal's earlier
+writes, and the time that undoes them too. Both times are suggestions: check them with 'tessaly restore plan'.
+The window must begin before the burst.`,
 		Example: `  tessaly vault timeline
   tessaly vault timeline --last 6h --prefix payments/
   tessaly vault timeline --to 2027-01-07T14:40:00Z --last 20m --principal client:cleanup`,
@@ -118,6 +122,17 @@ func runTimeline(ctx context.Context, app *application, flags *timelineFlags) er
 	})
 	result := buildTimelineOutput(request, answer.value)
 	result.Copy = answer.copyName
+	if result.SuspectPrincipal != "" {
+		vault, err := app.openVaultClient(answer.copyName)
+		if err != nil {
+			return err
+		}
+		defer vault.Close()
+		ctx, cancel := context.WithTimeout(ctx, app.timeout)
+		defer cancel()
+		suggestion := client.Restore{Range: client.KeyRange{Prefix: flags.prefix}, TargetTime: time.Time(result.SuggestedTime), ChangedBy: result.SuspectPrincipal}
+		result.EarlierWrites = findEarlierWrites(ctx, vault, suggestion.BuildSpecification())
+	}
 	return app.printResult(result, func(output io.Writer) { printTimeline(output, result, flags.prefix) })
 }
 
@@ -125,14 +140,14 @@ func runTimeline(ctx context.Context, app *application, flags *timelineFlags) er
 func queryNewestCopy[Answer interface{ GetArchivedThrough() *timestamppb.Timestamp }](ctx context.Context, app *application, copyName string,
 	query func(context.Context, vaultv1.AuditServiceClient) (Answer, error),
 ) (newest copyResult[Answer], err error) {
-	client, err := app.openVaultClient(copyName)
+	vault, err := app.openVaultClient(copyName)
 	if err != nil {
 		return newest, err
 	}
-	defer client.Close()
+	defer vault.Close()
 	ctx, cancel := context.WithTimeout(ctx, app.timeout)
 	defer cancel()
-	for index, result := range callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (Answer, error) {
+	for index, result := range callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (Answer, error) {
 		return query(ctx, vaultv1.NewAuditServiceClient(connection))
 	}) {
 		if index == 0 || result.err == nil && (newest.err != nil || result.value.GetArchivedThrough().AsTime().After(newest.value.GetArchivedThrough().AsTime())) {
@@ -203,9 +218,15 @@ func printTimeline(output io.Writer, result *timelineOutput, prefix string) {
 			return []string{found.Start.String(), fmt.Sprint(found.ExcessCount), found.Operation, found.Principal}
 		}))
 	fmt.Fprintln(output)
-	printFields(output, field{"suspect", result.SuspectPrincipal}, field{"restore to", result.SuggestedTime.String()}, field{
-		"next", fmt.Sprintf("tessaly restore plan --prefix %s --changed-by %s --to %s", quoteForShell(prefix), quoteForShell(result.SuspectPrincipal), result.SuggestedTime),
-	})
+	formatPlanCommand := func(target timestamp) string {
+		selection := "--all"
+		if prefix != "" {
+			selection = "--prefix " + quoteForShell(prefix)
+		}
+		return fmt.Sprintf("tessaly restore plan %s --changed-by %[2]s --block %[2]s --to %s", selection, quoteForShell(result.SuspectPrincipal), target)
+	}
+	printFields(output, field{"suspect", result.SuspectPrincipal}, field{"restore to", result.SuggestedTime.String()}, field{"next", formatPlanCommand(result.SuggestedTime)})
+	result.EarlierWrites.printText(output, formatPlanCommand)
 }
 
 // printChart prints one row for each series. Each row has its own scale, so that a burst shows beside busier series.

@@ -41,7 +41,7 @@ BURST FROM                      EXCESS  OPERATION       PRINCIPAL
 
 suspect:     client:it's\x1b[2J\n
 restore to:  2027-01-07T14:30:08.499999999Z
-next:        tessaly restore plan --prefix 'payments/' --changed-by 'client:it'\''s\x1b[2J\n' --to 2027-01-07T14:30:08.499999999Z
+next:        tessaly restore plan --prefix 'payments/' --changed-by 'client:it'\''s\x1b[2J\n' --block 'client:it'\''s\x1b[2J\n' --to 2027-01-07T14:30:08.499999999Z
 `, output.String())
 }
 

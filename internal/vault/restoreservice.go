@@ -61,16 +61,16 @@ func (s *Server) findLeader(shard uint32) (leader restore.Leader, found bool) {
 func (r *restoreService) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
 	var parts []*vaultv1.RestorePlan
 	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.RestorePlan, error) {
-		return r.manager.PlanRestore(ctx, request.GetSpecification())
+		return r.manager.PlanRestore(ctx, request)
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RestorePlan, error) {
-		return vaultv1.NewRestoreServiceClient(connection).PlanRestore(ctx, request)
+		return vaultv1.NewRestoreServiceClient(connection).PlanRestore(ctx, request, grpc.MaxCallRecvMsgSize(restore.MaxPlanSize))
 	}) {
 		if result.err != nil {
 			return nil, r.describeError(ctx, request.GetSpecification(), result.err)
 		}
 		parts = append(parts, result.value)
 	}
-	return restore.MergePlans(parts), nil
+	return restore.MergePlans(request, parts), nil
 }
 
 // ApproveRestore approves on no node of a divided copy unless all can serve the job.
@@ -111,6 +111,7 @@ func (r *restoreService) GetApproval(ctx context.Context, request *vaultv1.Resto
 		return vaultv1.NewRestoreServiceClient(connection).GetApproval(ctx, request)
 	}) {
 		total.Approval, total.Problems = cmp.Or(total.GetApproval(), result.value.GetApproval()), append(total.Problems, result.value.GetProblems()...)
+		total.UnservableShards = append(total.UnservableShards, result.value.GetUnservableShards()...)
 		if result.err != nil {
 			total.Problems = append(total.Problems, result.err.Error())
 		}

@@ -9,3 +9,6 @@ func ValidateActivityPrefix(prefix string) error {
 	}
 	return nil
 }
+
+// GetActivityPrefix returns the prefix under which ScanActivity counts a name.
+func GetActivityPrefix(name string) string { return truncateName(name) }

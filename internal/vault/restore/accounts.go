@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -84,7 +85,9 @@ func (c *comparison) loadTarget(ctx context.Context, account *accountChanges) (e
 	if account.row == nil {
 		err = c.readRow(ctx, logentry.NameKey(logentry.KindAccount, account.name), c.targetSequence, row)
 	} else if account.row.target != nil {
-		err = row.UnmarshalVT(account.row.target.Value)
+		if err = row.UnmarshalVT(account.row.target.Value); err != nil {
+			return fmt.Errorf("%w: decode archived row of account=%q: %w", errPermanent, account.name, err)
+		}
 	}
 	if row.GetUid() != 0 {
 		account.target = row

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,9 +12,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
 )
 
 const (
@@ -66,17 +69,30 @@ func (find FindLeaderFunc) retry(ctx context.Context, shard uint32, timeout time
 	}
 }
 
-// callLeader returns the job after a call, which is nil if the shard does not know it.
+// callLeader returns the job after a call, which is nil if the shard does not know it. A shard that refuses the call as a
+// failed precondition although the job is open will always do so, and the error then wraps errPermanent.
 func callLeader[Request interface{ GetShard() uint32 }](ctx context.Context, find FindLeaderFunc, method jobMethod[Request], request Request) (*logentry.RestoreJobRow, error) {
 	var response *nodepb.RestoreJobsResponse
 	err := find.retry(ctx, request.GetShard(), leaderCallTimeout, func(ctx context.Context, client nodepb.RestoreApplyServiceClient) (err error) {
 		response, err = method(client, ctx, request)
 		return err
 	})
-	if err = cmp.Or(err, apierror.FromProto(response.GetError())); err != nil || len(response.GetJobs()) == 0 {
+	if err = cmp.Or(err, apierror.FromProto(response.GetError())); len(response.GetJobs()) == 0 {
 		return nil, err
 	}
-	return response.GetJobs()[0], nil
+	job := response.GetJobs()[0]
+	if response.GetError().GetReason() == tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION && registry.IsRestoreJobOpen(job) {
+		err = fmt.Errorf("%w: %w", errPermanent, err)
+	}
+	return job, err
+}
+
+// cancelJob closes a job on every shard that has not finished it, and returns the job rows by shard.
+func (find FindLeaderFunc) cancelJob(ctx context.Context, shardCount uint32, jobID, reason string) ([]*logentry.RestoreJobRow, error) {
+	reason = strings.ToValidUTF8(reason[:min(len(reason), registry.MaxCancelReasonLength)], "")
+	return collectJobs(ctx, shardCount, func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
+		return callLeader(ctx, find, nodepb.RestoreApplyServiceClient.CancelRestoreJob, &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID, Reason: reason})
+	})
 }
 
 func (find FindLeaderFunc) getJob(ctx context.Context, shard uint32, jobID string) (*logentry.RestoreJobRow, error) {

@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -45,6 +44,8 @@ type comparison struct {
 	// principal, unless empty, selects the accounts that it has written.
 	principal      string
 	targetSequence uint64
+	// liveSequence is the position of the later state: a job's fence, or the present for a plan.
+	liveSequence uint64
 	// watermark is the newest archived one. The live cluster would skip the tokens that it has passed.
 	watermark token.Expiry
 	scan      changeScanner
@@ -120,16 +121,17 @@ func (c *comparison) hasEntriesThrough(sequence uint64) bool {
 }
 
 // selectState selects the state at a position of the live cluster from history. If the vault does not have it in
-// time, or has another entry there, as after a fork, it selects the live rows at or after that position, which
-// costs a scan of the whole range on both sides. The position's hash is not used.
+// time, it selects the live rows at or after that position, which costs a scan of the whole range on both sides. It
+// refuses a cluster whose history does not continue the vault's. The position's hash is not used.
 func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, position *logentry.Position) error {
 	sequence := position.GetSequence()
-	if sequence < c.targetSequence {
-		return errors.New("the live cluster is behind the archived state at the target time")
+	waitForHead(ctx, c.shard, func(head *logentry.Position) bool {
+		return head.GetSequence() >= sequence || c.shard.CheckFork() != nil
+	})
+	c.liveSequence, c.usesLiveRows = sequence, !c.shard.IsRestorable(sequence)
+	if err := c.checkContinuity(position); err != nil {
+		return newPreconditionError("the history of shard=%d in the live cluster does not continue the vault's; see 'tessaly vault status': %w", c.shard.GetNumber(), err)
 	}
-	waitForHead(ctx, c.shard, func(head *logentry.Position) bool { return head.GetSequence() >= sequence })
-	archivedTime, err := c.shard.GetCommitTime(sequence)
-	c.usesLiveRows = err != nil || archivedTime != position.GetCommitTime() || !c.shard.IsRestorable(sequence)
 	if c.principal != "" && (c.usesLiveRows || !c.hasEntriesThrough(sequence)) {
 		return newPreconditionError(
 			"changed_by_principal=%q requires every entry after the target time, but the vault lacks some of sequences %d to %d on shard=%d; wait for the backfill, or restore without that filter",
@@ -141,6 +143,16 @@ func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, posit
 		c.scan = newHistoryScanner(c.shard, c.targetSequence, sequence)
 	}
 	return nil
+}
+
+// checkContinuity returns history.ErrFork if the cluster has lost archived entries without an operator's epoch, or
+// is another cluster. Sequences, by which revocations cover records, would mean different things on the two sides.
+func (c *comparison) checkContinuity(position *logentry.Position) error {
+	sequence := position.GetSequence()
+	if archivedTime, err := c.shard.GetCommitTime(sequence); sequence < c.targetSequence || err == nil && !c.usesLiveRows && archivedTime != position.GetCommitTime() {
+		return fmt.Errorf("%w: sequence=%d has commit_time=%d, expected %d", history.ErrFork, sequence, position.GetCommitTime(), archivedTime)
+	}
+	return c.shard.CheckFork()
 }
 
 // getFencePosition returns the position, without a hash, of the entry that opened job.

@@ -12,13 +12,8 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 )
-
-func newPreconditionError(format string, args ...any) error {
-	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION, format, args...)
-}
 
 func (m *Manager) getShardCount() (uint32, error) {
 	_, shardCount := m.options.Archive.GetIdentity()
@@ -63,10 +58,7 @@ func (m *Manager) CancelRestore(ctx context.Context, jobID, operator string) (*t
 		return nil, err
 	}
 	m.options.Logger.Info("cancelling restore", "job_id", jobID, "operator", operator)
-	jobs, err = collectJobs(ctx, uint32(len(jobs)), func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
-		request := &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID, Reason: "cancelled by vault operator " + operator}
-		return callLeader(ctx, m.options.FindLeader, nodepb.RestoreApplyServiceClient.CancelRestoreJob, request)
-	})
+	jobs, err = m.options.FindLeader.cancelJob(ctx, uint32(len(jobs)), jobID, "cancelled by vault operator "+operator)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +101,7 @@ func (m *Manager) checkHistory(ctx context.Context, jobs []*logentry.RestoreJobR
 		group.Go(func() error {
 			job := jobs[shard.GetNumber()]
 			c, err := newComparison(ctx, shard, job.GetSpecification())
-			if err != nil || c.principal == "" {
+			if err != nil {
 				return err
 			}
 			return c.selectState(ctx, m.options.FindLeader, getFencePosition(job))

@@ -71,25 +71,30 @@ func (l *liveComparer) scanChanges(ctx context.Context, names registry.NameRange
 	})
 }
 
-func (l *liveComparer) openRows(ctx context.Context, names registry.NameRange) (liveRows, error) {
-	client, err := l.find.getClient(l.shard.GetNumber())
-	if err != nil {
-		return nil, err
-	}
+func (l *liveComparer) openRows(ctx context.Context, names registry.NameRange) (_ liveRows, err error) {
 	rows := make(liveRows, len(restorableKinds))
 	for index, kind := range restorableKinds {
-		rows[index] = new(liveStream)
-		rows[index].stream, err = client.ReadLiveRows(ctx, &nodepb.ReadLiveRowsRequest{
+		rows[index], err = openLiveStream(ctx, l.find, &nodepb.ReadLiveRowsRequest{
 			Shard: l.shard.GetNumber(), Kind: uint32(kind), Start: []byte(names.Start), End: []byte(names.End), MinimumSequence: l.minimumSequence,
 		})
-		if err == nil {
-			err = rows[index].advance()
-		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return rows, nil
+}
+
+// openLiveStream returns a stream at its first row. It ends with ctx.
+func openLiveStream(ctx context.Context, find FindLeaderFunc, request *nodepb.ReadLiveRowsRequest) (*liveStream, error) {
+	client, err := find.getClient(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	s := new(liveStream)
+	if s.stream, err = client.ReadLiveRows(ctx, request); err != nil {
+		return nil, err
+	}
+	return s, s.advance()
 }
 
 func (s *liveStream) advance() (err error) {

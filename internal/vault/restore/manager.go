@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -50,7 +51,7 @@ type approvedJob struct {
 	approval  *vaultv1.RestoreApproval
 	isStarted bool
 	// problems has the last error of each shard whose last attempt failed.
-	problems map[uint32]string
+	problems map[uint32]error
 }
 
 // NewManager loads the approvals. It applies none before Run.
@@ -67,7 +68,7 @@ func NewManager(options Options) (*Manager, error) {
 }
 
 func (m *Manager) addJob(approval *vaultv1.RestoreApproval) {
-	m.jobs[approval.GetJobId()] = &approvedJob{approval: approval, problems: map[uint32]string{}}
+	m.jobs[approval.GetJobId()] = &approvedJob{approval: approval, problems: map[uint32]error{}}
 	select {
 	case m.wake <- struct{}{}:
 	default:
@@ -129,8 +130,8 @@ func (m *Manager) recordProblem(job *approvedJob, r *runner, err error) {
 	number := r.shard.GetNumber()
 	if err == nil {
 		delete(job.problems, number)
-	} else if problem := fmt.Sprintf("shard=%d: %v", number, err); problem != job.problems[number] {
-		job.problems[number] = problem
+	} else if previous := job.problems[number]; previous == nil || previous.Error() != err.Error() {
+		job.problems[number] = err
 		r.logger.Warn("restore attempt failed", "error", err)
 	}
 }
@@ -143,5 +144,12 @@ func (m *Manager) GetApproval(jobID string) *vaultv1.GetApprovalResponse {
 	if !found {
 		return new(vaultv1.GetApprovalResponse)
 	}
-	return &vaultv1.GetApprovalResponse{Approval: job.approval, Problems: slices.Sorted(maps.Values(job.problems))}
+	response := &vaultv1.GetApprovalResponse{Approval: job.approval}
+	for _, shard := range slices.Sorted(maps.Keys(job.problems)) {
+		response.Problems = append(response.Problems, fmt.Sprintf("shard=%d: %v", shard, job.problems[shard]))
+		if errors.Is(job.problems[shard], errUnservable) {
+			response.UnservableShards = append(response.UnservableShards, shard)
+		}
+	}
+	return response
 }

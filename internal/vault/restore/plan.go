@@ -13,15 +13,19 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
 // otherPrincipals sums the undone writes of the principals beyond registry.MaxReportEntries.
 const otherPrincipals = "(others)"
 
+// MaxPlanSize is the message size that a caller accepts for a plan. It fits a list of 4 million names of any length.
+const MaxPlanSize = 1 << 30
+
 // PlanRestore counts what a restore would change on this node's shards. It reads no document. The error wraps
 // history.ErrNotCovered if the history of a shard does not cover the target time.
-func (m *Manager) PlanRestore(ctx context.Context, specification *tessalyv1.RestoreSpecification) (*vaultv1.RestorePlan, error) {
+func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
 	if _, err := m.getShardCount(); err != nil {
 		return nil, err
 	}
@@ -31,18 +35,18 @@ func (m *Manager) PlanRestore(ctx context.Context, specification *tessalyv1.Rest
 	group.SetLimit(maxParallelShards)
 	for index, shard := range shards {
 		group.Go(func() (err error) {
-			plans[index], err = m.planShard(ctx, shard, specification)
+			plans[index], err = m.planShard(ctx, shard, request)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return MergePlans(plans), nil
+	return MergePlans(request, plans), nil
 }
 
-func (m *Manager) planShard(ctx context.Context, shard *history.Shard, specification *tessalyv1.RestoreSpecification) (*vaultv1.RestorePlan, error) {
-	c, err := newComparison(ctx, shard, specification)
+func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
+	c, err := newComparison(ctx, shard, request.GetSpecification())
 	if err != nil {
 		return nil, err
 	}
@@ -59,12 +63,17 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, specifica
 		return nil, err
 	}
 	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(position.GetSequence())
-	for account, err := range c.scanAccounts(ctx, "") {
-		if err == nil {
-			err = c.planAccount(ctx, account, plan)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
+	p := &planner{comparison: c, request: request, plan: plan}
+	if err := p.planChanges(ctx); err != nil {
+		return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
+	}
+	if plan.GetStaleSince() == nil {
+		// The live sweep may be ahead of the archived watermark, so the revocations of expired tokens are not counted.
+		for _, err := range c.scanLostRevocations(ctx, m.options.FindLeader, max(c.watermark, token.ExpiryAt(time.Unix(0, position.GetCommitTime())))) {
+			if err != nil {
+				return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
+			}
+			plan.Changes.RevocationsReapplied++
 		}
 	}
 	plan.KeptRevocationCount, err = c.countRevocations(ctx)
@@ -75,11 +84,63 @@ func newPlan() *vaultv1.RestorePlan {
 	return &vaultv1.RestorePlan{Changes: new(tessalyv1.RestoreReport), UndoneWrites: map[string]uint64{}}
 }
 
-func (c *comparison) planAccount(ctx context.Context, account *accountChanges, plan *vaultv1.RestorePlan) error {
+// planner adds the steps of one shard to a plan.
+type planner struct {
+	*comparison
+	request *vaultv1.PlanRestoreRequest
+	plan    *vaultv1.RestorePlan
+	// blockedUIDs holds the account of each blocked token that the shard has issued.
+	blockedUIDs map[token.ID]uint64
+}
+
+func (p *planner) planChanges(ctx context.Context) error {
+	p.blockedUIDs = map[token.ID]uint64{}
+	for _, id := range registry.ListBlockedTokenIDs(p.request.GetSpecification().GetBlockedPrincipals()) {
+		var marker logentry.TokenMarkerRow
+		if err := p.readRow(ctx, logentry.IDKey(logentry.KindTokenMarker, id), p.getLastSequence(), &marker); err != nil {
+			return err
+		} else if marker.GetAccount() != "" {
+			p.blockedUIDs[id] = marker.GetAccountUid()
+		}
+	}
+	for account, err := range p.scanAccounts(ctx, "") {
+		if err == nil {
+			err = p.planAccount(ctx, account)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restrictBlockedAccount changes the target of a blocked token's account to what the live cluster will make of it.
+func (p *planner) restrictBlockedAccount(account *accountChanges) error {
+	for _, uid := range p.blockedUIDs {
+		if uid != account.target.GetUid() {
+			continue
+		}
+		live, err := account.decodeLiveRow()
+		if err != nil {
+			return err
+		}
+		access := registry.GetAccountAccess(account.target, uid).RestrictTo(registry.GetAccountAccess(live, uid))
+		account.target.Scopes, account.target.Disabled = access.Scopes, access.Disabled
+	}
+	return nil
+}
+
+func (p *planner) planAccount(ctx context.Context, account *accountChanges) error {
+	if err := p.restrictBlockedAccount(account); err != nil {
+		return err
+	}
 	hasSteps, grantsAccess := false, false
-	err := c.emitSteps(ctx, account, func(s step) error {
+	err := p.emitSteps(ctx, account, func(s step) error {
+		if id := s.message.GetRestoreToken().GetTokenId(); id != nil && !s.isLiveToken && p.blockedUIDs[token.ID(id)] != 0 {
+			return nil
+		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()
-		s.addTo(plan.GetChanges())
+		s.addTo(p.plan.GetChanges())
 		return nil
 	})
 	if err != nil || !hasSteps {
@@ -88,13 +149,13 @@ func (c *comparison) planAccount(ctx context.Context, account *accountChanges, p
 	for _, writer := range account.writers {
 		// The sweep has no principal.
 		if writer.Principal != "" {
-			addUndoneWrites(plan, writer.Principal, uint64(writer.WriteCount))
+			addUndoneWrites(p.plan, writer.Principal, uint64(writer.WriteCount))
 		}
 	}
 	if grantsAccess && !account.target.GetDisabled() {
-		plan.RegrantedAccountCount++
-		if slices.ContainsFunc(account.target.GetScopes(), registry.IsReservedScope) {
-			addAdminAccounts(plan, 1, account.name)
+		addRegrantedAccounts(p.plan, p.request, 1, account.name)
+		if registry.HasReservedScope(account.target.GetScopes()) {
+			addAdminAccounts(p.plan, 1, account.name)
 		}
 	}
 	return nil
@@ -105,9 +166,8 @@ func (s *step) grantsAccess() bool {
 	if restoration := s.message.GetRestoreToken(); restoration != nil {
 		return !s.isLiveToken && restoration.GetAccountUid() == s.message.GetTargetUid()
 	}
-	target, live := s.message.GetRestoreAccount().GetRow(), s.liveAccount
-	return target != nil && (live.GetUid() != target.GetUid() || live.GetDisabled() ||
-		slices.ContainsFunc(target.GetScopes(), func(scope string) bool { return !slices.Contains(live.GetScopes(), scope) }))
+	target := s.message.GetRestoreAccount().GetRow()
+	return !registry.GetAccountAccess(target, target.GetUid()).IsWithin(registry.GetAccountAccess(s.liveAccount, target.GetUid()))
 }
 
 // addTo counts the step as the live cluster will.
@@ -151,12 +211,12 @@ func (c *comparison) countRevocations(ctx context.Context) (count uint64, err er
 }
 
 // MergePlans returns the sum of the plans of disjoint sets of shards.
-func MergePlans(parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
+func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
 	total := newPlan()
 	for _, part := range parts {
 		registry.AddRestoreReport(total.GetChanges(), part.GetChanges())
 		total.KeptRevocationCount += part.GetKeptRevocationCount()
-		total.RegrantedAccountCount += part.GetRegrantedAccountCount()
+		addRegrantedAccounts(total, request, part.GetRegrantedAccountCount(), part.GetRegrantedAccounts()...)
 		addAdminAccounts(total, part.GetRegrantedAdminAccountCount(), part.GetRegrantedAdminAccounts()...)
 		for principal, count := range part.GetUndoneWrites() {
 			addUndoneWrites(total, principal, count)
@@ -167,7 +227,16 @@ func MergePlans(parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
 		}
 	}
 	slices.Sort(total.GetRegrantedAdminAccounts())
+	slices.Sort(total.GetRegrantedAccounts())
 	return total
+}
+
+func addRegrantedAccounts(plan *vaultv1.RestorePlan, request *vaultv1.PlanRestoreRequest, count uint64, names ...string) {
+	if !request.GetListAllRegrantedAccounts() {
+		names = names[:min(len(names), registry.MaxReportEntries-len(plan.GetRegrantedAccounts()))]
+	}
+	plan.RegrantedAccountCount += count
+	plan.RegrantedAccounts = append(plan.RegrantedAccounts, names...)
 }
 
 func addAdminAccounts(plan *vaultv1.RestorePlan, count uint64, names ...string) {

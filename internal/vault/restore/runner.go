@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
@@ -54,6 +57,9 @@ func (r *runner) run(ctx context.Context, report func(error)) {
 		if errors.Is(err, errOvertaken) {
 			r.stallTimeout, r.progressTime, err = time.Duration(rank+1)*takeoverTimeout, time.Now(), nil
 		}
+		if errors.Is(err, errPermanent) {
+			err = r.failJob(ctx, err)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -61,6 +67,13 @@ func (r *runner) run(ctx context.Context, report func(error)) {
 			return
 		}
 	}
+}
+
+// failJob cancels the job on every shard with cause as the reason, which ends its fences. It returns cause.
+func (r *runner) failJob(ctx context.Context, cause error) error {
+	reason := fmt.Sprintf("shard=%d %v", r.shard.GetNumber(), cause)
+	_, err := r.manager.options.FindLeader.cancelJob(ctx, uint32(len(r.approval.GetFenceSequences())), r.approval.GetJobId(), reason)
+	return errors.Join(cause, err)
 }
 
 // attempt reads the job and, if it is this copy's turn, applies the rest of it.
@@ -97,10 +110,12 @@ func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) erro
 	defer r.manager.transferSlots.Release(1)
 	find := r.manager.options.FindLeader
 	c, err := newComparison(ctx, r.shard, r.approval.GetSpecification())
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.selectState(ctx, find, getFencePosition(job))
 	}
-	if err := c.selectState(ctx, find, getFencePosition(job)); err != nil {
+	if errors.Is(err, history.ErrNotCovered) || apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION {
+		return fmt.Errorf("%w: %w", errUnservable, err)
+	} else if err != nil {
 		return err
 	}
 	r.logger.Info("applying restore", "target_sequence", c.targetSequence, "fence_sequence", job.GetFenceSequence(),

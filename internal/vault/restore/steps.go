@@ -109,7 +109,7 @@ func (a *accountChanges) decodeLiveRow() (*logentry.AccountRow, error) {
 	} else if a.row.isLive {
 		live = new(logentry.AccountRow)
 		if err := live.UnmarshalVT(a.row.liveValue); err != nil {
-			return nil, fmt.Errorf("decode live row of account=%q: %w", a.name, err)
+			return nil, fmt.Errorf("%w: decode live row of account=%q: %w", errPermanent, a.name, err)
 		}
 	}
 	return live, nil
@@ -152,7 +152,7 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 func emitTokenStep(account *accountChanges, change, documentChange *rowChange, emit func(step) error) error {
 	restoration := &nodepb.TokenRestoration{AccountUid: change.key.UID, TokenId: change.key.TokenID[:], Row: new(logentry.TokenRow)}
 	if err := restoration.Row.UnmarshalVT(change.target.Value); err != nil {
-		return fmt.Errorf("decode archived row of token_id=%s: %w", change.key.TokenID, err)
+		return fmt.Errorf("%w: decode archived row of token_id=%s: %w", errPermanent, change.key.TokenID, err)
 	}
 	result := step{message: account.newMessage(), isLiveToken: change.isLive}
 	result.message.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: restoration}

@@ -188,19 +188,6 @@ func TestStepsEqualNaiveComparison(t *testing.T) {
 	}
 }
 
-// A cluster that lost its newest entries reuses their sequences, and the vault sees no fork before it passes the head.
-func TestFenceOfAnotherHistoryIsComparedWithLiveRows(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	target, lost, current := generateRows(t, random), generateRows(t, random), generateRows(t, random)
-	shard, targetTime := archiveStates(t, target, lost, lost)
-	leader := &mockLeader{rows: current, streamErr: io.EOF}
-	sender := newTestTransfer(t, shard, targetTime, leader, false)
-	fence := &logentry.Position{Sequence: 2, CommitTime: targetTime.Add(time.Hour).UnixNano()}
-	require.NoError(t, sender.selectState(t.Context(), leader.findLeader, fence))
-	require.NoError(t, sender.run(t.Context(), ""))
-	require.Equal(t, encodeSteps(t, registrytest.ComputeRestoreSteps(t, target, current, registry.NameRange{End: "c"})), encodeSteps(t, leader.steps))
-}
-
 func TestWaitForHeadRequestsAnAppend(t *testing.T) {
 	shard, _ := archiveStates(t, registrytest.Rows{})
 	waitForHead(t.Context(), shard, func(*logentry.Position) bool { return true })

@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,8 +36,11 @@ type transfer struct {
 	pacer pacer
 }
 
-// run sends the steps of the accounts from start on. It does not finish the job.
+// run sends the lost revocations, and then the steps of the accounts from start on. It does not finish the job.
 func (t *transfer) run(ctx context.Context, start string) error {
+	if err := t.sendLostRevocations(ctx); err != nil {
+		return err
+	}
 	scanned, loaded := make(chan []step, readAheadBatchCount), make(chan []*nodepb.RestoreStep, readAheadBatchCount)
 	// A stage that fails closes its output like one that succeeds. What it has sent is a prefix of the steps, so
 	// the next stage may still apply it.
@@ -88,11 +93,19 @@ func (t *transfer) loadBatches(ctx context.Context, input <-chan []step, output 
 		for _, s := range batch {
 			s.attachDocument()
 		}
+		err := registry.ValidateRestoreSteps(t.buildRequest(messages), t.shard.GetState().GetShardCount())
+		if err = cmp.Or(err, registry.CheckStepsAgainstFence(messages, t.names, t.liveSequence)); err != nil {
+			return fmt.Errorf("%w: %w", errPermanent, err)
+		}
 		if err := send(ctx, output, messages); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t *transfer) buildRequest(steps []*nodepb.RestoreStep) *nodepb.ApplyRestoreStepsRequest {
+	return &nodepb.ApplyRestoreStepsRequest{Shard: t.shard.GetNumber(), JobId: t.jobID, Steps: steps}
 }
 
 func (t *transfer) commitBatches(ctx context.Context, input <-chan []*nodepb.RestoreStep) error {
@@ -104,8 +117,7 @@ func (t *transfer) commitBatches(ctx context.Context, input <-chan []*nodepb.Res
 		if err := sleep(ctx, t.pacer.computeDelay(time.Now(), t.shard.GetHead(), applied)); err != nil {
 			return err
 		}
-		request := &nodepb.ApplyRestoreStepsRequest{Shard: t.shard.GetNumber(), JobId: t.jobID, Steps: steps}
-		job, err := callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyRestoreSteps, request)
+		job, err := callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyRestoreSteps, t.buildRequest(steps))
 		if err != nil {
 			return err
 		}

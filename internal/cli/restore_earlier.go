@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+)
+
+// earlierWritesOutput is what a restore's suspect principals wrote in its range at or before the target time.
+type earlierWritesOutput struct {
+	Series []earlierSeriesOutput `json:"series"`
+	// UndoTime is the target time that undoes these writes too.
+	UndoTime      timestamp `json:"undo_time"`
+	SearchedSince timestamp `json:"searched_since"`
+	// Error is set if the copy could not search, which does not prevent a restore.
+	Error string `json:"error,omitempty"`
+}
+
+type earlierSeriesOutput struct {
+	Principal       string    `json:"principal"`
+	Operation       string    `json:"operation"`
+	Count           uint64    `json:"count"`
+	FirstCommitTime timestamp `json:"first_commit_time"`
+}
+
+// findEarlierWrites asks the one copy of vault. It returns nil if the specification names no principal.
+func findEarlierWrites(ctx context.Context, vault *vaultClient, specification *tessalyv1.RestoreSpecification) *earlierWritesOutput {
+	if specification.GetChangedByPrincipal() == "" && len(specification.GetBlockedPrincipals()) == 0 {
+		return nil
+	}
+	result := callRestoreCopies(ctx, vault, vaultv1.RestoreServiceClient.FindEarlierWrites, &vaultv1.FindEarlierWritesRequest{Specification: specification})[0]
+	output := &earlierWritesOutput{SearchedSince: convertTimestamp(result.value.GetSearchedSince())}
+	output.Series = convertAll(result.value.GetSeries(), func(series *vaultv1.EarlierWriteSeries) earlierSeriesOutput {
+		return earlierSeriesOutput{series.GetPrincipal(), series.GetOperation(), series.GetCount(), convertTimestamp(series.GetFirstCommitTime())}
+	})
+	if result.err != nil {
+		output.Error = result.err.Error()
+	} else if len(output.Series) > 0 {
+		output.UndoTime = timestamp(time.Time(output.Series[0].FirstCommitTime).Add(-time.Nanosecond))
+	}
+	return output
+}
+
+// printText accepts a nil receiver. formatUndo returns the flags or the command that restore to a time.
+func (o *earlierWritesOutput) printText(output io.Writer, formatUndo func(timestamp) string) {
+	if o == nil {
+		return
+	}
+	printRestoreList(output, []string{"EARLIER WRITES THAT STAY, FROM", "COUNT", "OPERATION", "PRINCIPAL"}, 0, convertAll(o.Series, func(series earlierSeriesOutput) []string {
+		return []string{series.FirstCommitTime.String(), fmt.Sprint(series.Count), series.Operation, series.Principal}
+	}))
+	if len(o.Series) > 0 {
+		_, _ = fmt.Fprintf(output, "To undo them too: %s\n", escapeControls(formatUndo(o.UndoTime)))
+	}
+	if o.Error != "" {
+		_, _ = fmt.Fprintf(output, "\nThe search for the principal's earlier writes failed: %s\n", escapeControls(o.Error))
+	} else if !time.Time(o.SearchedSince).IsZero() {
+		_, _ = fmt.Fprintf(output, "\nThe search for the principal's earlier writes ended at %s; a plan to that time searches on.\n", o.SearchedSince)
+	}
+}

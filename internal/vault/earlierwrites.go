@@ -1,0 +1,145 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const (
+	// earlierWritesTimeout ends the search of a shard after its current window. The activity index is ordered by time
+	// alone, so the search reads every principal's counts.
+	earlierWritesTimeout = 3 * time.Second
+	earlierWritesWindow  = 10 * time.Minute
+)
+
+// undoableOperations are the operations of which a restore undoes at least a part.
+var undoableOperations = []logentry.OperationType{
+	logentry.OperationType_OPERATION_TYPE_CREATE_ACCOUNT, logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT,
+	logentry.OperationType_OPERATION_TYPE_DELETE_ACCOUNT, logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN,
+	logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, logentry.OperationType_OPERATION_TYPE_UPDATE_TOKEN,
+	logentry.OperationType_OPERATION_TYPE_DELETE_TOKEN, logentry.OperationType_OPERATION_TYPE_RESTORE,
+}
+
+func (r *restoreService) FindEarlierWrites(ctx context.Context, request *vaultv1.FindEarlierWritesRequest) (*vaultv1.EarlierWrites, error) {
+	names, err := registry.ValidateRestoreSpecification(request.GetSpecification())
+	if err != nil {
+		return nil, err
+	}
+	var parts []*vaultv1.EarlierWrites
+	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.EarlierWrites, error) {
+		shards := r.server.archive.ListShards()
+		found := make([]*vaultv1.EarlierWrites, len(shards))
+		group, ctx := errgroup.WithContext(ctx)
+		for index, shard := range shards {
+			group.Go(func() (err error) {
+				found[index], err = findEarlierWrites(ctx, shard, request.GetSpecification(), names, time.Now().Add(earlierWritesTimeout))
+				return err
+			})
+		}
+		err := group.Wait()
+		return mergeEarlierWrites(found), err
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.EarlierWrites, error) {
+		return vaultv1.NewRestoreServiceClient(connection).FindEarlierWrites(ctx, request)
+	}) {
+		if result.err != nil {
+			return nil, result.err
+		}
+		parts = append(parts, result.value)
+	}
+	return mergeEarlierWrites(parts), nil
+}
+
+// findEarlierWrites searches one shard backward from the target time, until the history starts or deadline passes.
+func findEarlierWrites(ctx context.Context, shard *history.Shard, specification *tessalyv1.RestoreSpecification, names registry.NameRange, deadline time.Time) (*vaultv1.EarlierWrites, error) {
+	intervals, found := shard.ListIntervals(), earlierSeries{}
+	if len(intervals) == 0 {
+		return found.build(), nil
+	}
+	isSelected := func(activity *vaultpb.Activity) bool {
+		principal := activity.GetPrincipal()
+		return principal != "" && (principal == specification.GetChangedByPrincipal() || slices.Contains(specification.GetBlockedPrincipals(), principal)) &&
+			slices.Contains(undoableOperations, activity.GetOperation()) && mayBeInRange(activity.GetPrefix(), specification.GetRange().GetPrefix(), names)
+	}
+	target := specification.GetTargetTime().AsTime()
+	if head := time.Unix(0, shard.GetHead().GetCommitTime()); head.Before(target) {
+		target = head
+	}
+	// ScanActivity reads whole seconds, so the windows start at whole seconds.
+	for end := target; end.UnixNano() >= intervals[0].FirstTime; {
+		start := end.Truncate(earlierWritesWindow)
+		for activity, err := range shard.ScanActivity(ctx, start.UnixNano(), end.UnixNano()) {
+			if err != nil {
+				return nil, err
+			} else if activity.GetFirstCommitTime() <= end.UnixNano() && isSelected(activity) {
+				found.add(&vaultv1.EarlierWriteSeries{
+					Principal: activity.GetPrincipal(), Operation: formatOperation(activity.GetOperation()),
+					Count: activity.GetOperationCount(), FirstCommitTime: convertTime(activity.GetFirstCommitTime()),
+				})
+			}
+		}
+		if end = start.Add(-time.Nanosecond); end.UnixNano() >= intervals[0].FirstTime && !time.Now().Before(deadline) {
+			result := found.build()
+			result.SearchedSince = convertTime(start.UnixNano())
+			return result, nil
+		}
+	}
+	return found.build(), nil
+}
+
+// mayBeInRange reports whether a name that is counted under activityPrefix can be in names, whose prefix, if it was
+// given as one, is rangePrefix.
+func mayBeInRange(activityPrefix, rangePrefix string, names registry.NameRange) bool {
+	if counted := history.GetActivityPrefix(rangePrefix); !strings.HasPrefix(activityPrefix, counted) {
+		return false
+	}
+	return registry.PrefixRange(activityPrefix).Overlaps(names)
+}
+
+// earlierSeries sums series by principal and operation.
+type earlierSeries map[seriesKey]*vaultv1.EarlierWriteSeries
+
+// add takes ownership of added.
+func (e earlierSeries) add(added *vaultv1.EarlierWriteSeries) {
+	key := seriesKey{added.GetPrincipal(), added.GetOperation()}
+	if previous := e[key]; previous != nil {
+		added.Count += previous.GetCount()
+		added.FirstCommitTime = selectEarlier(added.GetFirstCommitTime(), previous.GetFirstCommitTime())
+	}
+	e[key] = added
+}
+
+func (e earlierSeries) build() *vaultv1.EarlierWrites {
+	return &vaultv1.EarlierWrites{Series: slices.SortedFunc(maps.Values(e), func(left, right *vaultv1.EarlierWriteSeries) int {
+		return cmp.Or(left.GetFirstCommitTime().AsTime().Compare(right.GetFirstCommitTime().AsTime()), cmp.Compare(left.GetOperation(), right.GetOperation()))
+	})}
+}
+
+func mergeEarlierWrites(parts []*vaultv1.EarlierWrites) *vaultv1.EarlierWrites {
+	total := earlierSeries{}
+	for _, part := range parts {
+		for _, series := range part.GetSeries() {
+			total.add(series)
+		}
+	}
+	result := total.build()
+	for _, part := range parts {
+		if since := part.GetSearchedSince(); since.AsTime().After(result.GetSearchedSince().AsTime()) {
+			result.SearchedSince = since
+		}
+	}
+	return result
+}

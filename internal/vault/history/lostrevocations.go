@@ -1,0 +1,58 @@
+package history
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// Revocation is the highest sequence with which a revocation row was ever archived.
+type Revocation struct {
+	Key      []byte
+	Sequence uint64
+}
+
+// ScanRevocations yields the revocations of one kind with a sequence below end, ordered by key length and then by key.
+// It omits those of tokens that expire at or before expiredThrough.
+//
+// It reads every version, not one state: the epoch after a recovery can lack a revocation of the epoch before it, or
+// have an older one of the same name, and entries that no image precedes count too.
+func (s *Shard) ScanRevocations(ctx context.Context, kind logentry.Kind, end uint64, expiredThrough token.Expiry) iter.Seq2[Revocation, error] {
+	prefix := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
+	start := prefix
+	if kind == logentry.KindTokenRevocation {
+		// An ID starts with its expiry.
+		var first token.ID
+		binary.BigEndian.PutUint32(first[:], uint32(expiredThrough)+1)
+		start = appendRowPrefix(nil, s.number, logentry.IDKey(kind, first))
+	}
+	return NewScan(func(emit func(Revocation) error) error {
+		state := s.GetState()
+		return s.scanRows(ctx, start, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
+			var newest Revocation
+			for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
+				version, err := c.readVersion()
+				if c.step(); err != nil {
+					return err
+				} else if version.Deleted || findExtent(state, current.getSequence()) == nil || version.FromImage && !isInListedImage(state, version) {
+					continue
+				}
+				var row logentry.RevocationRow
+				if err := row.UnmarshalVT(version.Value); err != nil {
+					return fmt.Errorf("decode revocation: key=%x: %w", version.Key, err)
+				}
+				if sequence := row.GetSequence(); newest.Sequence < sequence && sequence < end {
+					newest = Revocation{Key: version.Key, Sequence: sequence}
+				}
+			}
+			if newest.Key == nil {
+				return nil
+			}
+			return emit(newest)
+		})
+	})
+}
