@@ -163,6 +163,9 @@ func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
 	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
 	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
 	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	c.waitForAlarm("fork", true)
+	refusal := c.runner.runJSON(exitFailure, "restore", "run", "--yes", "--prefix", "app/", "--to", formatTime(target))
+	require.Contains(t, refusal.Error.Message, "does not continue the vault's")
 	c.runVaultCommand(exitSuccess, "epoch", "open", "--yes")
 	c.waitForArchive(time.Now())
 

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -148,11 +149,10 @@ func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, posit
 // checkContinuity returns history.ErrFork if the cluster has lost archived entries without an operator's epoch, or
 // is another cluster. Sequences, by which revocations cover records, would mean different things on the two sides.
 func (c *comparison) checkContinuity(position *logentry.Position) error {
-	sequence := position.GetSequence()
-	if archivedTime, err := c.shard.GetCommitTime(sequence); sequence < c.targetSequence || err == nil && !c.usesLiveRows && archivedTime != position.GetCommitTime() {
-		return fmt.Errorf("%w: sequence=%d has commit_time=%d, expected %d", history.ErrFork, sequence, position.GetCommitTime(), archivedTime)
+	if err := cmp.Or(c.shard.CheckFork(), c.shard.CheckReplicaPosition(position)); err != nil || position.GetSequence() >= c.targetSequence {
+		return err
 	}
-	return c.shard.CheckFork()
+	return fmt.Errorf("%w: sequence=%d, expected at least the target time's %d", history.ErrFork, position.GetSequence(), c.targetSequence)
 }
 
 // getFencePosition returns the position, without a hash, of the entry that opened job.
