@@ -1,0 +1,137 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// The faults of this file take several steps, which random faults would rarely combine.
+
+// commandTimeout limits a command that changes the membership during other faults.
+const commandTimeout = 5 * time.Second
+
+// pauseForWrites lets some requests pass.
+func pauseForWrites() { time.Sleep(drawDuration(100*time.Millisecond, 1500*time.Millisecond)) }
+
+// drainStore moves the replicas of a zone with two stores from one to the other. The other faults race with the move.
+func (r *run) drainStore(*server) func() {
+	candidates := filter(r.servers, func(s *server) bool { return s.isStore() && len(r.selectStores(s.Zone)) > 1 })
+	if len(candidates) == 0 {
+		return doNothing
+	}
+	drained := pick(candidates)
+	startCommand := func(flag string) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+			defer cancel()
+			_ = r.runCommand(ctx, "cluster", "drain-node", drained.Name, flag) // Other faults may prevent it.
+		}()
+	}
+	startCommand("--detach")
+	return func() {
+		if hasChance(70) {
+			startCommand("--cancel")
+		}
+	}
+}
+
+// claimDiskLoss reports whether a disk may lose data now. The guarantees allow one such disk at a time.
+func (r *run) claimDiskLoss() bool {
+	isAllowed := !r.hasLostDisk
+	r.hasLostDisk = true
+	return isAllowed
+}
+
+// eraseDisk waits for a moment at which no store needs the target's report, which it could then never get.
+func (r *run) eraseDisk(target *server) func() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if r.waitUntilVoting(ctx, zones, nil) != nil || !r.claimDiskLoss() {
+		return doNothing
+	}
+	r.hasErasedDisk = true
+	return r.takeDown([]*server{target}, func(erased *server) {
+		erased.CutPower()
+		erased.Disk.Erase()
+	})
+}
+
+// takeSnapshots returns the function that stops the servers, with or without a reboot, and rolls their disks back.
+func takeSnapshots(servers []*server) (rollBack func()) {
+	var restores []func()
+	for _, copied := range servers {
+		restores = append(restores, combine(pick([]func(){copied.Kill, copied.CutPower}), copied.Disk.TakeSnapshot()))
+	}
+	return combine(restores...)
+}
+
+func (r *run) rollBackDisk(target *server) func() {
+	if !r.claimDiskLoss() {
+		return doNothing
+	}
+	rollBack := takeSnapshots([]*server{target})
+	pauseForWrites()
+	rollBack()
+	return func() { r.startServers(target) }
+}
+
+func (r *run) rollBackMajority(target *server) func() {
+	if !r.claimDiskLoss() {
+		return doNothing
+	}
+	return r.hideWrites(r.selectStores(target.Zone))
+}
+
+// hideWrites lets two zones commit without the third. Then the older stores return on disks from before those writes,
+// and the third zone's stores rejoin. The one zone that has the writes stays down until the result is called.
+func (r *run) hideWrites(older []*server) func() {
+	otherZones := shuffle(filter(zones, func(zone string) bool { return zone != older[0].Zone }))
+	rollBack := takeSnapshots(older)
+	var rejoin func()
+	if lagging := r.selectStores(otherZones[0]); hasChance(50) {
+		rejoin = r.isolateServers(lagging)
+	} else {
+		rejoin = r.takeDown(lagging, (*server).Kill)
+	}
+	time.Sleep(drawDuration(time.Second, 3*time.Second))
+	restart := r.takeDown(r.selectStores(otherZones[1]), (*server).Kill)
+	r.logger.Info("rolling disks back", "nodes", older)
+	rollBack()
+	r.startServers(older...)
+	rejoin()
+	return restart
+}
+
+// cutAllPower reboots every machine, usually while the target has entries that no other store has.
+func (r *run) cutAllPower(target *server) func() {
+	heal := doNothing
+	if hasChance(75) {
+		heal = r.isolateFromStores(target)
+		time.Sleep(drawDuration(50*time.Millisecond, 400*time.Millisecond))
+	}
+	defer heal()
+	return r.reboot(r.servers)
+}
+
+// deposeLeaders cuts off each new leader of a shard just after its election, and lets the previous one rejoin. That
+// leaves uncommitted entries of several terms in the logs and at the gateways.
+func (r *run) deposeLeaders(*server) func() {
+	shard, heal := rand.Uint32N(r.shardCount), doNothing
+	var deposed *server
+	for range 2 + rand.IntN(3) {
+		leader := r.findLeader(shard)
+		for deadline := time.Now().Add(2 * time.Second); (leader == nil || leader == deposed) && time.Now().Before(deadline); leader = r.findLeader(shard) {
+			time.Sleep(drawDuration(0, pollInterval))
+		}
+		if leader == nil {
+			break
+		}
+		time.Sleep(drawDuration(0, pick([]time.Duration{time.Millisecond, 50 * time.Millisecond, time.Second})))
+		r.logger.Info("deposing a leader", "shard", shard, "node", leader)
+		healPrevious := heal
+		deposed, heal = leader, pick([]func(*server) func(){r.isolateFromStores, r.isolateFromStores, r.cutOneDirection, r.pauseProcess})(leader)
+		healPrevious()
+	}
+	return heal
+}
