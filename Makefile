@@ -19,9 +19,12 @@ test:
 test-race:
 	TESSALY_SEED_COUNT=10 $(GO) test -race -timeout 1h -p 4 ./tests ./...
 
-# Runs the freshness simulation. `make simulate SEED=n` replays one seed.
+# Simulates SEED_COUNT clusters, on all cores. `make simulate SEED=n` replays one with its logs and its history.
+# FAULTS=kill,pause limits the faults.
+SEED_COUNT ?= 10000
 simulate:
-	TESSALY_SEED=$(SEED) $(GO) test -count=1 ./internal/freshness/...
+	TESSALY_SEED=$(SEED) TESSALY_FIRST_SEED=$(FIRST_SEED) TESSALY_SEED_COUNT=$(SEED_COUNT) TESSALY_FAULTS=$(FAULTS) \
+		$(GO) test -v -count=1 -timeout 0 -run '^TestSimulation$$' ./internal/simulation
 
 # Runs the tests with the build tag `integration`, which need other programs.
 INTEGRATION_FILES = $(shell grep -rl --include='*_test.go' '^//go:build.*integration' .)
