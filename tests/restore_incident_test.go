@@ -132,6 +132,7 @@ func TestRestoreReplacesARecreatedAccountDespiteIssuance(t *testing.T) {
 	c.requireInvalid(issued.Token, client.InvalidAccountDeleted)
 }
 
+// Only one copy has the revocations, and the others start the new epoch without it.
 func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{})
 	tokens := map[string]client.WriteResult{}
@@ -150,32 +151,49 @@ func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
 	c.commitWrite(client.RevokePrefix{Prefix: "unused/"})
 	require.NoError(t, c.KillNodes("c1"))
 	c.startNodes("b1")
+	c.waitForArchive(time.Now())
+	require.NoError(t, c.KillNodes("vault-a", "vault-b"))
 	for _, operation := range []client.Operation{
 		client.RevokeToken{TokenID: tokens["app/token"].TokenID}, client.RevokeToken{TokenID: tokens["outside/token"].TokenID},
 		client.RevokeAccount{Name: "app/account"}, client.RevokeAccountTokens{Account: "app/name"}, client.RevokePrefix{Prefix: "app/prefix/"},
 	} {
 		c.commitWrite(operation)
 	}
-	c.waitForArchive(time.Now())
+	// A plan waits until the copy has archived the present.
+	now := formatTime(time.Now())
+	c.waitUntil(func() error { return c.vaultRunner.buildCommand("restore", "plan", "--all", "--to", now).Run() })
+	require.NoError(t, c.StopNodes("vault-c"))
 	c.replaceDisks("a1", "b1")
 	c.startNodes("c1")
 	c.waitUntilLost(testShardCount)
 	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
 	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
 	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
-	c.waitForAlarm("fork", true)
-	refusal := c.runner.runJSON(exitFailure, "restore", "run", "--yes", "--prefix", "app/", "--to", formatTime(target))
-	require.Contains(t, refusal.Error.Message, "does not continue the vault's")
-	c.runVaultCommand(exitSuccess, "epoch", "open", "--yes")
+	c.startVaultNodes("vault-a", "vault-b")
+	c.waitUntil(func() error {
+		stdout, _ := c.vaultRunner.buildCommand("--json", "restore", "plan", "--all", "--to", formatTime(target)).Output()
+		if !strings.Contains(string(stdout), "does not continue the vault's") {
+			return fmt.Errorf("plan=%s, expected a refusal", stdout)
+		}
+		return nil
+	})
+	for _, name := range []string{"zone-a", "zone-b"} {
+		c.runVaultCommand(exitSuccess, "epoch", "open", "--yes", "--copy", name)
+		c.waitUntil(func() error {
+			if status := c.runVaultCommand(exitSuccess, "status", "--copy", name)[0]; len(status.Gaps) < testShardCount {
+				return fmt.Errorf("gaps=%v, expected one epoch boundary for each shard", status.Gaps)
+			}
+			return nil
+		})
+	}
+	c.startVaultNodes("vault-c")
 	c.waitForArchive(time.Now())
 
-	var plan, report struct {
+	var report struct {
 		RevocationsReapplied int `json:"revocations_reapplied"`
 	}
 	c.watchNeverValid(tokens["app/token"].Token)
-	flags := []string{"--yes", "--timeout", "1m", "--prefix", "app/", "--to", formatTime(target)}
-	c.runner.decodeJSON(&plan, exitSuccess, append([]string{"restore", "plan"}, flags...)...)
-	c.runner.decodeJSON(&report, exitSuccess, append([]string{"restore", "run"}, flags...)...)
+	c.runner.decodeJSON(&report, exitSuccess, "restore", "run", "--yes", "--timeout", "1m", "--prefix", "app/", "--to", formatTime(target))
 	for _, name := range names[:len(names)-1] {
 		c.requireInvalid(tokens[name].Token, reasonRevoked)
 	}
@@ -184,5 +202,4 @@ func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.StateRevoked, account.State)
 	require.Equal(t, 4+testShardCount, report.RevocationsReapplied)
-	require.Equal(t, report, plan)
 }

@@ -74,7 +74,7 @@ func TestRestoreIsRefusedWhereTwoZonesHadWrongClocks(t *testing.T) {
 	c.waitForArchive(created.CommitTime)
 
 	_, stderr := c.runner.runText(exitFailure, "restore", "run", "--yes", "--prefix", "new/", "--to", formatTime(target))
-	require.Contains(t, stderr, "history does not cover")
+	require.Regexp(t, `history does not cover .* reason=clock_mismatch on shard=0 from \S+Z to \S+Z`, stderr)
 	require.Equal(t, []string{"new/account"}, c.listAccountNames("new/"))
 	c.waitForCopies(func(status copyReport) error {
 		if !slices.ContainsFunc(status.Gaps, func(gap gapReport) bool {

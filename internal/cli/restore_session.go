@@ -162,6 +162,16 @@ func (s *restoreSession) openRestore(ctx context.Context, jobID string, restore 
 // approveRestore succeeds if at least one copy has approved the job, which is enough to apply all of it. If it
 // fails with an exit code other than exitUnavailable, no copy has.
 func (s *restoreSession) approveRestore(ctx context.Context, jobID string, specification *tessalyv1.RestoreSpecification, plan *vaultv1.RestorePlan) error {
+	if plan.GetMayLackRevocations() {
+		// Only one copy applies each shard, and another may have archived more before a recovery. As for a plan,
+		// --timeout does not apply.
+		for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
+			&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true}) {
+			if result.err != nil {
+				s.app.printProgress("Warning: a copy has not compared its revocations with the cluster's: %v", result.err)
+			}
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.app.timeout)
 	defer cancel()
 	results := callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
@@ -138,8 +139,20 @@ func (r *restoreService) describeError(ctx context.Context, specification *tessa
 	}
 	var intervals []string
 	for _, interval := range copyStatus.GetRestorableIntervals() {
-		intervals = append(intervals, fmt.Sprintf("%s to %s", interval.GetStart().AsTime().Format(time.RFC3339Nano), interval.GetEnd().AsTime().Format(time.RFC3339Nano)))
+		intervals = append(intervals, formatInterval(interval.GetStart(), interval.GetEnd()))
 	}
-	return status.Errorf(codes.OutOfRange, "history does not cover target_time=%s; restorable intervals: %s",
-		specification.GetTargetTime().AsTime().Format(time.RFC3339Nano), cmp.Or(strings.Join(intervals, ", "), "none"))
+	target, cause := specification.GetTargetTime().AsTime(), ""
+	if index := slices.IndexFunc(copyStatus.GetGaps(), func(gap *vaultv1.Gap) bool {
+		return gap.GetEnd() != nil && !target.Before(gap.GetStart().AsTime()) && !target.After(gap.GetEnd().AsTime())
+	}); index >= 0 {
+		gap := copyStatus.GetGaps()[index]
+		reason := strings.ToLower(strings.TrimPrefix(gap.GetReason().String(), "GAP_REASON_"))
+		cause = fmt.Sprintf(", which is in a gap with reason=%s on shard=%d from %s", reason, gap.GetShard(), formatInterval(gap.GetStart(), gap.GetEnd()))
+	}
+	return status.Errorf(codes.OutOfRange, "history does not cover target_time=%s%s; restorable intervals: %s",
+		target.Format(time.RFC3339Nano), cause, cmp.Or(strings.Join(intervals, ", "), "none"))
+}
+
+func formatInterval(start, end *timestamppb.Timestamp) string {
+	return start.AsTime().Format(time.RFC3339Nano) + " to " + end.AsTime().Format(time.RFC3339Nano)
 }

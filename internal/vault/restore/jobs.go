@@ -88,14 +88,15 @@ func (m *Manager) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRe
 		}
 		approval.FenceSequences = append(approval.FenceSequences, job.GetFenceSequence())
 	}
-	if err := m.checkHistory(ctx, jobs); err != nil || request.GetValidateOnly() {
+	if err := m.prepareShards(ctx, jobs, request); err != nil || request.GetValidateOnly() {
 		return err
 	}
 	return m.recordApproval(approval)
 }
 
-// checkHistory refuses a job that some of this node's shards could not apply. jobs has its row on every shard.
-func (m *Manager) checkHistory(ctx context.Context, jobs []*logentry.RestoreJobRow) error {
+// prepareShards refuses a job that some of this node's shards could not apply, and sends their lost revocations if
+// the request asks for that. jobs has the job's row on every shard.
+func (m *Manager) prepareShards(ctx context.Context, jobs []*logentry.RestoreJobRow, request *vaultv1.ApproveRestoreRequest) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range m.options.Archive.ListShards() {
 		group.Go(func() error {
@@ -104,7 +105,11 @@ func (m *Manager) checkHistory(ctx context.Context, jobs []*logentry.RestoreJobR
 			if err != nil {
 				return err
 			}
-			return c.selectState(ctx, m.options.FindLeader, getFencePosition(job))
+			err = c.selectState(ctx, m.options.FindLeader, getFencePosition(job))
+			if err != nil || !request.GetReapplyRevocations() || !registry.IsRestoreJobOpen(job) {
+				return err
+			}
+			return (&transfer{comparison: c, find: m.options.FindLeader, jobID: job.GetJobId()}).sendLostRevocations(ctx)
 		})
 	}
 	return group.Wait()

@@ -63,6 +63,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 		return nil, err
 	}
 	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(position.GetSequence())
+	plan.MayLackRevocations = c.mayLackRevocations()
 	p := &planner{comparison: c, request: request, plan: plan}
 	if err := p.planChanges(ctx); err != nil {
 		return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
@@ -221,6 +222,7 @@ func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePla
 		for principal, count := range part.GetUndoneWrites() {
 			addUndoneWrites(total, principal, count)
 		}
+		total.MayLackRevocations = total.GetMayLackRevocations() || part.GetMayLackRevocations()
 		total.HistoryIncomplete = total.GetHistoryIncomplete() || part.GetHistoryIncomplete()
 		if since := part.GetStaleSince(); since != nil && (total.GetStaleSince() == nil || since.AsTime().Before(total.GetStaleSince().AsTime())) {
 			total.StaleSince = since

@@ -14,14 +14,17 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
+// mayLackRevocations is false if one hash chain leads through the whole archive to the compared position. The cluster
+// has then applied every archived entry, and no scan of the revocations on both sides is needed.
+func (c *comparison) mayLackRevocations() bool {
+	return c.usesLiveRows || len(c.shard.ListGaps()) > 0
+}
+
 // scanLostRevocations yields the archived revocations below the compared position that the live shard lacks, of all
 // names, except those of tokens that expire at or before expiredThrough.
-//
-// It costs a scan of the revocations on both sides, so it is skipped if one hash chain leads through the whole archive
-// to that position: the cluster has then applied every archived entry.
 func (c *comparison) scanLostRevocations(ctx context.Context, find FindLeaderFunc, expiredThrough token.Expiry) iter.Seq2[history.Revocation, error] {
 	return history.NewScan(func(emit func(history.Revocation) error) error {
-		if !c.usesLiveRows && len(c.shard.ListGaps()) == 0 {
+		if !c.mayLackRevocations() {
 			return nil
 		}
 		ctx, cancel := context.WithCancel(ctx)

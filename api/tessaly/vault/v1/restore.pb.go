@@ -267,8 +267,11 @@ type RestorePlan struct {
 	StaleSince *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=stale_since,json=staleSince,proto3" json:"stale_since,omitempty"`
 	// The accounts of regranted_account_count. At most 1,000 are listed, unless the request asks for all.
 	RegrantedAccounts []string `protobuf:"bytes,9,rep,name=regranted_accounts,json=regrantedAccounts,proto3" json:"regranted_accounts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The history has a gap, or lags, so the cluster may have lost revocations in a recovery, and the copies may have
+	// different ones. Before approving on any copy, call ApproveRestore with reapply_revocations on all of them.
+	MayLackRevocations bool `protobuf:"varint,10,opt,name=may_lack_revocations,json=mayLackRevocations,proto3" json:"may_lack_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
@@ -364,6 +367,13 @@ func (x *RestorePlan) GetRegrantedAccounts() []string {
 	return nil
 }
 
+func (x *RestorePlan) GetMayLackRevocations() bool {
+	if x != nil {
+		return x.MayLackRevocations
+	}
+	return false
+}
+
 type ApproveRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -372,9 +382,11 @@ type ApproveRestoreRequest struct {
 	// The plan's changes, against which progress is shown. They do not limit the job.
 	PlannedChanges *v1.RestoreReport `protobuf:"bytes,3,opt,name=planned_changes,json=plannedChanges,proto3" json:"planned_changes,omitempty"`
 	// Makes every check, but approves nothing.
-	ValidateOnly  bool `protobuf:"varint,4,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValidateOnly bool `protobuf:"varint,4,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
+	// Also sends the revocations that this copy has and the cluster lacks, even with validate_only.
+	ReapplyRevocations bool `protobuf:"varint,5,opt,name=reapply_revocations,json=reapplyRevocations,proto3" json:"reapply_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ApproveRestoreRequest) Reset() {
@@ -431,6 +443,13 @@ func (x *ApproveRestoreRequest) GetPlannedChanges() *v1.RestoreReport {
 func (x *ApproveRestoreRequest) GetValidateOnly() bool {
 	if x != nil {
 		return x.ValidateOnly
+	}
+	return false
+}
+
+func (x *ApproveRestoreRequest) GetReapplyRevocations() bool {
+	if x != nil {
+		return x.ReapplyRevocations
 	}
 	return false
 }
@@ -698,7 +717,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
-	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xdd\x04\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\x8f\x05\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -709,15 +728,18 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x12history_incomplete\x18\a \x01(\bR\x11historyIncomplete\x12;\n" +
 	"\vstale_since\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"staleSince\x12-\n" +
-	"\x12regranted_accounts\x18\t \x03(\tR\x11regrantedAccounts\x1a?\n" +
+	"\x12regranted_accounts\x18\t \x03(\tR\x11regrantedAccounts\x120\n" +
+	"\x14may_lack_revocations\x18\n" +
+	" \x01(\bR\x12mayLackRevocations\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x02\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12B\n" +
 	"\x0fplanned_changes\x18\x03 \x01(\v2\x19.tessaly.v1.RestoreReportR\x0eplannedChanges\x12#\n" +
-	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\"\x18\n" +
+	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12/\n" +
+	"\x13reapply_revocations\x18\x05 \x01(\bR\x12reapplyRevocations\"\x18\n" +
 	"\x16ApproveRestoreResponse\"*\n" +
 	"\x11RestoreJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xfc\x02\n" +
