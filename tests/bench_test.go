@@ -30,7 +30,7 @@ func requireVerifiedTraffic(t *testing.T, report *benchmark.Report) {
 	require.Positive(t, report.WriteCount)
 }
 
-// Two workers load a dataset each, and then verify it in three runs, each of which depends on the
+// Two workers load a dataset each, and then verify it in four runs, each of which depends on the
 // writes of the earlier ones.
 func TestBenchReusesDatasetsAndMergesWorkers(t *testing.T) {
 	cluster := startCluster(t, devcluster.Options{})
@@ -45,7 +45,7 @@ func TestBenchReusesDatasetsAndMergesWorkers(t *testing.T) {
 		}
 		runner.runText(exitSuccess, buildArgs("bench load --tokens 3000 --dataset "+[]string{"uniform", "varied"}[workerIndex])...)
 		var report benchmark.Report
-		for _, protocol := range []string{"client", "grpc", "http"} {
+		for _, protocol := range []string{"client --require-scopes", "grpc", "http --require-scopes", "fleet --connections 20"} {
 			runner.decodeJSON(&report, exitSuccess, buildArgs("bench check --duration 1s --protocol "+protocol+smallLoadFlags)...)
 			requireVerifiedTraffic(t, &report)
 		}

@@ -51,7 +51,7 @@ func newBenchCheckCommand(app *application) *cobra.Command {
 The defaults are the standard load. The exit code is 1 if any answer was wrong, or a restored record differs.`,
 		Example: `  tessaly bench check
   tessaly bench check --accounts 200000 --tokens 3000000 --duration 10s --json
-  tessaly bench check --protocol grpc --connections 10000
+  tessaly bench check --protocol fleet --dataset varied
   tessaly bench check --rate 0 --write-rate 0 --gateway-cores 2
   tessaly bench check --dataset varied --restore-bytes 1GiB
   tessaly bench check --failover --fault kill-zone --duration 20s --server-binary ./tessaly-old

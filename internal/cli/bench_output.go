@@ -86,8 +86,11 @@ func buildBenchFields(report *benchmark.Report) []field {
 	}
 	add("server CPU", "%.1f cores, %.1f µs per check, %.0f µs per write", report.ServerCores, report.ServerPerCheck, report.ServerPerWrite)
 	add("gateway memory", "%s", formatMemory(report.MemoryFigures))
-	add("generator", "%.1f cores, scheduling lag %s", report.GeneratorCores,
+	add("generator", "%.1f cores, %.1f µs per check, scheduling lag %s", report.GeneratorCores, report.GeneratorPerCheck,
 		formatPercentiles(report.SchedulingLagP50, report.SchedulingLagP99, report.SchedulingLagP999))
+	if report.ConnectionCount > 0 {
+		add("lag until the write", "%s", formatPercentiles(report.SendLagP50, report.SendLagP99, report.SendLagP999))
+	}
 	if report.PreloadSeconds > 0 {
 		add("preload", "%.1f s", report.PreloadSeconds)
 	}

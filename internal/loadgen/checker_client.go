@@ -9,13 +9,22 @@ import (
 type ClientChecker struct{ *client.Client }
 
 // StartCheck implements Checker.
-func (c ClientChecker) StartCheck(check *Check) { c.CheckAsync(check.Token, (*clientHandler)(check)) }
+func (c ClientChecker) StartCheck(check *Check) {
+	if check.Scope == "" {
+		c.CheckAsync(check.Token, (*clientHandler)(check))
+	} else if requirement, err := client.NewRequirement([]string{check.Scope}, ""); err != nil {
+		check.Complete(Answer{Err: err})
+	} else {
+		c.CheckRequiredAsync(check.Token, requirement, (*clientHandler)(check))
+	}
+}
 
 // clientHandler makes a Check a client.CheckHandler without an allocation.
 type clientHandler Check
 
 func (h *clientHandler) HandleCheck(result client.CheckResult, err error) {
-	answer := Answer{Reason: result.Reason, Account: result.Account, Scopes: result.Scopes, Audiences: result.Audiences, Err: err}
+	// The client reports a token as valid only if it meets the requirement.
+	answer := Answer{IsRequirementMet: true, Reason: result.Reason, Account: result.Account, Scopes: result.Scopes, Audiences: result.Audiences, Err: err}
 	switch {
 	case err != nil:
 	case result.Valid:

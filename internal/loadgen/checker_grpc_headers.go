@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/clock"
 )
 
 const (
@@ -34,19 +35,29 @@ type grpcHeaders struct {
 }
 
 func newGRPCHeaders(options UnaryOptions) *grpcHeaders {
-	fields := []string{
-		":path", tessalyv1.CheckService_Check_FullMethodName, ":authority", options.Address,
-		"content-type", "application/grpc", "user-agent", "tessaly-bench", "te", "trailers",
+	fields := options.listHeaderFields(tessalyv1.CheckService_Check_FullMethodName)
+	return &grpcHeaders{constantBlock: encodeHeaderFields(fields), constantCount: len(fields) / 2}
+}
+
+// listHeaderFields returns alternating names and values, without those of hpackPostAndHTTPS.
+func (o *UnaryOptions) listHeaderFields(method string) []string {
+	fields := []string{":path", method, ":authority", o.Address, "content-type", "application/grpc", "user-agent", "tessaly-bench", "te", "trailers"}
+	if !o.OmitSendTime {
+		fields = append(fields, tessalyv1.BootIDMetadataKey, clock.GetBootID())
 	}
-	if options.AdminToken != "" {
-		fields = append(fields, "authorization", "Bearer "+options.AdminToken)
+	if o.AdminToken != "" {
+		fields = append(fields, "authorization", "Bearer "+o.AdminToken)
 	}
+	return fields
+}
+
+func encodeHeaderFields(fields []string) []byte {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	for field := range slices.Chunk(fields, 2) {
 		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}) // A bytes.Buffer accepts every write.
 	}
-	return &grpcHeaders{constantBlock: block.Bytes(), constantCount: len(fields) / 2}
+	return block.Bytes()
 }
 
 // appendBlock encodes the headers of a connection's call with the given index.

@@ -5,15 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tessaly/registry/internal/poller"
 )
 
 const (
@@ -25,9 +22,8 @@ const (
 	// checksPerWriter is the queue length per writer at which another starts. Waking a writer for each check
 	// would cost about as much as the write.
 	checksPerWriter = 8
-	// minPolledConnections is the size from which a pool reads through package poller, if each connection has
-	// one request in flight. A session then holds no unread answer between two calls of ReadAnswer.
-	minPolledConnections = 1024
+	// minLoopConnections is the size from which a pool with one request in flight per connection uses event loops.
+	minLoopConnections = 1024
 	// maxQueueTime leaves a check that is sent the rest of RequestTimeout. Without it, overload would fill the
 	// queue until every check is sent just before its deadline, and none would succeed.
 	maxQueueTime = RequestTimeout / 2
@@ -47,12 +43,22 @@ type UnaryOptions struct {
 	// AdminToken authenticates gRPC requests if TLS has no client certificate.
 	AdminToken      string
 	ConnectionCount int
+	// CheckRate is as in PoolOptions.
+	CheckRate int
 	// OmitSendTime selects the barrier path.
 	OmitSendTime bool
 }
 
+// getSendTime returns the send time of a request in Unix nanoseconds, or zero to omit it.
+func (o *UnaryOptions) getSendTime(now time.Time) int64 {
+	if o.OmitSendTime {
+		return 0
+	}
+	return now.UnixNano()
+}
+
 // DialTLS opens one connection that negotiates the application protocol.
-func (o UnaryOptions) DialTLS(ctx context.Context, protocol string) (net.Conn, error) {
+func (o *UnaryOptions) DialTLS(ctx context.Context, protocol string) (net.Conn, error) {
 	config := o.TLS.Clone()
 	config.NextProtos = []string{protocol}
 	if config.ServerName == "" {
@@ -78,28 +84,37 @@ type Session interface {
 	ReadAnswer() (requestIndex uint64, answer Answer, err error)
 }
 
-// PoolOptions describes the connections of a UnaryChecker.
+// PoolOptions describes the connections of a Pool.
 type PoolOptions struct {
-	// Dial returns a connection that is ready for requests.
-	Dial            func(context.Context) (net.Conn, Session, error)
+	// Dial returns a connection that is ready for requests. index is below ConnectionCount.
+	Dial            func(ctx context.Context, index int) (net.Conn, Session, error)
 	ConnectionCount int
 	// Concurrency is the number of batches in flight over all connections, and at least ConnectionCount.
 	Concurrency int
 	// BatchSize is the most requests in one write. Above 1, a connection's answers must arrive in order.
 	BatchSize int
+	// ReplacementPeriod, unless zero, is the mean time after which a connection is closed and opened again, between
+	// two checks. Each connection then carries one check at a time.
+	ReplacementPeriod time.Duration
+	// CheckRate is the expected rate per second, or Peak. It selects the number of threads.
+	CheckRate int
 }
 
-// UnaryChecker sends each check on the connection that has been idle longest, so that the checks spread
-// evenly over all connections. Time in its queue counts as latency.
-type UnaryChecker struct {
+// Pool sends each check on the connection that has been idle longest, so that the checks spread evenly over all
+// connections. Time in its queue counts as latency. Close requires that the load has stopped.
+type Pool interface {
+	Checker
+	io.Closer
+}
+
+// unaryChecker is the Pool with a goroutine per connection.
+type unaryChecker struct {
 	options PoolOptions
 	queue   chan *Check
 	// idle has one element for each batch that a connection may still send.
 	idle        chan *unaryConnection
 	connections []*unaryConnection
 	closed      chan struct{}
-	// poller is nil if each connection has a goroutine.
-	poller      *poller.Poller
 	writerCount atomic.Int32
 	// senders counts the goroutines that may dial, and readers the others.
 	senders, readers sync.WaitGroup
@@ -107,7 +122,8 @@ type UnaryChecker struct {
 
 // unaryConnection is a socket, which is replaced after a failure, and its unanswered checks.
 type unaryConnection struct {
-	checker *UnaryChecker
+	checker *unaryChecker
+	index   int
 	// writeMutex orders the requests, and is held during a dial. It is acquired before mutex.
 	writeMutex   sync.Mutex
 	session      Session
@@ -125,30 +141,41 @@ type pendingCheck struct {
 	endsBatch    bool
 }
 
-// OpenUnaryChecker opens every connection before it returns, so that no handshake is measured.
-func OpenUnaryChecker(ctx context.Context, options PoolOptions) (*UnaryChecker, error) {
-	c := &UnaryChecker{
-		options: options, queue: make(chan *Check, maxInFlightChecks), idle: make(chan *unaryConnection, options.Concurrency), closed: make(chan struct{}),
-	}
-	if options.ConnectionCount >= minPolledConnections && options.Concurrency == options.ConnectionCount && options.BatchSize == 1 {
-		var err error
-		if c.poller, err = poller.New(func(task func()) { go task() }); err != nil {
+// OpenPool opens every connection before it returns, so that no handshake is measured.
+func OpenPool(ctx context.Context, options PoolOptions) (Pool, error) {
+	hasOneInFlight := options.Concurrency == options.ConnectionCount && options.BatchSize == 1
+	if options.ReplacementPeriod > 0 || hasOneInFlight && options.ConnectionCount >= minLoopConnections {
+		switch checker, err := openLoopChecker(ctx, options); {
+		case err == nil:
+			return checker, nil
+		case !errors.Is(err, errors.ErrUnsupported):
 			return nil, err
+		case options.ReplacementPeriod > 0:
+			return nil, fmt.Errorf("replacing connections needs Linux 5.11 or later: %w", err)
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentDials)
-	for index := range options.ConnectionCount {
-		connection := &unaryConnection{checker: c}
-		c.connections = append(c.connections, connection)
-		group.Go(func() error {
-			if err := connection.dial(ctx, dialTimeout); err != nil {
-				return fmt.Errorf("open connection %d of %d: %w", index+1, options.ConnectionCount, err)
-			}
-			return nil
-		})
+	return openUnaryChecker(ctx, options)
+}
+
+func dialAll(ctx context.Context, connectionCount int, dial func(ctx context.Context, index int) error) error {
+	return runInParallel(ctx, connectionCount, maxConcurrentDials, func(ctx context.Context, index int) error {
+		if err := dial(ctx, index); err != nil {
+			return fmt.Errorf("open connection %d of %d: %w", index+1, connectionCount, err)
+		}
+		return nil
+	})
+}
+
+func openUnaryChecker(ctx context.Context, options PoolOptions) (Pool, error) {
+	c := &unaryChecker{
+		options: options, queue: make(chan *Check, maxInFlightChecks), idle: make(chan *unaryConnection, options.Concurrency), closed: make(chan struct{}),
 	}
-	if err := group.Wait(); err != nil {
+	for index := range options.ConnectionCount {
+		c.connections = append(c.connections, &unaryConnection{checker: c, index: index})
+	}
+	if err := dialAll(ctx, options.ConnectionCount, func(ctx context.Context, index int) error {
+		return c.connections[index].dial(ctx, dialTimeout)
+	}); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	for index := range options.Concurrency {
@@ -161,7 +188,7 @@ func OpenUnaryChecker(ctx context.Context, options PoolOptions) (*UnaryChecker, 
 }
 
 // StartCheck implements Checker.
-func (c *UnaryChecker) StartCheck(check *Check) {
+func (c *unaryChecker) StartCheck(check *Check) {
 	select {
 	case c.queue <- check:
 		c.adjustWriters()
@@ -171,7 +198,7 @@ func (c *UnaryChecker) StartCheck(check *Check) {
 }
 
 // adjustWriters starts a writer if the queue is long. It ends when the queue is empty.
-func (c *UnaryChecker) adjustWriters() {
+func (c *unaryChecker) adjustWriters() {
 	count := c.writerCount.Load()
 	if count < maxWriterCount && len(c.queue) >= int(count)*checksPerWriter && c.writerCount.CompareAndSwap(count, count+1) {
 		c.senders.Go(func() {
@@ -182,7 +209,7 @@ func (c *UnaryChecker) adjustWriters() {
 }
 
 // tryTakeCheck returns nil if the queue is empty.
-func (c *UnaryChecker) tryTakeCheck() *Check {
+func (c *unaryChecker) tryTakeCheck() *Check {
 	select {
 	case check := <-c.queue:
 		return check
@@ -192,7 +219,7 @@ func (c *UnaryChecker) tryTakeCheck() *Check {
 }
 
 // sendQueuedChecks returns when takeCheck returns nil.
-func (c *UnaryChecker) sendQueuedChecks(takeCheck func() *Check) {
+func (c *unaryChecker) sendQueuedChecks(takeCheck func() *Check) {
 	var batch []*Check
 	var buffer []byte
 	for first := takeCheck(); first != nil; first = takeCheck() {
@@ -209,9 +236,9 @@ func (c *UnaryChecker) sendQueuedChecks(takeCheck func() *Check) {
 }
 
 // fillBatch adds next and the checks that are queued already, and fails those that have waited too long.
-func (c *UnaryChecker) fillBatch(batch []*Check, next *Check) []*Check {
-	for earliestDeadline := time.Now().Add(RequestTimeout - maxQueueTime); next != nil; next = c.tryTakeCheck() {
-		if next.Deadline().Before(earliestDeadline) {
+func (c *unaryChecker) fillBatch(batch []*Check, next *Check) []*Check {
+	for now := time.Now(); next != nil; next = c.tryTakeCheck() {
+		if next.hasWaitedTooLong(now) {
 			next.Complete(Answer{Err: errNoIdleConnection})
 		} else if batch = append(batch, next); len(batch) == c.options.BatchSize {
 			break
@@ -220,7 +247,11 @@ func (c *UnaryChecker) fillBatch(batch []*Check, next *Check) []*Check {
 	return batch
 }
 
-func (c *UnaryChecker) closeOverdueConnections() {
+func (c *Check) hasWaitedTooLong(now time.Time) bool {
+	return c.Deadline().Sub(now) < RequestTimeout-maxQueueTime
+}
+
+func (c *unaryChecker) closeOverdueConnections() {
 	ticker := time.NewTicker(timeoutScanInterval)
 	defer ticker.Stop()
 	for {
@@ -238,7 +269,7 @@ func (c *UnaryChecker) closeOverdueConnections() {
 }
 
 // Close closes the connections. The load must have stopped.
-func (c *UnaryChecker) Close() error {
+func (c *unaryChecker) Close() error {
 	close(c.queue)
 	c.senders.Wait()
 	close(c.closed)
@@ -246,7 +277,6 @@ func (c *UnaryChecker) Close() error {
 		connection.fail(connection.getSocket(), net.ErrClosed)
 	}
 	c.readers.Wait()
-	c.poller.Close()
 	return nil
 }
 
@@ -270,7 +300,7 @@ func (c *unaryConnection) findOverdueSocket(now time.Time) net.Conn {
 func (c *unaryConnection) dial(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	socket, session, err := c.checker.options.Dial(ctx)
+	socket, session, err := c.checker.options.Dial(ctx, c.index)
 	if err != nil {
 		return err
 	}
@@ -278,27 +308,8 @@ func (c *unaryConnection) dial(ctx context.Context, timeout time.Duration) error
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.socket = socket
-	c.startReader(socket, session)
+	c.checker.readers.Go(func() { c.fail(socket, c.readAnswers(socket, session)) })
 	return nil
-}
-
-func (c *unaryConnection) startReader(socket net.Conn, session Session) {
-	pool := c.checker
-	var polled *secureSocket
-	if pool.poller != nil {
-		polled, _ = socket.(*secureSocket)
-	}
-	read := func() {
-		if err := c.readAnswers(socket, polled, session); err != nil {
-			c.fail(socket, err)
-			pool.readers.Done()
-		}
-	}
-	if polled != nil {
-		polled.transport.SetPoller(pool.poller, read)
-	}
-	pool.readers.Add(1)
-	go read()
 }
 
 // sendBatch dials if it must, and returns buffer for reuse.
@@ -315,6 +326,7 @@ func (c *unaryConnection) sendBatch(batch []*Check, buffer []byte) []byte {
 	c.mutex.Lock()
 	socket := c.socket
 	for index, check := range batch {
+		check.RecordSend()
 		c.pending = append(c.pending, pendingCheck{check, c.requestCount, index == len(batch)-1})
 		c.requestCount++
 	}
@@ -330,14 +342,9 @@ func (c *unaryConnection) sendBatch(batch []*Check, buffer []byte) []byte {
 	return buffer
 }
 
-// readAnswers returns nil if the poller will call it again. polled is socket, or nil without a poller.
-func (c *unaryConnection) readAnswers(socket net.Conn, polled *secureSocket, session Session) error {
+// readAnswers returns the error that ends the connection.
+func (c *unaryConnection) readAnswers(socket net.Conn, session Session) error {
 	for {
-		if polled != nil {
-			if isPaused, err := polled.waitOrPause(); isPaused || err != nil {
-				return err
-			}
-		}
 		requestIndex, answer, err := session.ReadAnswer()
 		if err != nil {
 			return err

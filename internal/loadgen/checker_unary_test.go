@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,9 +22,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/clock"
 )
 
-var unaryWorkload = Workload{CheckRate: 1_000, WriteRate: 200}
+var unaryWorkload = Workload{CheckRate: 1_000, WriteRate: 200, RequireScopes: true}
 
 func buildClientTLS(server *httptest.Server) *tls.Config {
 	roots := x509.NewCertPool()
@@ -31,8 +33,8 @@ func buildClientTLS(server *httptest.Server) *tls.Config {
 	return &tls.Config{RootCAs: roots}
 }
 
-func requireCorrectRun(t *testing.T, mock *mockRegistry, model *Model, checker *UnaryChecker) {
-	result := runLoadUntil(t, model, unaryWorkload, Caller{Checker: checker, Write: mock.write}, func(sum *Interval) bool {
+func requireCorrectRun(t *testing.T, mock *mockRegistry, model *Model, checker Pool) {
+	result := runCallersUntil(t, model, unaryWorkload, []Caller{{Checker: checker, Write: mock.write}}, func(sum *Interval) bool {
 		return sum.InvalidCount >= 30
 	})
 	require.NoError(t, checker.Close())
@@ -53,7 +55,12 @@ func TestHTTPCheckerUsesEveryConnection(t *testing.T) {
 			http.Error(writer, "bad request", http.StatusBadRequest)
 			return
 		}
-		answer := mock.computeAnswer(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+		answer := mock.computeAnswer(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "), request.Header.Get("Tessaly-Required-Scope"))
+		if answer.Reason == tessalyv1.InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE {
+			writer.Header().Set("WWW-Authenticate", `Bearer error="insufficient_scope"`)
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
 		if answer.Result == tessalyv1.CheckResult_CHECK_RESULT_INVALID {
 			http.Error(writer, "invalid", http.StatusUnauthorized)
 			return
@@ -73,32 +80,76 @@ func TestHTTPCheckerUsesEveryConnection(t *testing.T) {
 	require.GreaterOrEqual(t, len(remoteAddresses), connectionCount)
 }
 
+// mockCheckService counts the checks of each method, and the connections.
 type mockCheckService struct {
 	tessalyv1.UnimplementedCheckServiceServer
-	mock *mockRegistry
+	mock                                       *mockRegistry
+	unaryCount, streamedCount, connectionCount atomic.Int64
+	// isUnresponsive makes each check wait until its call ends.
+	isUnresponsive atomic.Bool
 }
 
-func (s mockCheckService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
+func (s *mockCheckService) computeResponse(ctx context.Context, secret, scope string) (*tessalyv1.CheckResponse, error) {
 	if strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), "") != "Bearer admin" {
 		return nil, status.Error(codes.Unauthenticated, "unknown caller")
 	}
-	answer := s.mock.computeAnswer(request.Token)
-	return &tessalyv1.CheckResponse{Result: answer.Result, InvalidReason: answer.Reason, Account: answer.Account, Scopes: answer.Scopes, Audiences: answer.Audiences}, nil
+	if strings.Join(metadata.ValueFromIncomingContext(ctx, tessalyv1.BootIDMetadataKey), "") != clock.GetBootID() {
+		return nil, status.Error(codes.InvalidArgument, "the lease path needs the boot ID")
+	}
+	if s.isUnresponsive.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	answer := s.mock.computeAnswer(secret, scope)
+	return &tessalyv1.CheckResponse{
+		Result: answer.Result, InvalidReason: answer.Reason, Account: answer.Account, Scopes: answer.Scopes, Audiences: answer.Audiences,
+		RequirementMet: answer.IsRequirementMet,
+	}, nil
 }
 
-func TestGRPCCheckerAuthenticatesAndReportsAnswers(t *testing.T) {
-	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
+func (s *mockCheckService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
+	s.unaryCount.Add(1)
+	return s.computeResponse(ctx, request.Token, request.Scope)
+}
+
+func (s *mockCheckService) CheckStream(stream tessalyv1.CheckService_CheckStreamServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		s.streamedCount.Add(1)
+		response, err := s.computeResponse(stream.Context(), request.Tokens[0], strings.Join(request.Scopes, ""))
+		if err == nil {
+			err = stream.Send(&tessalyv1.CheckStreamResponse{CheckIds: []uint64{request.FirstCheckId}, Results: []*tessalyv1.CheckResponse{response}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// serveMock serves a mock through grpc-go. The options have no credential.
+func serveMock(t *testing.T, mock *mockRegistry, connectionCount int) (*mockCheckService, UnaryOptions) {
 	certificateSource := httptest.NewTLSServer(http.NotFoundHandler())
 	certificateSource.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificateSource.TLS.Certificates[0])))
-	tessalyv1.RegisterCheckServiceServer(server, mockCheckService{mock: mock})
+	service := &mockCheckService{mock: mock}
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		service.connectionCount.Add(1)
+		return &certificateSource.TLS.Certificates[0], nil
+	}})))
+	tessalyv1.RegisterCheckServiceServer(server, service)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
+	return service, UnaryOptions{Address: listener.Addr().String(), TLS: buildClientTLS(certificateSource), ConnectionCount: connectionCount}
+}
 
-	options := UnaryOptions{Address: listener.Addr().String(), TLS: buildClientTLS(certificateSource), ConnectionCount: 4}
-	_, err = OpenGRPCChecker(t.Context(), options)
+func TestGRPCCheckerAuthenticatesAndReportsAnswers(t *testing.T) {
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
+	_, options := serveMock(t, mock, 4)
+	_, err := OpenGRPCChecker(t.Context(), options)
 	require.ErrorContains(t, err, "unknown caller")
 
 	options.AdminToken = "admin"

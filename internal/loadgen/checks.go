@@ -14,6 +14,8 @@ import (
 const (
 	invalidShare = 0.05
 	recentShare  = 0.01
+	// With Workload.RequireScopes, one invalid check in ungrantedScopePeriod names a scope that its token lacks.
+	ungrantedScopePeriod = 10
 	// maxShareCredit bounds how long a deviation from a share is compensated afterwards.
 	maxShareCredit = 100
 
@@ -31,17 +33,25 @@ var errTooManyChecks = fmt.Errorf("not sent: in_flight_count=%d", maxInFlightChe
 type Check struct {
 	// Token is the secret to check.
 	Token string
+	// Scope, unless empty, is a scope that the check requires.
+	Scope string
 
-	sender    *checkSender
-	key       tokenKey
-	before    observation
-	isRecent  bool
-	scheduled time.Duration
-	lag       time.Duration
+	sender *checkSender
+	key    tokenKey
+	before observation
+	// lacksScope is true if the token never grants Scope. Otherwise it always does.
+	lacksScope bool
+	isRecent   bool
+	scheduled  time.Duration
+	// lag lasts from the scheduled time until StartCheck, and sendLag until RecordSend.
+	lag, sendLag time.Duration
 }
 
 // Deadline returns the time at which the check has failed.
 func (c *Check) Deadline() time.Time { return c.sender.load.origin.Add(c.scheduled + RequestTimeout) }
+
+// RecordSend is called by a checker that queues checks, just before it writes this one to a socket.
+func (c *Check) RecordSend() { c.sendLag = c.sender.load.getElapsed() - c.scheduled }
 
 // Complete verifies and records the answer, of which it retains nothing.
 func (c *Check) Complete(answer Answer) {
@@ -53,9 +63,12 @@ func (c *Check) Complete(answer Answer) {
 type checkSender struct {
 	load        *Load
 	callerIndex int
-	rate        float64
-	random      *rand.Rand
-	recorder    recorder
+	checker     Checker
+	// loop is nil unless checker is an event loop, which the sender must then poll instead of sleeping or blocking.
+	loop     *eventLoop
+	rate     float64
+	random   *rand.Rand
+	recorder recorder
 
 	idleChecks     chan *Check
 	allocatedCount int
@@ -70,19 +83,29 @@ type checkSender struct {
 func newCheckSenders(load *Load) []*checkSender {
 	workload, callerCount := load.workload, len(load.callers)
 	senderCount := callerCount * divideRoundingUp(workload.CheckRate, callerCount*maxRatePerSender)
-	inFlightLimit := maxInFlightChecks
 	if workload.CheckRate == Peak {
 		senderCount = callerCount * divideRoundingUp(runtime.GOMAXPROCS(0), callerCount*coresPerPeakSender)
-		inFlightLimit = divideRoundingUp(workload.Concurrency, senderCount)
 	}
-	senders := make([]*checkSender, senderCount)
-	for index := range senders {
-		senders[index] = &checkSender{
-			load:        load,
-			callerIndex: index % callerCount,
-			rate:        float64(workload.CheckRate) / float64(senderCount),
-			random:      load.newRandom(1 + index),
-			idleChecks:  make(chan *Check, inFlightLimit),
+	var senders []*checkSender
+	addSender := func(callerIndex, shareCount int, checker Checker) *checkSender {
+		inFlightLimit := maxInFlightChecks
+		if workload.CheckRate == Peak {
+			inFlightLimit = divideRoundingUp(workload.Concurrency, shareCount)
+		}
+		senders = append(senders, &checkSender{
+			load: load, callerIndex: callerIndex, checker: checker, rate: float64(workload.CheckRate) / float64(shareCount),
+			random: load.newRandom(1 + len(senders)), idleChecks: make(chan *Check, inFlightLimit),
+		})
+		return senders[len(senders)-1]
+	}
+	for index := range senderCount {
+		checker := load.callers[index%callerCount].Checker
+		if pool, hasLoops := checker.(*loopChecker); !hasLoops {
+			addSender(index%callerCount, senderCount, checker)
+		} else if index < callerCount {
+			for _, loop := range pool.loops {
+				addSender(index, callerCount*len(pool.loops), loop).loop = loop
+			}
 		}
 	}
 	return senders
@@ -94,21 +117,34 @@ func (s *checkSender) run() {
 	load := s.load
 	s.expiredPoolOffset = load.model.expiredPoolExpiry.Time().Add(2 * clock.MaxSkew).Sub(load.origin)
 	load.waitForStart()
+	sleep := sleepPrecisely
+	if s.loop != nil {
+		sleep = s.loop.poll
+		s.loop.adoptDialed()
+		defer s.loop.stopReaders()
+	}
 	if load.workload.CheckRate == Peak {
 		s.runClosedLoop()
 	} else {
-		runSchedule(load.origin, s.rate, s.random, &load.checkStop, s.sendScheduled)
+		runSchedule(load.origin, s.rate, s.random, &load.checkStop, sleep, s.sendScheduled)
 	}
 	for range s.allocatedCount {
-		<-s.idleChecks
+		s.waitForIdleCheck()
 	}
+}
+
+func (s *checkSender) waitForIdleCheck() *Check {
+	for s.loop != nil && len(s.idleChecks) == 0 {
+		s.loop.poll(maxSleep)
+	}
+	return <-s.idleChecks
 }
 
 func (s *checkSender) runClosedLoop() {
 	for !s.load.checkStop.isSet() {
 		check := s.acquireCheck()
 		if check == nil {
-			check = <-s.idleChecks
+			check = s.waitForIdleCheck()
 		}
 		now := s.load.getElapsed()
 		s.send(check, now, now)
@@ -124,7 +160,7 @@ func (s *checkSender) sendScheduled(scheduled, now time.Duration) {
 		}
 		failure = errTooManyChecks
 	}
-	s.recordAnswer(&Check{scheduled: scheduled, lag: now - scheduled}, &Answer{Err: failure})
+	s.recordAnswer(&Check{scheduled: scheduled, lag: now - scheduled, sendLag: now - scheduled}, &Answer{Err: failure})
 }
 
 // acquireCheck returns nil if the limit of checks is in flight.
@@ -143,15 +179,23 @@ func (s *checkSender) acquireCheck() *Check {
 
 func (s *checkSender) send(check *Check, scheduled, now time.Duration) {
 	model := s.load.model
-	check.scheduled, check.lag = scheduled, now-scheduled
-	check.key, check.isRecent = s.chooseToken(now)
+	check.scheduled, check.lag, check.sendLag = scheduled, now-scheduled, now-scheduled
+	requiresScope := s.load.workload.RequireScopes
+	check.lacksScope = requiresScope && s.invalidCredit >= 1 && s.random.IntN(ungrantedScopePeriod) == 0
+	check.key, check.isRecent = s.chooseToken(now, s.invalidCredit >= 1 && !check.lacksScope)
+	account := model.getAccount(check.key.position)
+	if check.lacksScope {
+		check.Scope = model.records.findUngrantedScope(account)
+	} else if requiresScope {
+		check.Scope = model.records.getGrantedScope(account, check.key)
+	}
 	check.Token, _ = model.buildToken(check.key)
 	check.before = model.observe(check.key)
 
-	isValid := computeAllowedStates(check.key, check.before, check.before).allowsValid(model.getAccount(check.key.position))
+	isValid := !check.lacksScope && computeAllowedStates(check.key, check.before, check.before).allowsValid(account)
 	s.invalidCredit = updateCredit(s.invalidCredit, invalidShare, !isValid)
 	s.recentCredit = updateCredit(s.recentCredit, recentShare, check.isRecent)
-	s.load.callers[s.callerIndex].Checker.StartCheck(check)
+	s.checker.StartCheck(check)
 }
 
 func updateCredit(credit, share float64, isSpent bool) float64 {
@@ -161,7 +205,7 @@ func updateCredit(credit, share float64, isSpent bool) float64 {
 	return min(max(credit+share, -maxShareCredit), maxShareCredit)
 }
 
-func (s *checkSender) chooseToken(now time.Duration) (key tokenKey, isRecent bool) {
+func (s *checkSender) chooseToken(now time.Duration, isInvalid bool) (key tokenKey, isRecent bool) {
 	if s.recentCredit >= 1 {
 		if key, found := s.load.recent.sample(s.random, now); found {
 			return key, true
@@ -169,7 +213,7 @@ func (s *checkSender) chooseToken(now time.Duration) (key tokenKey, isRecent boo
 	}
 	position := s.load.popularity.samplePosition(s.random, now)
 	state := s.load.model.positions.get(position)
-	if s.invalidCredit >= 1 {
+	if isInvalid {
 		return s.chooseInvalidToken(position, state, now)
 	}
 	wasUpdated := state&documentUpdateFlag != 0 && state.wasWrittenRecently(now)
@@ -206,7 +250,7 @@ func (s *checkSender) recordAnswer(check *Check, answer *Answer) {
 	isAnswered := isInvalid || answer.Result == tessalyv1.CheckResult_CHECK_RESULT_VALID
 	var violation error
 	if isAnswered {
-		violation = s.load.model.verifyAnswer(check.key, check.before, answer)
+		violation = s.load.model.verifyAnswer(check, answer)
 		if latency > RequestTimeout {
 			failure = errLateAnswer
 		}
@@ -240,4 +284,5 @@ func (s *checkSender) recordAnswer(check *Check, answer *Answer) {
 	}
 	interval.CheckLatency.record(latency)
 	interval.SchedulingLag.record(check.lag)
+	interval.SendLag.record(check.sendLag)
 }

@@ -29,7 +29,7 @@ type Checker interface {
 // outcome is known or ctx ends, so that an outage leaves few keys in an unknown state.
 type WriteFunc func(ctx context.Context, operation client.Operation) error
 
-// Caller is one source of traffic. All callers send equal shares.
+// Caller is one source of traffic. All callers send equal shares. Two callers must not share a Pool.
 type Caller struct {
 	Checker Checker
 	Write   WriteFunc
@@ -44,6 +44,8 @@ type Workload struct {
 	Concurrency int
 	// DocumentBytes is the mean size of the document of an issue or update. Zero sends none.
 	DocumentBytes int
+	// RequireScopes makes every check name a scope.
+	RequireScopes bool
 }
 
 // StandardWorkload returns the traffic that the registry is specified for.

@@ -16,7 +16,7 @@ import (
 )
 
 // contendedWorkload has a high share of writes, so that many checks overlap one.
-var contendedWorkload = Workload{CheckRate: 5_000, WriteRate: 1_000, DocumentBytes: 100}
+var contendedWorkload = Workload{CheckRate: 5_000, WriteRate: 1_000, DocumentBytes: 100, RequireScopes: true}
 
 var datasetKinds = []DatasetKind{DatasetUniform, DatasetVaried}
 
@@ -70,6 +70,10 @@ func TestVerifierDetectsPlantedFaults(t *testing.T) {
 				answer.Scopes = mock.accounts[answer.Account].scopes
 			}
 		}, "wrong scopes"},
+		{"required scope always met", func(mock *mockRegistry) { mock.ignoresScopes = true }, "is_granted=false"},
+		{"requirement not confirmed", func(mock *mockRegistry) {
+			mock.corruptAnswer = func(answer *Answer) { answer.IsRequirementMet = false }
+		}, "required scope ignored"},
 		{"additional audience", func(mock *mockRegistry) {
 			mock.corruptAnswer = func(answer *Answer) { answer.Audiences = append(slices.Clip(answer.Audiences), "other") }
 		}, "wrong audiences"},
@@ -159,7 +163,7 @@ func TestScheduleOmitsNoArrivalBeforeItsStop(t *testing.T) {
 	arrivalCounts := make(chan int)
 	go func() {
 		count := 0
-		runSchedule(time.Now().Add(-time.Minute), 1_000, rand.New(rand.NewPCG(1, 2)), &stop, func(_, _ time.Duration) { count++ })
+		runSchedule(time.Now().Add(-time.Minute), 1_000, rand.New(rand.NewPCG(1, 2)), &stop, sleepPrecisely, func(_, _ time.Duration) { count++ })
 		arrivalCounts <- count
 	}()
 	require.InEpsilon(t, 10_000, <-arrivalCounts, 0.05)
@@ -210,7 +214,7 @@ type countingChecker struct {
 }
 
 func (c *countingChecker) StartCheck(check *Check) {
-	if c.mock.computeAnswer(check.Token).Result == tessalyv1.CheckResult_CHECK_RESULT_INVALID {
+	if c.mock.computeAnswer(check.Token, check.Scope).Result == tessalyv1.CheckResult_CHECK_RESULT_INVALID {
 		c.invalidCount++
 	}
 	if check.isRecent {

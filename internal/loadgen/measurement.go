@@ -22,8 +22,10 @@ type Interval struct {
 	// WriteLatency has one sample per write, revocations included, up to its last attempt.
 	WriteLatency  Histogram `json:"write_latency"`
 	RevokeLatency Histogram `json:"revoke_latency"`
-	// SchedulingLag is the part of each check's latency that passed before the generator sent it.
+	// SchedulingLag is the part of each check's latency that passed before its checker received it.
 	SchedulingLag Histogram `json:"scheduling_lag"`
+	// SendLag adds the time in the queue of a Pool, which includes the wait for an idle connection.
+	SendLag Histogram `json:"send_lag"`
 
 	FailedCheckCount int64 `json:"failed_check_count"`
 	// FailedWriteCount counts the writes that were refused or not acknowledged within RequestTimeout.
@@ -51,6 +53,7 @@ func (i *Interval) Merge(other *Interval) {
 	i.WriteLatency.Merge(other.WriteLatency)
 	i.RevokeLatency.Merge(other.RevokeLatency)
 	i.SchedulingLag.Merge(other.SchedulingLag)
+	i.SendLag.Merge(other.SendLag)
 	i.FailedCheckCount += other.FailedCheckCount
 	i.FailedWriteCount += other.FailedWriteCount
 	i.FailedRevocationCount += other.FailedRevocationCount

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -43,6 +44,8 @@ type mockRegistry struct {
 	corruptAnswer func(answer *Answer)
 	// revocationDelay keeps a revoked token of an enabled account valid for that long.
 	revocationDelay time.Duration
+	// ignoresScopes reports every required scope as granted.
+	ignoresScopes bool
 
 	mutex       sync.Mutex
 	accounts    map[string]mockAccount
@@ -120,7 +123,7 @@ func (m *mockRegistry) write(_ context.Context, operation client.Operation) (err
 	return err
 }
 
-func (m *mockRegistry) computeAnswer(secret string) Answer {
+func (m *mockRegistry) computeAnswer(secret, scope string) Answer {
 	id, err := token.Parse(secret)
 	if err != nil {
 		return Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, Reason: client.InvalidMalformed}
@@ -139,6 +142,9 @@ func (m *mockRegistry) computeAnswer(secret string) Answer {
 	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		answer.Account, answer.Scopes = record.account, registry.ComputeEffectiveScopes(account.scopes, record.scopes)
 		answer.Audiences = record.audiences
+		if answer.IsRequirementMet = scope != ""; scope != "" && !m.ignoresScopes && !slices.Contains(answer.Scopes, scope) {
+			answer = Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, Reason: tessalyv1.InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE}
+		}
 	}
 	if m.corruptAnswer != nil {
 		m.corruptAnswer(&answer)
@@ -149,7 +155,7 @@ func (m *mockRegistry) computeAnswer(secret string) Answer {
 // StartCheck answers at a random instant between its call and the completion.
 func (m *mockRegistry) StartCheck(check *Check) {
 	time.AfterFunc(rand.N(2*time.Millisecond), func() {
-		answer := m.computeAnswer(check.Token)
+		answer := m.computeAnswer(check.Token, check.Scope)
 		time.Sleep(rand.N(2 * time.Millisecond))
 		check.Complete(answer)
 	})
@@ -159,7 +165,11 @@ func (m *mockRegistry) getCaller() Caller { return Caller{Checker: m, Write: m.w
 
 // runLoadUntil runs a load until its measurements satisfy isDone.
 func runLoadUntil(t *testing.T, model *Model, workload Workload, caller Caller, isDone func(sum *Interval) bool) *Result {
-	load, err := Start(model, workload, []Caller{caller, caller}, time.Time{})
+	return runCallersUntil(t, model, workload, []Caller{caller, caller}, isDone)
+}
+
+func runCallersUntil(t *testing.T, model *Model, workload Workload, callers []Caller, isDone func(sum *Interval) bool) *Result {
+	load, err := Start(model, workload, callers, time.Time{})
 	require.NoError(t, err)
 	defer load.Stop()
 	require.Eventually(t, func() bool { return isDone(load.CollectResult().Series().Sum()) }, testTimeout, 20*time.Millisecond)

@@ -126,3 +126,25 @@ func (s recordSource) appendAudiences(audiences []string, key tokenKey) []string
 	}
 	return audiences
 }
+
+// getGrantedScope returns a scope that the token grants in every enabled version of its account.
+func (s recordSource) getGrantedScope(account int, key tokenKey) string {
+	if s.isVaried {
+		return s.generator.GrantedScope(account, key.hash())
+	}
+	return readScope
+}
+
+// findUngrantedScope returns a scope of another account that no version of this one has. In varied data, the scope that
+// depends on the version sorts after the first scope of every account.
+func (s recordSource) findUngrantedScope(account int) string {
+	if !s.isVaried {
+		return teamScopePrefix + strconv.Itoa((account+1)%teamCount)
+	}
+	granted := s.buildAccountScopes(account, 0)
+	for other := account + 1; ; other++ {
+		if scope := s.buildAccountScopes(other, 0)[0]; !slices.Contains(granted, scope) {
+			return scope
+		}
+	}
+}

@@ -17,7 +17,9 @@ type Answer struct {
 	Account   string
 	Scopes    []string
 	Audiences []string
-	Err       error
+	// IsRequirementMet confirms that the server has evaluated the check's required scope.
+	IsRequirementMet bool
+	Err              error
 }
 
 // observation is the model's steps for a token's position and account at one moment.
@@ -112,21 +114,25 @@ func (m *Model) allowsScopes(allowed allowedStates, key tokenKey, account int, s
 	return false
 }
 
-// verifyAnswer returns an error if no allowed state explains a valid or invalid answer. before was
-// observed before the check was sent. The error names the token by its ID only.
-func (m *Model) verifyAnswer(key tokenKey, before observation, answer *Answer) error {
+// verifyAnswer returns an error if no allowed state explains a valid or invalid answer. The error names the
+// token by its ID only.
+func (m *Model) verifyAnswer(check *Check, answer *Answer) error {
+	key := check.key
 	account := m.getAccount(key.position)
-	allowed := computeAllowedStates(key, before, m.observe(key))
+	allowed := computeAllowedStates(key, check.before, m.observe(key))
 	var violation string
 	var audiences [dataset.MaxAudienceCount]string
 	switch {
 	case answer.Result == tessalyv1.CheckResult_CHECK_RESULT_INVALID:
-		if allowed.allowsInvalid(account, answer.Reason) {
+		mayNameScope := answer.Reason == tessalyv1.InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE || answer.Reason == tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED
+		if allowed.allowsInvalid(account, answer.Reason) || check.lacksScope && mayNameScope && allowed.allowsValid(account) {
 			return nil
 		}
 		violation = "false invalid: reason=" + answer.Reason.String()
 	case !allowed.allowsValid(account):
 		violation = "false valid"
+	case check.lacksScope || check.Scope != "" && !answer.IsRequirementMet:
+		violation = fmt.Sprintf("required scope ignored: scope=%q is_granted=%t", check.Scope, !check.lacksScope)
 	case !m.records.isAccountName(answer.Account, account):
 		violation = fmt.Sprintf("wrong account: answer=%q", answer.Account)
 	case !m.allowsScopes(allowed, key, account, answer.Scopes):

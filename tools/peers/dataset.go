@@ -18,7 +18,7 @@ import (
 )
 
 // A peer holds one row per valid token. Its key is the token's ID, which contains the digest, and its value is
-// the account and the effective scopes, separated by spaces. So a check is one look-up, with no join.
+// the account, the effective scopes and the audiences, separated by "|". So a check is one look-up, with no join.
 
 // rowCollector applies the preload's writes.
 type rowCollector struct {
@@ -36,7 +36,7 @@ func (c *rowCollector) applyWrites(_ context.Context, operations []client.Operat
 			c.accountScopes[operation.Name] = operation.Scopes
 		case client.IssueToken:
 			scopes := registry.ComputeEffectiveScopes(c.accountScopes[operation.Account], operation.Scopes)
-			c.rows[operation.TokenID] = operation.Account + " " + strings.Join(scopes, " ")
+			c.rows[operation.TokenID] = operation.Account + "|" + strings.Join(scopes, " ") + "|" + strings.Join(operation.Audiences, " ")
 		case client.RevokeToken:
 			delete(c.rows, operation.TokenID)
 		default:
@@ -82,6 +82,7 @@ func parseRow(value []byte) loadgen.Answer {
 	if value == nil {
 		return loadgen.Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID}
 	}
-	fields := strings.Split(string(value), " ")
-	return loadgen.Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: fields[0], Scopes: fields[1:]}
+	account, lists, _ := strings.Cut(string(value), "|")
+	scopes, audiences, _ := strings.Cut(lists, "|")
+	return loadgen.Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: account, Scopes: strings.Fields(scopes), Audiences: strings.Fields(audiences)}
 }

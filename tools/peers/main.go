@@ -1,4 +1,5 @@
-// Command peers runs the load generator's checks against PostgreSQL, Valkey, and servers that do no work.
+// Command peers runs the load generator's checks against PostgreSQL, Valkey, and servers that do no work,
+// and sends them to Tessaly through stock gRPC clients.
 // compare.sh starts the servers and calls it; docs/benchmarks.md describes the comparison.
 package main
 
@@ -22,11 +23,13 @@ const (
 	// heapHeadroomBytes is a node's default, and is used for the generator too.
 	heapHeadroomBytes = 256 << 20
 	tokensPerAccount  = 15
-	usage             = "usage: peers export|serve|measure -system NAME [flags]"
+	usage             = "usage: peers export|serve|measure|stock -system NAME [flags]"
 )
 
 type options struct {
 	system, addresses, processIDs, certificateFile, keyFile   string
+	serverBinary, python                                      string
+	isFleet                                                   bool
 	tokenCount, rate, connectionCount, concurrency, batchSize int
 	expiry                                                    int64
 	duration                                                  time.Duration
@@ -45,11 +48,14 @@ func run(arguments []string) error {
 	}
 	var o options
 	flags := flag.NewFlagSet(arguments[0], flag.ExitOnError)
-	flags.StringVar(&o.system, "system", "", "postgresql, valkey, or a server that does no work: tls, grpc-go or grpcserver")
+	flags.StringVar(&o.system, "system", "", "postgresql, valkey, or a server that does no work: tls, grpc-go or grpcserver; for stock, grpc-go or python")
 	flags.StringVar(&o.addresses, "addresses", "", "the servers' addresses, separated by spaces")
 	flags.StringVar(&o.processIDs, "pids", "", "the servers' process IDs, separated by spaces; their children count too")
 	flags.StringVar(&o.certificateFile, "certificate", "", "the servers' self-signed certificate")
 	flags.StringVar(&o.keyFile, "key", "", "its key, for serve")
+	flags.StringVar(&o.serverBinary, "tessaly", "tessaly", "the executable that runs the cluster, for stock")
+	flags.StringVar(&o.python, "python", "/usr/bin/python3", "an interpreter that has grpcio, for stock")
+	flags.BoolVar(&o.isFleet, "fleet", false, "use varied data, and replace connections as the fleet load does")
 	flags.IntVar(&o.tokenCount, "tokens", 1_000_000, "the number of tokens")
 	flags.Int64Var(&o.expiry, "expiry", 0, "the tokens' expiry in Unix seconds, which export and measure must share")
 	flags.IntVar(&o.rate, "rate", 0, "checks per second, or 0 for a closed loop")
@@ -68,14 +74,20 @@ func run(arguments []string) error {
 		return serveEmpty(&o)
 	case "measure":
 		return measureChecks(ctx, &o)
+	case "stock":
+		return measureStockClients(ctx, &o)
 	default:
 		return errors.New(usage)
 	}
 }
 
 func (o *options) buildDataset() loadgen.Dataset {
+	kind := loadgen.DatasetUniform
+	if o.isFleet {
+		kind = loadgen.DatasetVaried
+	}
 	return loadgen.Dataset{
-		Prefix: "bench/", Seed: 1, AccountCount: max(o.tokenCount/tokensPerAccount, 1), TokenCount: o.tokenCount, Expiry: token.ExpiryAt(time.Unix(o.expiry, 0)),
+		Kind: kind, Prefix: "bench/", Seed: 1, AccountCount: max(o.tokenCount/tokensPerAccount, 1), TokenCount: o.tokenCount, Expiry: token.ExpiryAt(time.Unix(o.expiry, 0)),
 	}
 }
 

@@ -21,6 +21,9 @@ var defaultConnectionsPerGateway = map[Protocol]int{
 	ProtocolHTTP: 512,
 }
 
+// fleetConnectionCount is the default total of ProtocolFleet.
+const fleetConnectionCount = 10_000
+
 // CallerSet has one caller for each gateway that receives traffic.
 type CallerSet struct {
 	// Callers is the argument for loadgen.Start. Callers[i] checks through Gateways[i].
@@ -99,18 +102,18 @@ func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, 
 	return nil
 }
 
-type closableChecker interface {
-	loadgen.Checker
-	io.Closer
-}
-
 func (s *CallerSet) openChecker(
 	ctx context.Context, gateway *tessalyv1.Endpoint, identity client.Options, options CallerOptions, connectionCount int,
-) (closableChecker, error) {
-	unary := loadgen.UnaryOptions{ConnectionCount: connectionCount, OmitSendTime: options.Path == PathBarrier}
+) (loadgen.Pool, error) {
+	unary := loadgen.UnaryOptions{ConnectionCount: connectionCount, CheckRate: options.computeCheckRate(len(s.Gateways)), OmitSendTime: options.Path == PathBarrier}
 	switch options.Protocol {
-	case ProtocolGRPC:
+	case ProtocolGRPC, ProtocolFleet:
 		unary.Address, unary.TLS, unary.AdminToken = gateway.GrpcAddress, identity.TLS, identity.AdminToken
+		if options.OpenChecker != nil {
+			return options.OpenChecker(ctx, unary, s.target.cluster.Manifest().CAFile)
+		} else if options.Protocol == ProtocolFleet {
+			return loadgen.OpenFleetChecker(ctx, unary)
+		}
 		return loadgen.OpenGRPCChecker(ctx, unary)
 	case ProtocolHTTP:
 		// The Authorization header carries the checked token, so the caller needs the profile's certificate.
@@ -124,6 +127,13 @@ func (s *CallerSet) openChecker(
 	clientOptions.CheckTimeout, clientOptions.OmitSendTime = loadgen.RequestTimeout, unary.OmitSendTime
 	checker, err := client.New(clientOptions)
 	return loadgen.ClientChecker{Client: checker}, err
+}
+
+func (o CallerOptions) computeCheckRate(gatewayCount int) int {
+	if o.checkRate == loadgen.Peak {
+		return loadgen.Peak
+	}
+	return o.checkRate / gatewayCount
 }
 
 // Close closes the connections and deletes the admin account. The load must have stopped.

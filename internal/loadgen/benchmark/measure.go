@@ -178,6 +178,7 @@ func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Resul
 		Settings: Settings{
 			Dataset:         dataset.Kind,
 			Failover:        options.Callers.Failover,
+			RequireScopes:   options.Workload.RequireScopes,
 			Protocol:        options.Callers.Protocol,
 			Path:            options.Callers.Path,
 			Seed:            dataset.Seed,

@@ -2,6 +2,7 @@
 package benchmark
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ const (
 	ProtocolClient Protocol = "client" // The Go client's batched streams.
 	ProtocolGRPC   Protocol = "grpc"   // One unary call per check.
 	ProtocolHTTP   Protocol = "http"   // One GET /v1/auth per check.
+	ProtocolFleet  Protocol = "fleet"  // Separate callers with one check at a time: half unary calls, half streams.
 )
 
 // Path is how a gateway proves that its answer is fresh.
@@ -57,6 +59,12 @@ type CallerOptions struct {
 	Failover bool
 	// UseProfileIdentity sends the traffic as the profile's identity instead of a new admin token.
 	UseProfileIdentity bool
+	// OpenChecker, unless nil, replaces the checker of ProtocolGRPC and ProtocolFleet, for example with a stock client.
+	// It requires the benchmark's own cluster, whose CA certificate is in caFile.
+	OpenChecker func(ctx context.Context, options loadgen.UnaryOptions, caFile string) (loadgen.Pool, error)
+
+	// checkRate is this worker's, for loadgen.UnaryOptions.
+	checkRate int
 }
 
 // DatasetOptions describes the data to load.
@@ -144,14 +152,14 @@ func (o *Options) Validate() error {
 
 func (o CallerOptions) validate() error {
 	switch {
-	case !slices.Contains([]Protocol{ProtocolClient, ProtocolGRPC, ProtocolHTTP}, o.Protocol):
-		return fmt.Errorf("protocol=%q, expected client, grpc or http", o.Protocol)
+	case !slices.Contains([]Protocol{ProtocolClient, ProtocolGRPC, ProtocolHTTP, ProtocolFleet}, o.Protocol):
+		return fmt.Errorf("protocol=%q, expected client, grpc, http or fleet", o.Protocol)
 	case o.Path != PathLease && o.Path != PathBarrier:
 		return fmt.Errorf("path=%q, expected lease or barrier", o.Path)
 	case o.ConnectionCount < 0 || o.ConnectionCount > MaxConnectionCount:
 		return fmt.Errorf("connections=%d, expected 0 to %d", o.ConnectionCount, MaxConnectionCount)
 	case o.ConnectionCount != 0 && o.Protocol == ProtocolClient:
-		return fmt.Errorf("connections=%d requires protocol grpc or http; the Go client opens connections as it needs them", o.ConnectionCount)
+		return fmt.Errorf("connections=%d requires protocol grpc, http or fleet; the Go client opens connections as it needs them", o.ConnectionCount)
 	case o.Failover && o.Protocol != ProtocolClient:
 		return fmt.Errorf("protocol=%s, expected client for failover", o.Protocol)
 	}

@@ -43,6 +43,7 @@ type Report struct {
 type Settings struct {
 	Dataset         loadgen.DatasetKind `json:"dataset"`
 	Failover        bool                `json:"failover"`
+	RequireScopes   bool                `json:"require_scopes"`
 	Protocol        Protocol            `json:"protocol"`
 	Path            Path                `json:"path"`
 	Seed            uint64              `json:"seed"`
@@ -77,6 +78,9 @@ type TrafficFigures struct {
 	SchedulingLagP50  float64 `json:"scheduling_lag_p50_ms"`
 	SchedulingLagP99  float64 `json:"scheduling_lag_p99_ms"`
 	SchedulingLagP999 float64 `json:"scheduling_lag_p999_ms"`
+	SendLagP50        float64 `json:"send_lag_p50_ms"`
+	SendLagP99        float64 `json:"send_lag_p99_ms"`
+	SendLagP999       float64 `json:"send_lag_p999_ms"`
 
 	CheckCount       int64 `json:"check_count"`
 	WriteCount       int64 `json:"write_count"`
@@ -115,6 +119,9 @@ func ComputeTrafficFigures(series loadgen.Series) TrafficFigures {
 		SchedulingLagP50:      sum.SchedulingLag.PercentileMilliseconds(50),
 		SchedulingLagP99:      sum.SchedulingLag.PercentileMilliseconds(99),
 		SchedulingLagP999:     sum.SchedulingLag.PercentileMilliseconds(99.9),
+		SendLagP50:            sum.SendLag.PercentileMilliseconds(50),
+		SendLagP99:            sum.SendLag.PercentileMilliseconds(99),
+		SendLagP999:           sum.SendLag.PercentileMilliseconds(99.9),
 		CheckCount:            checkCount,
 		WriteCount:            writeCount,
 		RevokeCount:           sum.RevokeLatency.Count(),
@@ -171,6 +178,8 @@ type CPUFigures struct {
 	GatewayAndStorePerWrite float64 `json:"gateway_and_store_cpu_us_per_write"`
 	ServerCores             float64 `json:"server_cpu_cores"`
 	GeneratorCores          float64 `json:"generator_cpu_cores"`
+	// GeneratorPerCheck is the cost of the clients, with scheduling and verification, in the check-only period.
+	GeneratorPerCheck float64 `json:"generator_cpu_us_per_check"`
 }
 
 func computeCPUFigures(samples *Samples, traffic TrafficFigures) CPUFigures {
@@ -182,6 +191,7 @@ func computeCPUFigures(samples *Samples, traffic TrafficFigures) CPUFigures {
 	}
 	return CPUFigures{
 		ServerPerCheck:          divide((checkOnly.GatewayAndStore+checkOnly.Vault)*microsecondsPerSecond, float64(samples.CheckOnlyCount)),
+		GeneratorPerCheck:       divide(checkOnly.Generator*microsecondsPerSecond, float64(samples.CheckOnlyCount)),
 		ServerPerWrite:          computePerWrite(measured.GatewayAndStore+measured.Vault, checkOnly.GatewayAndStore+checkOnly.Vault),
 		GatewayAndStorePerWrite: computePerWrite(measured.GatewayAndStore, checkOnly.GatewayAndStore),
 		ServerCores:             divide(measured.GatewayAndStore+measured.Vault, float64(len(samples.Series))),

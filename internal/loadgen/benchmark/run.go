@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,6 +131,10 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 		}
 	}
 	callerOptions := options.Callers
+	callerOptions.checkRate = options.computeShare(options.Workload.CheckRate)
+	if callerOptions.Protocol == ProtocolFleet {
+		callerOptions.ConnectionCount = cmp.Or(callerOptions.ConnectionCount, fleetConnectionCount)
+	}
 	callerOptions.ConnectionCount = options.computeShare(callerOptions.ConnectionCount)
 	callers, err := target.OpenCallers(ctx, model.Dataset(), callerOptions)
 	if err != nil {

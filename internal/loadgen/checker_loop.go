@@ -1,0 +1,334 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// maxRatePerLoop keeps a loop's thread about two thirds busy.
+	maxRatePerLoop = 30_000
+	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
+	maxSendsBetweenPolls = 8
+	// redialDelay follows a failed dial.
+	redialDelay = 100 * time.Millisecond
+)
+
+// loopChecker is the Pool for thousands of connections with one check in flight each. Every eventLoop has a part of
+// the connections, and a checkSender that runs it. One thread thus schedules, writes, reads and verifies a check,
+// with no hand-off. journal/fleet-load.md has the measurements.
+type loopChecker struct {
+	options PoolOptions
+	loops   []*eventLoop
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// dialSlots has one element per redial in progress.
+	dialSlots chan struct{}
+	dialers   sync.WaitGroup
+}
+
+// eventLoop belongs to its checkSender's goroutine. Other goroutines only send to dialed.
+type eventLoop struct {
+	checker *loopChecker
+	events  *eventSet
+	// connections is indexed like the pool's, and nil where a dial is in progress or another loop is responsible.
+	connections []*loopConnection
+	dialed      chan *loopConnection
+	// idle may contain closed connections, which takeIdleConnection skips.
+	idle []*loopConnection
+	// waiting holds the checks that found no idle connection.
+	waiting []*Check
+	// spareReader, unless nil, is not in the middle of an answer.
+	spareReader *answerReader
+
+	buffer                    []byte
+	batch                     [1]*Check
+	sendCount                 int
+	replacementInterval       time.Duration
+	nextScan, nextReplacement time.Time
+	// lastFailure explains why connections are missing.
+	lastFailure error
+}
+
+// loopConnection is one socket. Its replacement is a new value with the same index.
+type loopConnection struct {
+	index   int
+	socket  *secureSocket
+	session Session
+	// check is nil if none is in flight.
+	check        *Check
+	requestCount uint64
+	// reader is set while a read waits for the rest of an answer.
+	reader *answerReader
+}
+
+func countLoops(options PoolOptions) int {
+	count := divideRoundingUp(options.CheckRate, maxRatePerLoop)
+	if options.CheckRate == Peak {
+		count = divideRoundingUp(runtime.GOMAXPROCS(0), 2*coresPerPeakSender)
+	}
+	return min(max(count, 1), options.ConnectionCount)
+}
+
+func openLoopChecker(ctx context.Context, options PoolOptions) (*loopChecker, error) {
+	c := &loopChecker{options: options, dialSlots: make(chan struct{}, maxConcurrentDials)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	loopCount := countLoops(options)
+	for range loopCount {
+		events, err := newEventSet()
+		if err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+		c.loops = append(c.loops, &eventLoop{
+			checker: c, events: events, connections: make([]*loopConnection, options.ConnectionCount), dialed: make(chan *loopConnection, options.ConnectionCount),
+			replacementInterval: options.ReplacementPeriod * time.Duration(loopCount) / time.Duration(options.ConnectionCount),
+		})
+	}
+	if err := dialAll(ctx, options.ConnectionCount, func(ctx context.Context, index int) error {
+		// Consecutive indexes share a loop, so that each has every kind of connection.
+		return c.loops[index*loopCount/options.ConnectionCount].dial(ctx, index, dialTimeout)
+	}); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// StartCheck is never called: newCheckSenders passes each check to one of the loops.
+func (c *loopChecker) StartCheck(check *Check) {
+	check.Complete(Answer{Err: errors.New("the check was not sent through an event loop")})
+}
+
+// Close closes the connections. The load must have stopped.
+func (c *loopChecker) Close() (err error) {
+	c.cancel()
+	c.dialers.Wait()
+	for _, loop := range c.loops {
+		loop.adoptDialed()
+		for _, connection := range loop.connections {
+			if connection != nil {
+				_ = connection.socket.Close() // The server may have closed it first.
+			}
+		}
+		err = errors.Join(err, loop.events.close())
+	}
+	return err
+}
+
+// dial may be called by any goroutine.
+func (l *eventLoop) dial(ctx context.Context, index int, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	socket, session, err := l.checker.options.Dial(ctx, index)
+	if err != nil {
+		return err
+	}
+	secure, isSecure := socket.(*secureSocket)
+	if !isSecure {
+		err = fmt.Errorf("socket=%T, expected one from UnaryOptions.DialTLS", socket)
+	} else if err = secure.transport.detach(); err == nil {
+		l.dialed <- &loopConnection{index: index, socket: secure, session: session}
+		return nil
+	}
+	return errors.Join(err, socket.Close())
+}
+
+// redial retries until it succeeds or the checker is closed.
+func (l *eventLoop) redial(index int) {
+	for c := l.checker; c.ctx.Err() == nil; {
+		c.dialSlots <- struct{}{}
+		err := l.dial(c.ctx, index, RequestTimeout)
+		<-c.dialSlots
+		if err == nil || SleepUntil(c.ctx, time.Now().Add(redialDelay)) != nil {
+			return
+		}
+	}
+}
+
+func (l *eventLoop) adoptDialed() {
+	for len(l.dialed) > 0 {
+		connection := <-l.dialed
+		l.connections[connection.index], l.idle = connection, append(l.idle, connection)
+		if err := l.events.add(connection.socket.transport.descriptor, connection.index); err != nil {
+			l.closeConnection(connection, err)
+		}
+	}
+}
+
+// closeConnection fails the connection's check with cause, and starts its replacement.
+func (l *eventLoop) closeConnection(connection *loopConnection, cause error) {
+	if connection.reader != nil {
+		connection.reader.stop()
+	}
+	_ = connection.socket.Close() // The cause is what matters.
+	l.connections[connection.index] = nil
+	if connection.check != nil {
+		connection.check.Complete(Answer{Err: cause})
+	}
+	if !errors.Is(cause, net.ErrClosed) {
+		l.lastFailure = cause
+	}
+	l.checker.dialers.Go(func() { l.redial(connection.index) })
+}
+
+// takeIdleConnection returns the connection that has been idle longest, or nil.
+func (l *eventLoop) takeIdleConnection() *loopConnection {
+	for len(l.idle) > 0 {
+		connection := l.idle[0]
+		if l.idle = l.idle[1:]; l.connections[connection.index] == connection {
+			return connection
+		}
+	}
+	return nil
+}
+
+// StartCheck implements Checker.
+func (l *eventLoop) StartCheck(check *Check) {
+	if len(l.waiting) > 0 || !l.trySend(check) {
+		l.waiting = append(l.waiting, check)
+	}
+	if l.sendCount++; l.sendCount >= maxSendsBetweenPolls {
+		l.poll(0)
+	}
+}
+
+// trySend returns false if no connection is idle.
+func (l *eventLoop) trySend(check *Check) bool {
+	connection := l.takeIdleConnection()
+	if connection == nil {
+		return false
+	}
+	connection.check, l.batch[0] = check, check
+	connection.requestCount++
+	var err error
+	if l.buffer, err = connection.session.AppendRequests(l.buffer[:0], l.batch[:]); err == nil {
+		check.RecordSend()
+		_, err = connection.socket.Write(l.buffer)
+	}
+	if err != nil {
+		l.closeConnection(connection, err)
+	}
+	return true
+}
+
+// poll reads the answers that have arrived. If there are none, it waits for one for up to timeout.
+func (l *eventLoop) poll(timeout time.Duration) {
+	l.sendCount = 0
+	for _, index := range l.events.wait(timeout) {
+		if connection := l.connections[index]; connection != nil {
+			l.readAnswer(connection)
+		}
+	}
+	now := time.Now()
+	l.adoptDialed()
+	l.sendWaiting(now)
+	l.replaceConnection(now)
+	if now.After(l.nextScan) {
+		l.nextScan = now.Add(timeoutScanInterval)
+		for _, connection := range l.connections {
+			if connection != nil && connection.check != nil && connection.check.Deadline().Before(now) {
+				l.closeConnection(connection, errNoAnswer)
+			}
+		}
+	}
+}
+
+func (l *eventLoop) sendWaiting(now time.Time) {
+	for ; len(l.waiting) > 0; l.waiting = l.waiting[1:] {
+		if check := l.waiting[0]; check.hasWaitedTooLong(now) {
+			check.Complete(Answer{Err: errors.Join(errNoIdleConnection, l.lastFailure)})
+		} else if !l.trySend(check) {
+			return
+		}
+	}
+}
+
+// replaceConnection starts at a random phase, so that the loops of one load do not dial at the same instants.
+func (l *eventLoop) replaceConnection(now time.Time) {
+	switch {
+	case l.replacementInterval == 0:
+	case l.nextReplacement.IsZero():
+		l.nextReplacement = now.Add(rand.N(l.replacementInterval))
+	case now.After(l.nextReplacement):
+		if connection := l.takeIdleConnection(); connection != nil {
+			l.closeConnection(connection, net.ErrClosed)
+			l.nextReplacement = l.nextReplacement.Add(l.replacementInterval)
+		}
+	}
+}
+
+func (l *eventLoop) readAnswer(connection *loopConnection) {
+	reader := connection.reader
+	if reader == nil {
+		if reader, l.spareReader = l.spareReader, nil; reader == nil {
+			reader = newAnswerReader()
+		}
+	}
+	if !reader.resume(connection) {
+		connection.reader = reader
+		return
+	}
+	if connection.reader = nil; l.spareReader != nil {
+		l.spareReader.stop()
+	}
+	l.spareReader = reader
+	switch check := connection.check; {
+	case reader.err != nil:
+		l.closeConnection(connection, reader.err)
+	case check == nil || reader.requestIndex != connection.requestCount-1:
+		l.closeConnection(connection, fmt.Errorf("request_index=%d has an answer but is not pending", reader.requestIndex))
+	default:
+		connection.check, l.idle = nil, append(l.idle, connection)
+		check.Complete(reader.answer)
+	}
+}
+
+// stopReaders ends the coroutines, which only the thread that has created them can do. No check may be in flight.
+func (l *eventLoop) stopReaders() {
+	for _, connection := range l.connections {
+		if connection != nil && connection.reader != nil {
+			l.closeConnection(connection, net.ErrClosed)
+		}
+	}
+	if l.spareReader != nil {
+		l.spareReader.stop()
+	}
+	l.spareReader, l.nextReplacement = nil, time.Time{}
+}
+
+// answerReader calls Session.ReadAnswer on a coroutine, which is suspended where a goroutine would block. An answer
+// nearly always arrives whole, so one reader and its stack serve all connections of a loop.
+type answerReader struct {
+	next         func() (isComplete, isRunning bool)
+	stop         func()
+	connection   *loopConnection
+	requestIndex uint64
+	answer       Answer
+	err          error
+}
+
+func newAnswerReader() *answerReader {
+	r := &answerReader{}
+	r.next, r.stop = iter.Pull(func(yield func(isComplete bool) bool) {
+		waitForInput := func() bool { return yield(false) }
+		for isRunning := true; isRunning; isRunning = yield(true) {
+			r.connection.socket.transport.waitForInput = waitForInput
+			r.requestIndex, r.answer, r.err = r.connection.session.ReadAnswer()
+		}
+	})
+	return r
+}
+
+// resume reads from a connection that has input. It returns true once ReadAnswer has returned.
+func (r *answerReader) resume(connection *loopConnection) bool {
+	r.connection, connection.socket.transport.isReadable = connection, true
+	isComplete, _ := r.next()
+	return isComplete
+}

@@ -1,0 +1,67 @@
+package loadgen
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The answers on the one stream exceed its window, so the test also covers flow control.
+func TestFleetCheckerUsesUnaryCallsAndStreams(t *testing.T) {
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
+	service, options := serveMock(t, mock, 2)
+	_, _, err := dialCheckStream(t.Context(), &options)
+	require.ErrorContains(t, err, "unknown caller")
+
+	options.AdminToken = "admin"
+	checker, err := OpenFleetChecker(t.Context(), options)
+	require.NoError(t, err)
+	workload := Workload{CheckRate: Peak, Concurrency: 2, WriteRate: 200, RequireScopes: true}
+	result := runCallersUntil(t, model, workload, []Caller{{Checker: checker, Write: mock.write}}, func(*Interval) bool {
+		return min(service.unaryCount.Load(), service.streamedCount.Load()) > grpcWindowBytes/250
+	})
+	require.NoError(t, checker.Close())
+	require.Empty(t, result.WrongExamples)
+	require.Zero(t, result.Series().Sum().FailedCheckCount, result.FailureExamples)
+}
+
+func TestReplacingConnectionsFailsNoCheck(t *testing.T) {
+	const connectionCount = 20
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
+	service, options := serveMock(t, mock, connectionCount)
+	options.AdminToken = "admin"
+	checker, err := OpenPool(t.Context(), PoolOptions{
+		ConnectionCount: connectionCount, Concurrency: connectionCount, BatchSize: 1, ReplacementPeriod: time.Second, CheckRate: 2 * maxRatePerLoop,
+		Dial: func(ctx context.Context, _ int) (net.Conn, Session, error) { return dialCheckStream(ctx, &options) },
+	})
+	require.NoError(t, err)
+	result := runCallersUntil(t, model, Workload{CheckRate: Peak, Concurrency: 4}, []Caller{{Checker: checker}}, func(*Interval) bool {
+		return service.connectionCount.Load() >= 2*connectionCount
+	})
+	require.NoError(t, checker.Close())
+	require.Empty(t, result.WrongExamples)
+	require.Empty(t, result.FailureExamples)
+}
+
+func TestFleetCheckerFailsItsChecksWhileTheServerIsDownAndThenReconnects(t *testing.T) {
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
+	service, options := serveMock(t, mock, 4)
+	options.AdminToken = "admin"
+	checker, err := OpenFleetChecker(t.Context(), options)
+	require.NoError(t, err)
+	defer checker.Close()
+	callers, workload := []Caller{{Checker: checker}}, Workload{CheckRate: 200}
+
+	service.isUnresponsive.Store(true)
+	result := runCallersUntil(t, model, workload, callers, func(sum *Interval) bool { return sum.TimedOutCheckCount > 0 })
+	sum := result.Series().Sum()
+	require.Equal(t, sum.CheckLatency.Count(), sum.FailedCheckCount)
+
+	service.isUnresponsive.Store(false)
+	result = runCallersUntil(t, model, workload, callers, func(sum *Interval) bool { return sum.CheckLatency.Count()-sum.FailedCheckCount >= 20 })
+	require.Empty(t, result.WrongExamples)
+	require.Greater(t, service.connectionCount.Load(), int64(options.ConnectionCount))
+}
