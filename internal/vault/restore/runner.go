@@ -83,6 +83,8 @@ func (r *runner) attempt(ctx context.Context) (isClosed bool, err error) {
 	switch {
 	case err != nil:
 		return false, err
+	case job == nil:
+		return false, fmt.Errorf("%w: the shard has lost the job, as it does in a recovery; run the restore again", errPermanent)
 	case !proto.Equal(job.GetSpecification(), r.approval.GetSpecification()) || job.GetFenceSequence() != r.approval.GetFenceSequences()[number]:
 		return true, errNotApproved
 	case !registry.IsRestoreJobOpen(job):

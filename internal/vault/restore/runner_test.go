@@ -51,6 +51,9 @@ func (l *mockJobLeader) buildResponse(rejection *tessalyv1.Error) (*nodepb.Resto
 }
 
 func (l *mockJobLeader) GetRestoreJobs(context.Context, *nodepb.GetRestoreJobsRequest, ...grpc.CallOption) (*nodepb.RestoreJobsResponse, error) {
+	if l.job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_UNSPECIFIED {
+		return new(nodepb.RestoreJobsResponse), nil
+	}
 	return l.buildResponse(nil)
 }
 
@@ -114,6 +117,15 @@ func TestInvalidRecordFailsTheJobOnEveryShard(t *testing.T) {
 		require.Contains(t, leader.job.GetCancelReason(), expected)
 		require.ElementsMatch(t, []uint32{0, 1}, leader.cancelledShards)
 	}
+}
+
+func TestJobThatAShardHasLostIsCancelledOnTheOthers(t *testing.T) {
+	shard, targetTime := archiveStates(t, registrytest.Rows{}, registrytest.Rows{})
+	leader := newMockJobLeader(shard, targetTime, nil)
+	leader.job.State = tessalyv1.RestoreState_RESTORE_STATE_UNSPECIFIED
+	leader.runJob(t, shard)
+	require.Contains(t, leader.job.GetCancelReason(), "has lost the job")
+	require.ElementsMatch(t, []uint32{0, 1}, leader.cancelledShards)
 }
 
 // A store of an earlier release rejects valid batches until it is upgraded.
