@@ -47,7 +47,7 @@ func TestCAIsReplacedWithoutRestart(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	issued, nodesBefore := c.createAccountWithToken(ledgerAccount), c.Manifest().Nodes
 	directory := filepath.Join(t.TempDir(), "next")
-	args := []string{"cluster", "init", "--dir", directory, "--cluster-id", c.Manifest().ClusterID}
+	args := []string{"cluster", "init", "--no-vault", "--dir", directory, "--cluster-id", c.Manifest().ClusterID}
 	for index, node := range nodesBefore {
 		args = append(args, "--node", fmt.Sprintf("name=%s,zone=%s,host=127.0.0.1,port=%d", node.Name, node.Zone, 7400+10*index))
 	}

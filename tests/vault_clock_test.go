@@ -1,3 +1,5 @@
+//go:build testhooks
+
 package tests
 
 import (
@@ -15,7 +17,6 @@ import (
 )
 
 const (
-	day             = 24 * time.Hour
 	historyDayCount = 20
 	retainedDays    = 14
 	clockJump       = 30 * day

@@ -16,6 +16,8 @@ import (
 	"github.com/tessaly/registry/internal/vault"
 )
 
+const day = 24 * time.Hour
+
 // buildShortLogOverrides makes stores discard their log soon after the vault has it.
 func buildShortLogOverrides() map[string]any {
 	return map[string]any{"raft.retained_log_size": "1MiB", "raft.segment_size": "1MiB", "store.flush_interval": "1s"}

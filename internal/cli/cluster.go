@@ -21,7 +21,7 @@ func newClusterCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
 		Short: "Create, inspect and change a cluster on real machines",
-		Example: `  tessaly cluster init --dir prod --node name=a1,zone=a,host=10.0.1.1 \
+		Example: `  tessaly cluster init --dir prod --no-vault --node name=a1,zone=a,host=10.0.1.1 \
     --node name=b1,zone=b,host=10.0.2.1 --node name=c1,zone=c,host=10.0.3.1
   tessaly cluster bootstrap --config prod/client.toml
   tessaly cluster status --config prod/client.toml`,

@@ -136,14 +136,16 @@ func (f *nodeFlags) printResult(app *application, clusterID, nextStep, note stri
 
 func newClusterInitCommand(app *application) *cobra.Command {
 	var flags nodeFlags
+	var noVault bool
 	command := &cobra.Command{
-		Use:   "init --dir DIR --node DESCRIPTION...",
+		Use:   "init --dir DIR (--vault-ca-file FILE | --no-vault) --node DESCRIPTION...",
 		Short: "Write the CA, certificates and configuration files of a new cluster",
 		Long: `Write a CA, an operator's profile (DIR/client.toml), and a directory for each node with its certificate and
 configuration. Stores must be in at least three zones. The command uses no network.
 
 ` + nodeSpecificationHelp,
-		Example: `  tessaly cluster init --dir prod --node name=a1,zone=a,host=10.0.1.1 \
+		Example: `  tessaly cluster init --dir prod --cluster-id "$CLUSTER_ID" --vault-ca-file vault/vault-ca.crt \
+    --node name=a1,zone=a,host=10.0.1.1 \
     --node name=b1,zone=b,host=10.0.2.1 --node name=c1,zone=c,host=10.0.3.1`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
@@ -152,6 +154,9 @@ configuration. Stores must be in at least three zones. The command uses no netwo
 			}
 			if err := validateInitialLayout(flags.cluster.Nodes); err != nil {
 				return withExitCode(exitUsage, err)
+			}
+			if noVault == (flags.cluster.VaultCAFile != "") {
+				return newUsageError("expected either --vault-ca-file, from 'tessaly vault init', or --no-vault, for a cluster that can never be restored or rebuilt")
 			}
 			authority, err := provision.InitializeCluster(provision.Directory(flags.directory), flags.cluster)
 			if err != nil {
@@ -165,6 +170,7 @@ configuration. Stores must be in at least three zones. The command uses no netwo
 		},
 	}
 	flags.register(command)
+	command.Flags().BoolVar(&noVault, "no-vault", false, "run without a vault, and so without restores")
 	command.Flags().StringVar(&flags.cluster.ID, "cluster-id", "", "`ID` of the cluster (default random): the vault's, or that of a cluster whose CA or nodes this replaces")
 	return command
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -109,6 +110,12 @@ type vaultCopy struct {
 // openVaultClient returns a client for the vault operator's profile, limited to copyName unless that is empty.
 // The caller closes it.
 func (app *application) openVaultClient(copyName string) (*vaultClient, error) {
+	return app.openVaultClientWithTLS(copyName, func(credentials *pki.Credentials, role pki.Role) *tls.Config {
+		return credentials.ClientConfig(role, "")
+	})
+}
+
+func (app *application) openVaultClientWithTLS(copyName string, buildConfig func(*pki.Credentials, pki.Role) *tls.Config) (*vaultClient, error) {
 	path := cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable))
 	if path == "" {
 		return nil, newUsageError("no vault profile: pass --vault-config FILE or set %s ('tessaly dev up --dir DIR' writes DIR/vault-client.toml)", vaultProfileVariable)
@@ -126,7 +133,7 @@ func (app *application) openVaultClient(copyName string) (*vaultClient, error) {
 		if copyName != "" && endpoint.Zone != copyName {
 			continue
 		}
-		connection, err := vault.Dial(credentials, "", endpoint.Address)
+		connection, err := vault.DialWithConfig(credentials, buildConfig(credentials, pki.RoleVaultNode), endpoint.Address)
 		if err != nil {
 			return nil, errors.Join(withExitCode(exitUsage, err), opened.Close())
 		}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/token"
 )
 
 const defaultHistoryLimit = 100
@@ -46,16 +47,23 @@ func newVaultHistoryCommand(app *application) *cobra.Command {
 	var copyName, end string
 	request := new(vaultv1.GetKeyHistoryRequest)
 	command := &cobra.Command{
-		Use:   "history ACCOUNT|TOKEN_ID",
+		Use:   "history ACCOUNT|TOKEN_ID|-",
 		Short: "List the archived writes to an account or a token",
 		Long: `List who wrote an account or a token, and when, newest first. The list includes the revocations that name it or
 one of its prefixes and, for a token, the writes to its account. To undo a write, restore to the commit time of the
-line below it.`,
+line below it. With -, the command reads a token or its ID from stdin, and sends only the ID.`,
 		Example: `  tessaly vault history payments/prod/ledger
-  tessaly vault history payments/prod/ledger --to '2h ago' --limit 10`,
+  tessaly vault history payments/prod/ledger --to '2h ago' --limit 10
+  tessaly vault history - < leaked.token`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			if request.Key = args[0]; end != "" {
+			request.Key = args[0]
+			if _, err := token.Parse(args[0]); err == nil || args[0] == "-" {
+				if request.Key, err = app.resolveTokenID(command.Context(), args[0]); err != nil {
+					return err
+				}
+			}
+			if end != "" {
 				endTime, err := parseTargetTime(end, time.Now())
 				if err != nil {
 					return err

@@ -9,12 +9,14 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/pki"
 )
 
 // vaultStatusOutput repeats the most complete copy at the top level.
@@ -81,7 +83,8 @@ func newVaultStatusCommand(app *application) *cobra.Command {
 		Short: "Show what the vault has archived, and what it lacks",
 		Long: `Show the archived position, lag, restorable intervals and gaps of the most complete copy, then a line for
 each copy and every alarm. A gap without an end means that the feed is silent or behind. A permanent gap is one
-that no store and no other copy could fill. The command succeeds if any copy answers.`,
+that no store and no other copy could fill. The command succeeds if any copy answers. A copy whose
+certificate has expired is shown with that error, and does not count.`,
 		Example: `  tessaly vault status
   tessaly vault status --copy a --json`,
 		Args: cobra.NoArgs,
@@ -94,12 +97,13 @@ that no store and no other copy could fill. The command succeeds if any copy ans
 			ctx, cancel := context.WithTimeout(command.Context(), app.timeout)
 			defer cancel()
 			results := callVaultCopies(ctx, client, getVaultStatus)
+			app.completeFailedStatuses(ctx, results)
 			best := slices.MinFunc(results, compareVaultCopies)
-			if best.err != nil {
+			if best.value.GetClusterId() == "" {
 				return best.err
 			}
 			output := vaultStatusOutput{vaultCopyOutput: newVaultCopyOutput(best), Copies: convertAll(results, newVaultCopyOutput)}
-			return app.printResult(output, output.print)
+			return cmp.Or(app.printResult(output, output.print), best.err)
 		},
 	}
 	registerCopyFlag(command, &copyName)
@@ -108,6 +112,28 @@ that no store and no other copy could fill. The command succeeds if any copy ans
 
 func getVaultStatus(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.GetStatusResponse, error) {
 	return vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, &vaultv1.GetStatusRequest{})
+}
+
+// completeFailedStatuses gives each failed copy its gaps, and leaves its error. A node with an expired certificate
+// archives nothing, and still knows since when. Of any other, nothing is known.
+func (app *application) completeFailedStatuses(ctx context.Context, results []copyResult[*vaultv1.GetStatusResponse]) {
+	shardCount := uint32(1)
+	for index, result := range results {
+		if strings.Contains(formatError(result.err), "certificate has expired") {
+			if client, err := app.openVaultClientWithTLS(result.copyName, (*pki.Credentials).DiagnosticClientConfig); err == nil {
+				results[index].value = callVaultCopies(ctx, client, getVaultStatus)[0].value
+				_ = client.Close()
+			}
+		}
+		shardCount = max(shardCount, results[index].value.GetShardCount())
+	}
+	unknown := new(vaultv1.GetStatusResponse)
+	for shard := range shardCount {
+		unknown.Gaps = append(unknown.Gaps, &vaultv1.Gap{Shard: shard, Reason: vaultv1.GapReason_GAP_REASON_NODE_UNREACHABLE, FirstSequence: 1})
+	}
+	for index := range results {
+		results[index].value = cmp.Or(results[index].value, unknown)
+	}
 }
 
 // compareVaultCopies orders copies that answered first, then by fewer gaps, then by the newer position.

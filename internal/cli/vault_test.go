@@ -26,7 +26,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/ingest/feedtest"
 )
 
-// vaultFixture is a one-node vault, created by the command line, with a mock store that has one entry.
+// vaultFixture is a one-node vault, created by the command line, with two mock stores that have one entry.
 type vaultFixture struct {
 	*testing.T
 	directory    vault.Directory
@@ -55,7 +55,12 @@ func newVaultFixture(t *testing.T) *vaultFixture {
 	cluster := feedtest.NewCluster(1)
 	cluster.Addresses["a"] = storeListener.Addr().String()
 	cluster.UseLog(0, func(log *historytest.Log) { log.Add(&logentry.Entry{CommitTime: time.Now().UnixNano()}) })
-	cluster.Serve(t, f.certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "a"}), storeListener)
+	secondListener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	cluster.Addresses["b"] = secondListener.Addr().String()
+	for name, listener := range map[string]net.Listener{"a": storeListener, "b": secondListener} {
+		cluster.Serve(t, f.certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: name}), listener)
+	}
 	return f
 }
 
@@ -92,6 +97,25 @@ func (f *vaultFixture) serve() (stop func()) {
 		return strings.Contains(stdout, "restorable:")
 	}, time.Minute, 20*time.Millisecond)
 	return stop
+}
+
+func TestVaultStatusShowsTheGapOfANodeWithAnExpiredCertificate(t *testing.T) {
+	t.Parallel()
+	f := newVaultFixture(t)
+	f.serve()
+	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	require.NoError(t, err)
+	shortLived, err := f.certificates.Vault.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleVaultNode, Name: "vault-a", Copy: "a"}, Lifetime: 8 * time.Second})
+	require.NoError(t, err)
+	require.NoError(t, shortLived.WriteFiles(node.TLS.CertificateFile, node.TLS.KeyFile))
+	require.Eventually(t, func() bool {
+		exitCode, stdout := f.execute(t.Context(), "status")
+		return exitCode == exitDenied && strings.Contains(stdout, "feed_behind")
+	}, time.Minute, 100*time.Millisecond)
+	status := f.run(exitDenied, "status")
+	require.Contains(t, status["error"], "certificate has expired")
+	require.Len(t, status["gaps"], 1)
+	f.run(exitDenied, "hold add case-1")
 }
 
 func TestVaultStatusAndPolicyCommands(t *testing.T) {

@@ -97,6 +97,9 @@ func startTestCluster(t *testing.T, furtherNodes ...string) *testCluster {
 
 func (c *testCluster) provisionNodes(command string, nodes ...string) {
 	args := []string{"cluster", command, "--dir", string(c.directory), "--data-root", filepath.Join(c.root, "data"), "--runtime-root", filepath.Join(c.root, "run")}
+	if command == "init" {
+		args = append(args, "--no-vault")
+	}
 	for _, node := range nodes {
 		args = append(args, "--node", fmt.Sprintf("name=%s,zone=%s,host=127.0.0.1,port=%d", node, node[:1], loopbacktest.ReservePorts(c.t, 3)))
 	}

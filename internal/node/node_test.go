@@ -292,12 +292,16 @@ func TestProvisioningRejectsBadInput(t *testing.T) {
 		"name=c1,zone=c,host=127.0.0.3,color=blue": `"color=blue"`,
 		"name=../c1,zone=c,host=127.0.0.3":         `name="../c1"`,
 	} {
-		c.requireFailure(2, expected, append([]string{"cluster", "init", "--dir", fresh}, strings.Fields(twoZones+"--node "+third)...)...)
+		c.requireFailure(2, expected, append([]string{"cluster", "init", "--no-vault", "--dir", fresh}, strings.Fields(twoZones+"--node "+third)...)...)
+		require.NoDirExists(t, fresh)
+	}
+	for _, vaultFlags := range []string{"", "--no-vault --vault-ca-file vault-ca.crt "} {
+		c.requireFailure(2, "--no-vault", append([]string{"cluster", "init", "--dir", fresh}, strings.Fields(vaultFlags+twoZones+"--node name=c1,zone=c,host=127.0.0.3")...)...)
 		require.NoDirExists(t, fresh)
 	}
 	directory := string(c.directory)
 	c.requireFailure(1, "already exists",
-		append([]string{"cluster", "init", "--dir", directory}, strings.Fields(twoZones+"--node name=c1,zone=c,host=127.0.0.3")...)...)
+		append([]string{"cluster", "init", "--no-vault", "--dir", directory}, strings.Fields(twoZones+"--node name=c1,zone=c,host=127.0.0.3")...)...)
 	c.requireFailure(2, "same name", "cluster", "prepare-node", "--dir", directory, "--node", "name=a1,zone=a,host=127.0.0.9")
 
 	for arguments, expected := range map[string]string{

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/store"
 	"github.com/tessaly/registry/internal/placement"
 )
 
@@ -41,6 +42,11 @@ func (n *node) listProblems() []string {
 	}
 	if n.store != nil && n.store.MeasureApplyLag() > maxHealthyApplyLag {
 		problems = append(problems, fmt.Sprintf("the state database is over %s behind the log", maxHealthyApplyLag))
+	}
+	if n.store != nil {
+		if shards := n.store.ListUnarchivedShards(); len(shards) > 0 {
+			problems = append(problems, fmt.Sprintf("no vault copy has archived the writes of shards %v within %s; see 'tessaly vault status'", shards, store.MaxArchiveDelay))
+		}
 	}
 	if n.store != nil && n.isLowOnSpace() {
 		problems = append(problems, fmt.Sprintf("the disk has less than store.minimum_free_space=%s", n.config.Store.MinimumFreeSpace))

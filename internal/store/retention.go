@@ -68,6 +68,7 @@ type retention struct {
 	// The log through archivedIndex holds only entries through archivedSequence. Only Store.Run uses them.
 	archivedIndex    uint64
 	archivedSequence uint64
+	lag              archiveLag
 }
 
 // HasUnarchivedLog reports whether the shard's replica keeps entries for the vault that are within the
@@ -159,6 +160,9 @@ func (s *Store) advanceTruncationLimits() {
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
 	for _, replica := range s.listReplicas() {
+		if s.options.ArchiveCopyCount > 0 {
+			replica.retention.lag.update(s.options.Clock.Monotonic(), replica.committed.Load().GetPosition().GetSequence(), s.archive.findArchivedSequence(replica.shard, 1))
+		}
 		replica.proposals.removeBefore(replica.getFirstIndex())
 		if err := errors.Join(replica.trimSavedEntries(), replica.advanceTruncationLimit(s.getLogBudget())); err != nil && s.running.Err() == nil {
 			replica.logger.Error("truncation limit did not advance", "error", err)

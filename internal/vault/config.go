@@ -114,6 +114,7 @@ func (c *Config) Validate() error {
 		config.ValidateListenAddress("listen.grpc_address", c.Listen.GRPCAddress),
 		config.ValidateListenAddress("listen.http_address", c.Listen.HTTPAddress),
 		c.Storage.validate(),
+		c.Testing.validate(),
 		c.validateMembers(),
 	)
 }

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"strings"
 	"time"
@@ -26,8 +27,13 @@ const (
 
 // Dial returns a connection to a vault node's gRPC listener. An empty name accepts any vault node.
 func Dial(credentials *pki.Credentials, name, address string) (*grpc.ClientConn, error) {
+	return DialWithConfig(credentials, credentials.ClientConfig(pki.RoleVaultNode, name), address)
+}
+
+// DialWithConfig is Dial for the nodes that tlsConfig accepts.
+func DialWithConfig(credentials *pki.Credentials, tlsConfig *tls.Config, address string) (*grpc.ClientConn, error) {
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.TransportCredentials(credentials.ClientConfig(pki.RoleVaultNode, name))),
+		grpc.WithTransportCredentials(credentials.TransportCredentials(tlsConfig)),
 		grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},

@@ -14,7 +14,7 @@ func TestMalformedCredentialsFileIsNotQuoted(t *testing.T) {
 	const secret = "test-secret-access-key"
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
-	storage := S3Storage{Endpoint: server.URL, Region: "region", CredentialsFile: filepath.Join(t.TempDir(), "credentials")}
+	storage := S3Storage{Endpoint: server.URL, Region: "region", Bucket: "bucket", CredentialsFile: filepath.Join(t.TempDir(), "credentials")}
 	client, err := storage.createClient()
 	require.NoError(t, err)
 	_, err = client.BucketExists(t.Context(), "bucket")

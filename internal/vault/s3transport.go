@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -17,15 +19,23 @@ const (
 	maxListingPrologSize = 64 << 10
 )
 
-// s3Transport adds the checks of response bodies that minio-go lacks.
+// s3Transport adds the checks of hosts and response bodies that minio-go lacks.
 type s3Transport struct {
 	base http.RoundTripper
+	// hostnames are the only hosts that a request may go to.
+	hostnames []string
 	// readTimeout bounds each read of a body, so a slow response that makes progress never fails.
 	readTimeout time.Duration
 }
 
 // RoundTrip implements http.RoundTripper.
 func (t *s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if hostname := request.URL.Hostname(); !slices.ContainsFunc(t.hostnames, func(expected string) bool { return strings.EqualFold(hostname, expected) }) {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, fmt.Errorf("the S3 client selected host=%s, expected the host of storage.s3.endpoint; use a bucket without a dot in its name", hostname)
+	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	response, err := t.base.RoundTrip(request.WithContext(ctx))
 	if err != nil {

@@ -48,7 +48,7 @@ func TestStalledResponseBodyTimesOut(t *testing.T) {
 	defer server.Close()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
 	require.NoError(t, err)
-	response, err := (&s3Transport{base: server.Client().Transport, readTimeout: time.Millisecond}).RoundTrip(request)
+	response, err := (&s3Transport{base: server.Client().Transport, hostnames: []string{request.URL.Hostname()}, readTimeout: time.Millisecond}).RoundTrip(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	_, err = io.ReadAll(response.Body)

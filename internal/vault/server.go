@@ -46,11 +46,7 @@ type Server struct {
 // Open binds the listeners and recovers the archive, which takes long if the index must be rebuilt. The caller
 // must call Run, which releases them.
 func Open(ctx context.Context, config *Config, clock retention.Clock, logger *slog.Logger) (*Server, error) {
-	if path := config.Testing.ClockFile; path != "" {
-		logger.Warn("testing.clock_file is set, so whoever can write that file can make history expire", "path", path)
-		clock = &fileClock{base: clock, path: path, logger: logger}
-	}
-	s := &Server{config: config, clock: clock, logger: logger, connections: map[string]*grpc.ClientConn{}}
+	s := &Server{config: config, clock: config.Testing.wrapClock(clock, logger), logger: logger, connections: map[string]*grpc.ClientConn{}}
 	for _, step := range []func(context.Context) error{s.loadCredentials, s.bindListeners, s.openArchive, s.createIngester} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, s.close())

@@ -16,12 +16,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
 
 // maxIdleS3Connections keeps the connections of a restore's parallel reads open.
 const maxIdleS3Connections = 256
+
+// globalEndpointRegion is the region of the Amazon endpoints that name none.
+const globalEndpointRegion = "us-east-1"
 
 // Storage selects the object store: S3 if it is set, and otherwise a directory.
 type Storage struct {
@@ -54,8 +58,14 @@ func (s *Storage) validate() error {
 	case s.S3.Region == "" || s.S3.Bucket == "" || s.S3.CredentialsFile == "":
 		return errors.New("storage.s3.region, storage.s3.bucket and storage.s3.credentials_file must not be empty")
 	}
-	_, err := s.S3.parseEndpoint()
-	return err
+	endpoint, err := s.S3.parseEndpoint()
+	if err != nil {
+		return err
+	}
+	if region := cmp.Or(s3utils.GetRegionFromURL(*endpoint), globalEndpointRegion); s3utils.IsAmazonEndpoint(*endpoint) && region != s.S3.Region {
+		return fmt.Errorf("storage.s3.region=%q, but storage.s3.endpoint is in region %s", s.S3.Region, region)
+	}
+	return nil
 }
 
 // parseEndpoint omits the value from its error, because a URL can hold a password.
@@ -98,9 +108,28 @@ func (s *S3Storage) createClient() (*minio.Client, error) {
 			return nil, fmt.Errorf("ca_file=%s: %w", s.CAFile, cmp.Or(err, errors.New("no PEM certificate")))
 		}
 	}
+	return s.createClientWithTransport(&s3Transport{base: transport, readTimeout: transport.ResponseHeaderTimeout})
+}
+
+// createClientWithTransport returns a client that sends requests to the configured host only.
+func (s *S3Storage) createClientWithTransport(transport *s3Transport) (*minio.Client, error) {
+	endpoint, err := s.parseEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	transport.hostnames = []string{endpoint.Hostname(), s.Bucket + "." + endpoint.Hostname()}
 	provider := &redactingProvider{credentials.FileAWSCredentials{Filename: s.CredentialsFile, Profile: "default"}}
-	return minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.New(provider), Secure: isSecure, Region: s.Region,
-		Transport: &s3Transport{base: transport, readTimeout: transport.ResponseHeaderTimeout},
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.New(provider), Secure: endpoint.Scheme == "https", Region: s.Region, Transport: transport,
 	})
+	if err != nil {
+		return nil, err
+	}
+	// minio-go replaces an Amazon host with the one that its own table has for the region, which is us-east-1's for a
+	// region that it does not know. Only the acceleration setting overrides that, and not for a name with a dot.
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	if !strings.Contains(s.Bucket, ".") {
+		client.SetS3TransferAccelerate(endpoint.Host)
+	}
+	return client, nil
 }

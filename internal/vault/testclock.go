@@ -1,3 +1,5 @@
+//go:build testhooks
+
 package vault
 
 import (
@@ -9,10 +11,14 @@ import (
 	"github.com/tessaly/registry/internal/vault/retention"
 )
 
-// Testing must stay empty in production.
-type Testing struct {
-	// ClockFile holds the ClockOffsets of the node's clock. No listener can change them.
-	ClockFile string `toml:"clock_file,omitempty" config:"path"`
+func (Testing) validate() error { return nil }
+
+func (t Testing) wrapClock(clock retention.Clock, logger *slog.Logger) retention.Clock {
+	if t.ClockFile == "" {
+		return clock
+	}
+	logger.Warn("testing.clock_file is set, so whoever can write that file can make history expire", "path", t.ClockFile)
+	return &fileClock{base: clock, path: t.ClockFile, logger: logger}
 }
 
 // ClockOffsets is the content of Testing.ClockFile, which must be replaced atomically.

@@ -48,3 +48,12 @@ func TestBackwardClockJumpMakesNoImageDue(t *testing.T) {
 	require.NoError(t, f.shard.BuildImage(t.Context()))
 	require.Less(t, f.shard.GetImageAge(), time.Minute)
 }
+
+func TestImageAtTheEndOfAGapMakesItsTimeExact(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	f.skip(20)
+	require.NoError(t, f.shard.BackfillEnd(t.Context(), 10, yieldOnce(f.log.Entries[20:])))
+	require.NoError(t, f.shard.AddImage(t.Context(), f.log.Positions[20], yieldOnce(f.log.ComputeRows(20))))
+	require.Equal(t, f.log.Positions[20].GetCommitTime(), f.shard.ListGaps()[0].Last.GetCommitTime())
+}

@@ -161,7 +161,8 @@ func listGaps(state *vaultpb.ShardState) []Gap {
 func addExtent(extents []*vaultpb.Extent, after, last *logentry.Position) []*vaultpb.Extent {
 	sorted := append(slices.Clone(extents), &vaultpb.Extent{After: after, Last: last})
 	slices.SortFunc(sorted, func(left, right *vaultpb.Extent) int {
-		return cmp.Compare(left.GetAfter().GetSequence(), right.GetAfter().GetSequence())
+		// The end of a gap may have only an upper bound of its commit time, so the earlier of two is the exact one.
+		return cmp.Or(cmp.Compare(left.GetAfter().GetSequence(), right.GetAfter().GetSequence()), cmp.Compare(left.GetAfter().GetCommitTime(), right.GetAfter().GetCommitTime()))
 	})
 	merged := sorted[:1]
 	for _, extent := range sorted[1:] {
