@@ -10,14 +10,16 @@ RELEASE_DIRECTORY := dist
 build:
 	$(GO) build -o bin/tessaly ./cmd/tessaly
 
-# Runs every test that needs only Go, including those on clusters of real processes.
+# Runs every test that needs only Go, including those on clusters of real processes. The tag testhooks adds what
+# no release binary may have, and the last line tests that a build without it refuses that.
 test:
-	$(GO) test -timeout 1h ./...
+	$(GO) test -tags testhooks -timeout 1h ./...
+	$(GO) test -run TestReleaseBuild ./internal/vault
 
 # The race detector multiplies CPU time, so few packages run at once: in-process clusters that are starved for a
 # second lose their leaders. The freshness simulation has one goroutine, so a few seeds are enough here.
 test-race:
-	TESSALY_SEED_COUNT=10 $(GO) test -race -timeout 1h -p 4 ./tests ./...
+	TESSALY_SEED_COUNT=10 $(GO) test -race -tags testhooks -timeout 1h -p 4 ./tests ./...
 
 # Simulates SEED_COUNT clusters, on all cores. `make simulate SEED=n` replays one with its logs and its history.
 # FAULTS=kill,pause limits the faults.

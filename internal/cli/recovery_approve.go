@@ -102,7 +102,7 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient) (
 }
 
 // openEpochs precedes the transfers, so that each copy records the boundary as an epoch. One that misses the call
-// records it as an ordinary gap.
+// follows another copy across it, and records an ordinary gap.
 func openEpochs(ctx context.Context, app *application, client *vaultClient, shards []uint32) {
 	ctx, cancel := context.WithTimeout(ctx, app.timeout)
 	defer cancel()

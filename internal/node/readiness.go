@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/store"
 	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/store"
 )
 
 // maxHealthyApplyLag exceeds the write stalls of a busy state database.
