@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/dataset"
 	"github.com/tessaly/registry/internal/devcluster"
 )
 
@@ -19,6 +20,12 @@ const (
 	bulkTokenInterval = 150
 )
 
+// The documents of an incident are stored in two different compressed formats.
+var (
+	incidentAccountDocument = dataset.Generator{Seed: 1}.BuildDocument(0, dataset.Shape{Content: dataset.ContentJSON, Size: 1 << 10})
+	incidentTokenDocument   = dataset.Generator{Seed: 1}.BuildDocument(1, dataset.Shape{Content: dataset.ContentJSON, Size: 32 << 10})
+)
+
 // incident is a deletion of two accounts, each with a token. The test revokes the second token.
 type incident struct {
 	target        time.Time
@@ -28,8 +35,8 @@ type incident struct {
 // prepareIncident creates the accounts and waits until the vault has them.
 func (c *restoreCluster) prepareIncident() incident {
 	result := incident{kept: c.createAccountWithToken("app/kept"), revoked: c.createAccountWithToken("app/revoked")}
-	c.commitWrite(client.UpdateToken{TokenID: result.kept.TokenID, Document: []byte("token document")})
-	result.target = c.commitWrite(client.UpdateAccount{Name: "app/kept", Document: new([]byte("account document"))}).CommitTime
+	c.commitWrite(client.UpdateToken{TokenID: result.kept.TokenID, Document: incidentTokenDocument})
+	result.target = c.commitWrite(client.UpdateAccount{Name: "app/kept", Document: &incidentAccountDocument}).CommitTime
 	c.waitForArchive(result.target)
 	return result
 }
@@ -52,8 +59,8 @@ func (c *restoreCluster) restoreIncident(i incident) {
 	require.Equal(c.t, restoreCounts{AccountsRecreated: 2, AccountsRemoved: 1, TokensRecreated: 2}, job.restoreCounts)
 	c.requireValid(i.kept.Token)
 	c.requireInvalid(i.revoked.Token, reasonRevoked)
-	require.Equal(c.t, "account document", c.runner.runJSON(exitSuccess, "account", "get", "app/kept").Document)
-	require.Equal(c.t, "token document", c.runner.runJSON(exitSuccess, "token", "get", i.kept.TokenID).Document)
+	require.Equal(c.t, string(incidentAccountDocument), c.runner.runJSON(exitSuccess, "account", "get", "app/kept").Document)
+	require.Equal(c.t, string(incidentTokenDocument), c.runner.runJSON(exitSuccess, "token", "get", i.kept.TokenID).Document)
 }
 
 func TestRestoreKeepsRevocationThatTheVaultLacks(t *testing.T) {

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -57,13 +58,14 @@ func TestRestoreReturnsEveryStoredFormatAndSize(t *testing.T) {
 		require.NoError(t, err)
 		token, err := c.operator.GetToken(c.ctx, tokens[index].TokenID)
 		require.NoError(t, err)
-		expected := string(generator.BuildDocument(uint64(index), shape))
-		require.True(t, expected == string(account.Document) && expected == string(token.Document), "shape=%s", shape)
+		for _, actual := range [][]byte{account.Document, token.Document} {
+			require.True(t, bytes.Equal(generator.BuildDocument(uint64(index), shape), actual), "shape=%s", shape)
+		}
 		require.Equal(t, generator.AccountScopes(index, 0), account.Scopes)
 	}
 }
 
-// The job writes slowly before the timeline's window, and then deletes in a burst.
+// The job writes a few records, and then deletes in a burst.
 func TestRunbookForBadAutomationUndoesEarlierWritesAndKeepsTheJobDisabled(t *testing.T) {
 	const accountCount = registry.MaxReportEntries + 100
 	c := startIdleRestoreCluster(t, devcluster.Options{})

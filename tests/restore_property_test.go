@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/dataset"
 	"github.com/tessaly/registry/internal/devcluster"
 )
 
@@ -107,8 +108,13 @@ func (m *restoreModel) tryWrite(operation client.Operation, apply func(client.Wr
 	m.recordState(result.CommitTime)
 }
 
+// generateDocument returns varied data, and for one write in eight a document at a boundary of a stored format.
 func (m *restoreModel) generateDocument() string {
-	return strings.Repeat(fmt.Sprint(m.random.IntN(1000)), m.random.IntN(3))
+	generator, index, shapes := dataset.Generator{Seed: 1}, m.random.Uint64(), dataset.BoundaryShapes()
+	if m.random.IntN(8) == 0 {
+		return string(generator.BuildDocument(index, shapes[m.random.IntN(len(shapes))]))
+	}
+	return string(generator.Document(index))
 }
 
 func (m *restoreModel) writeRandomly() {

@@ -59,7 +59,8 @@ const (
 	// KindRestoreJob is keyed by job ID, as by a name, and holds a RestoreJobRow.
 	KindRestoreJob Kind = 0x28
 	// KindFencedWrite is keyed by a fence's 8-byte sequence and the key of an account or token that was
-	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion.
+	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion. The
+	// common prefix of an account's token keys holds a FencedIssuanceRow.
 	KindFencedWrite Kind = 0x29
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
