@@ -21,6 +21,8 @@ const (
 	redialDelay = 100 * time.Millisecond
 )
 
+var errLoopBehind = fmt.Errorf("not sent: the generator's scheduling lag exceeded timeout=%s", maxQueueTime)
+
 // loopChecker is the Pool for thousands of connections with one check in flight each. Every eventLoop has a part of
 // the connections, and a checkSender that runs it. One thread thus schedules, writes, reads and verifies a check,
 // with no hand-off. journal/fleet-load.md has the measurements.
@@ -191,7 +193,9 @@ func (l *eventLoop) takeIdleConnection() *loopConnection {
 
 // StartCheck implements Checker.
 func (l *eventLoop) StartCheck(check *Check) {
-	if len(l.waiting) > 0 || !l.trySend(check) {
+	if check.lag > maxQueueTime {
+		check.Complete(Answer{Err: errLoopBehind})
+	} else if len(l.waiting) > 0 || !l.trySend(check) {
 		l.waiting = append(l.waiting, check)
 	}
 	if l.sendCount++; l.sendCount >= maxSendsBetweenPolls {

@@ -65,3 +65,25 @@ func TestFleetCheckerFailsItsChecksWhileTheServerIsDownAndThenReconnects(t *test
 	require.Empty(t, result.WrongExamples)
 	require.Greater(t, service.connectionCount.Load(), int64(options.ConnectionCount))
 }
+
+// A loop that sent such checks would stay just under RequestTimeout behind its schedule, and every answer would be late.
+func TestLoopThatIsBehindItsScheduleSendsNoCheckThatWaitedTooLong(t *testing.T) {
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
+	service, options := serveMock(t, mock, 1)
+	options.AdminToken = "admin"
+	checker, err := OpenFleetChecker(t.Context(), options)
+	require.NoError(t, err)
+	defer checker.Close()
+	const lag = maxQueueTime + time.Millisecond
+	load := &Load{
+		model: model, workload: Workload{CheckRate: 1}, callers: []Caller{{Checker: checker}},
+		popularity: newPopularity(1_000, 1), origin: time.Now().Add(-lag),
+	}
+	sender := newCheckSenders(load)[0]
+	sender.loop.adoptDialed()
+	defer sender.loop.stopReaders()
+	sender.sendScheduled(0, lag)
+	sender.waitForIdleCheck()
+	require.EqualValues(t, 1, sender.recorder.series.Sum().FailedCheckCount)
+	require.EqualValues(t, 1, service.unaryCount.Load(), "only the handshake's check")
+}
