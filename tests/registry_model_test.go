@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -26,6 +27,8 @@ type registryModel struct {
 	// RevokedIDs has the tokens that a revocation names, and CoveredIDs those that a revocation of a name or prefix covers.
 	RevokedIDs, CoveredIDs map[string]bool
 	RevokedUIDs            map[uint64]bool
+	// LostIDs has the tokens whose issuance a recovery has lost. No restore recreates them.
+	LostIDs map[string]bool
 }
 
 // recordChange sets the record under Key, which is an account name or a token ID. A nil Record deletes it.
@@ -60,7 +63,7 @@ type recordSet map[string]modelRecord
 func newRegistryModel() *registryModel {
 	return &registryModel{
 		Issued: map[string]issuedToken{}, CreatedUIDs: map[string][]uint64{},
-		RevokedIDs: map[string]bool{}, CoveredIDs: map[string]bool{}, RevokedUIDs: map[uint64]bool{},
+		RevokedIDs: map[string]bool{}, CoveredIDs: map[string]bool{}, RevokedUIDs: map[uint64]bool{}, LostIDs: map[string]bool{},
 	}
 }
 
@@ -177,7 +180,7 @@ func (m *registryModel) listRestoreChanges(prefix string, target time.Time) (cha
 	for key, record := range restored {
 		existing, exists := current[key]
 		record.Revision, existing.Revision = 0, 0
-		if strings.HasPrefix(record.Account, prefix) && (!exists || fmt.Sprint(existing) != fmt.Sprint(record)) {
+		if strings.HasPrefix(record.Account, prefix) && !m.LostIDs[key] && (!exists || fmt.Sprint(existing) != fmt.Sprint(record)) {
 			changes = append(changes, recordChange{Key: key, Record: &record})
 		}
 	}
@@ -186,7 +189,14 @@ func (m *registryModel) listRestoreChanges(prefix string, target time.Time) (cha
 
 // applyRestore records a finished restore that no write overlapped. Revocations are not part of a state, so they all stay.
 func (m *registryModel) applyRestore(prefix string, target, closeTime time.Time) {
-	for _, change := range m.listRestoreChanges(prefix, target) {
+	changes, state := m.listRestoreChanges(prefix, target), m.getState()
+	// The sweep may have removed the tokens of a deleted account, which then return with a new revision.
+	for id, token := range state {
+		if token.Revision = 0; token.IsToken && !state.hasAccount(token) {
+			m.Changes = append(m.Changes, recordChange{closeTime, id, &token})
+		}
+	}
+	for _, change := range changes {
 		change.Time = closeTime
 		m.Changes = append(m.Changes, change)
 	}
@@ -332,8 +342,9 @@ func (c *modelCluster) requireModelledToken(event string, registryClient *client
 	if !mayBeSwept || c.model.RevokedIDs[id] || actualCheck.Reason != tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN {
 		require.Equal(c.t, expectedCheck, actualCheck, event)
 	}
+	// The sweep and restores may skip or remove an expired token at any time.
 	token, err := registryClient.GetToken(c.ctx, id)
-	if client.ReasonOf(err) == client.ReasonNotFound && (!exists || mayBeSwept || !issued.ExpireTime.After(c.getLiveTime())) {
+	if !issued.ExpireTime.After(c.getLiveTime()) || client.ReasonOf(err) == client.ReasonNotFound && (!exists || mayBeSwept) {
 		return
 	}
 	require.NoError(c.t, err, event)
@@ -350,6 +361,13 @@ func (c *modelCluster) requireModelledRecord(event string, expected, actual mode
 		actual.Revision = 0
 	}
 	require.Equal(c.t, expected, actual, event)
+}
+
+// extendTimeout replaces testTimeout, from now on.
+func (c *testCluster) extendTimeout(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
+	c.t.Cleanup(cancel)
+	c.ctx = ctx
 }
 
 // openGatewayClients returns one client for each gateway.

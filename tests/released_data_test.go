@@ -122,7 +122,8 @@ func startFromArchive(t *testing.T, archive string) (*modelCluster, *releasedDat
 	require.NoError(t, err)
 	options := devcluster.Options{
 		Directory: directory, ShardCount: data.ShardCount, ZoneRTT: devcluster.DefaultZoneRTT,
-		ConfigOverrides: map[string]any{"store.max_token_lifetime": (releasedTokenTTL + time.Hour).String()},
+		ConfigOverrides:      map[string]any{"store.max_token_lifetime": (releasedTokenTTL + time.Hour).String()},
+		VaultConfigOverrides: map[string]any{"flush_interval": "50ms"},
 	}
 	cluster, err := devcluster.Provision(options, data.ClusterID)
 	require.NoError(t, err)

@@ -171,7 +171,8 @@ func (i *Injector) overrideQuorum(ctx context.Context, injected *injection, loss
 		if err := pollUntilSuccess(ctx, func(ctx context.Context) error { return i.advanceRecovery(ctx, injected.Loss) }); err != nil {
 			return err
 		}
-		return pollUntilSuccess(ctx, i.resolveForks)
+		openedShards := map[uint32]bool{}
+		return pollUntilSuccess(ctx, func(ctx context.Context) error { return i.resolveForks(ctx, openedShards) })
 	})
 }
 
@@ -208,9 +209,9 @@ func (i *Injector) advanceRecovery(ctx context.Context, loss *history.Interval) 
 	}
 }
 
-// resolveForks has the vault operator accept the new history wherever a copy reports a fork. It returns nil once
-// every copy has archived the present.
-func (i *Injector) resolveForks(ctx context.Context) error {
+// resolveForks has the vault operator accept the new history of each shard with a fork, once. It returns nil when
+// no copy reports a fork and all have archived the present.
+func (i *Injector) resolveForks(ctx context.Context, openedShards map[uint32]bool) error {
 	var status struct {
 		Copies []struct {
 			Copy            string    `json:"copy"`
@@ -224,9 +225,12 @@ func (i *Injector) resolveForks(ctx context.Context) error {
 	err := i.runCommand(ctx, &status, "vault", "status")
 	for _, reported := range status.Copies {
 		for _, alarm := range reported.Alarms {
-			if alarm.Type == "fork" {
-				err = errors.Join(err, fmt.Errorf("copy=%s has a fork on shard=%d", reported.Copy, alarm.Shard),
-					i.runCommand(ctx, nil, "vault", "epoch", "open", "--copy", reported.Copy, "--shard", fmt.Sprint(alarm.Shard)))
+			if alarm.Type != "fork" {
+				continue
+			}
+			if err = errors.Join(err, fmt.Errorf("copy=%s has a fork on shard=%d", reported.Copy, alarm.Shard)); !openedShards[alarm.Shard] {
+				openErr := i.runCommand(ctx, nil, "vault", "epoch", "open", "--shard", fmt.Sprint(alarm.Shard))
+				openedShards[alarm.Shard], err = openErr == nil, errors.Join(err, openErr)
 			}
 		}
 		if time.Since(reported.ArchivedThrough) > outageTime {
