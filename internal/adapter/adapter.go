@@ -45,7 +45,7 @@ type ConnectionChecker interface {
 
 // RegisterHTTP makes server, which must use TLS, serve mux with the HTTP protocols added under /v1/ and /oauth2/.
 func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
-	server.ConnContext, server.Handler = s.attachPeer, s.chargeAnonymousRequests(mux)
+	server.ConnContext, server.Handler = s.attachPeer, s.chargeRequests(mux)
 	jsonAPI, err := s.newJSONHandler()
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	mux.HandleFunc("POST "+tokenReviewPath+"/", handleTokenReview)
 	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
 	mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
-	server.Handler = s.chargeAnonymousRequests(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	server.Handler = s.chargeRequests(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..".
 		if strings.HasPrefix(request.URL.Path, subrequestPath+"/") {
 			handleSubrequest(response, request)

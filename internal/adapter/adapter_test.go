@@ -28,6 +28,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/budget"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
@@ -328,7 +329,7 @@ func TestConcurrentLargeBodiesShareABudget(t *testing.T) {
 	upload := `{"request_id": "` + strings.Repeat(",", maxJSONCommas)
 	var uploads sync.WaitGroup
 	var writers []*io.PipeWriter
-	for range largeBodyBudgetBytes / (len(upload) * (memoryPerBodyByte + memoryPerComma)) {
+	for range int(budget.ComputeConnectionLimit(largeBodyBudgetBytes)) / (len(upload) * (memoryPerBodyByte + memoryPerComma)) {
 		reader, writer := io.Pipe()
 		writers = append(writers, writer)
 		uploads.Go(func() { sendBatch(reader) })

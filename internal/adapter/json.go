@@ -8,13 +8,14 @@ import (
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	handlers "github.com/tessaly/registry/internal/adapter/tessalyv1"
+	"github.com/tessaly/registry/internal/budget"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // jsonMarshaler rejects unknown fields, because a misspelled "scopes" would issue a token with every scope.
@@ -46,10 +47,12 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, fmt.Errorf("register the HTTP/JSON routes: %w", err)
 	}
-	budget := semaphore.NewWeighted(largeBodyBudgetBytes)
+	bodies := budget.New("large request bodies", largeBodyBudgetBytes)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		request = request.WithContext(buildCallerContext(request, nil))
-		body, err := s.limitBody(response, request, budget)
+		charge := &connlimit.Charge{Ticket: getTicket(request)}
+		defer charge.Close()
+		request = request.WithContext(context.WithValue(buildCallerContext(request, nil), connlimit.ChargeKey{}, charge))
+		body, err := s.limitBody(response, request, bodies)
 		if err != nil {
 			writeStatus(response, err)
 			return
@@ -57,8 +60,23 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 		defer body.release()
 		request.Body = body
 		response.Header()["Cache-Control"] = noStoreValue
-		routes.ServeHTTP(response, request)
+		routes.ServeHTTP(chargedWriter{response, charge}, request)
 	}), nil
+}
+
+// chargedWriter charges a call for its response, since a write lasts for as long as the caller does not read.
+type chargedWriter struct {
+	http.ResponseWriter
+	charge *connlimit.Charge
+}
+
+func (w chargedWriter) Write(encoded []byte) (int, error) {
+	if w.charge.Add(cap(encoded)) != nil {
+		// The status 429 would say that the call had no effect.
+		panic(http.ErrAbortHandler)
+	}
+	_, _ = w.ResponseWriter.Write(encoded) // It fails only if the caller has left, which the generated handlers would log.
+	return len(encoded), nil
 }
 
 func writeMethodError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, response http.ResponseWriter, request *http.Request, err error) {

@@ -5,11 +5,12 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/budget"
 	"github.com/tessaly/registry/internal/gateway/overload"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (
@@ -23,15 +24,19 @@ const (
 	bytesPerWeight = 64 << 10
 )
 
-// budget bounds the memory of the requests in progress.
-type budget struct {
+// requestClass is the requests that share a budget.
+type requestClass struct {
 	name     string
-	bytes    *semaphore.Weighted
+	memory   *budget.Budget
 	priority overload.Priority
 }
 
+func newRequestClass(name string, limitBytes int64, priority overload.Priority) requestClass {
+	return requestClass{name: name, memory: budget.New(name, limitBytes), priority: priority}
+}
+
 type admission struct {
-	revocations, writes, reads budget
+	revocations, writes, reads requestClass
 	cpu                        *overload.Limiter
 	// forwardedBytes is the part of writes that waits for a shard.
 	forwardedBytes atomic.Int64
@@ -39,37 +44,61 @@ type admission struct {
 
 func newAdmission() admission {
 	return admission{
-		revocations: budget{"revocations", semaphore.NewWeighted(revocationBudgetBytes), overload.PriorityUrgent},
-		writes:      budget{"writes", semaphore.NewWeighted(writeBudgetBytes), overload.PriorityNormal},
-		reads:       budget{"reads", semaphore.NewWeighted(readBudgetBytes), overload.PriorityNormal},
+		revocations: newRequestClass("revocations", revocationBudgetBytes, overload.PriorityUrgent),
+		writes:      newRequestClass("writes", writeBudgetBytes, overload.PriorityNormal),
+		reads:       newRequestClass("reads", readBudgetBytes, overload.PriorityNormal),
 		cpu:         overload.NewLimiter(runtime.GOMAXPROCS(0)),
 	}
 }
 
-// admit reserves size bytes and a share of the CPUs until release is called. It waits only for the CPUs.
-func (g *Gateway) admit(ctx context.Context, class budget, size int) (release func(), err error) {
-	byteCount, weight := int64(size+requestOverhead), 1+size/bytesPerWeight
-	if err := g.reserveBytes(class, byteCount); err != nil {
+// reservation is what one request holds of its class's memory and of the CPUs. add is safe for concurrent use.
+type reservation struct {
+	gateway   *Gateway
+	class     requestClass
+	owner     budget.Owner
+	byteCount atomic.Int64
+	cpuWeight int
+}
+
+func (g *Gateway) newReservation(ctx context.Context, class requestClass, principal *nodepb.Principal) *reservation {
+	return &reservation{gateway: g, class: class, owner: budget.Owner{Principal: principal.GetName(), Connection: connlimit.FromContext(ctx)}}
+}
+
+// admit reserves size bytes and a share of the CPUs until the result is released. It waits only for the CPUs.
+func (g *Gateway) admit(ctx context.Context, class requestClass, principal *nodepb.Principal, size int) (*reservation, error) {
+	reserved, weight := g.newReservation(ctx, class, principal), 1+size/bytesPerWeight
+	if err := reserved.add(int64(size + requestOverhead)); err != nil {
 		return nil, err
 	}
 	if err := g.admission.cpu.Acquire(ctx, class.priority, weight); err != nil {
-		class.bytes.Release(byteCount)
-		return nil, g.refuseRequest(class, err.Error())
+		reserved.release()
+		g.metrics.refusedRequests.WithLabelValues(class.name).Inc()
+		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has too many %s in progress: %v", class.name, err)
 	}
-	return func() {
-		g.admission.cpu.Release(weight)
-		class.bytes.Release(byteCount)
-	}, nil
+	reserved.cpuWeight = weight
+	return reserved, nil
 }
 
-func (g *Gateway) reserveBytes(class budget, byteCount int64) error {
-	if !class.bytes.TryAcquire(byteCount) {
-		return g.refuseRequest(class, "the memory budget is used up")
+// add changes the reserved memory by byteCount. Only an increase can be refused.
+func (r *reservation) add(byteCount int64) error {
+	if byteCount <= 0 {
+		r.class.memory.Release(r.owner, -byteCount)
+	} else if err := r.class.memory.Reserve(r.owner, byteCount); err != nil {
+		r.gateway.metrics.refusedRequests.WithLabelValues(r.class.name).Inc()
+		return err
 	}
+	r.byteCount.Add(byteCount)
 	return nil
 }
 
-func (g *Gateway) refuseRequest(class budget, cause string) error {
-	g.metrics.refusedRequests.WithLabelValues(class.name).Inc()
-	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has too many %s in progress: %s", class.name, cause)
+func (r *reservation) releaseCPU() {
+	if r.cpuWeight > 0 {
+		r.gateway.admission.cpu.Release(r.cpuWeight)
+		r.cpuWeight = 0
+	}
+}
+
+func (r *reservation) release() {
+	r.releaseCPU()
+	r.class.memory.Release(r.owner, r.byteCount.Swap(0))
 }

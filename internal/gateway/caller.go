@@ -22,6 +22,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // caller is the credential that a request or stream presented. Its validity is decided on every use, so a
@@ -99,6 +100,7 @@ func (g *Gateway) Authenticate(ctx context.Context) (*nodepb.Principal, error) {
 		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
 			"principal=%q has no reserved scope, such as %s", principal.GetName(), registry.PermissionCheck)
 	}
+	connlimit.FromContext(ctx).SetPrincipal(principal.GetName())
 	return principal, nil
 }
 
@@ -125,7 +127,11 @@ func (g *Gateway) RecognizeAdminToken(ctx context.Context) bool {
 	if !attempt.tryNow(identified, g.readClocks(), 0) {
 		attempt.check.shard.readUnproven(&attempt.check)
 	}
-	return registry.HasReservedScope(attempt.response.GetScopes())
+	isRecognized := registry.HasReservedScope(attempt.response.GetScopes())
+	if ticket := connlimit.FromContext(ctx); isRecognized && ticket.IsAnonymous() {
+		ticket.SetPrincipal(buildTokenPrincipal(&attempt.check).GetName())
+	}
+	return isRecognized
 }
 
 // tokenAttempt is the reusable memory for checking an admin token without waiting.

@@ -14,6 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -26,6 +27,10 @@ const (
 	minBatchSlots = 16
 	// maxResponseBytes ends a stream's message, well below the 4 MiB that gRPC clients accept by default.
 	maxResponseBytes = 1 << 20
+	// maxUnchargedBatchBytes is the largest message that waiting checks keep without a charge.
+	maxUnchargedBatchBytes = 1 << 10
+	// maxReusedCount bounds the capacity of the lists that an idle stream keeps.
+	maxReusedCount = 1024
 )
 
 type checkService struct {
@@ -67,6 +72,7 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 		caller:       caller,
 		stream:       stream,
 		end:          cancel,
+		charge:       connlimit.GetCharge(ctx),
 		waitingSlots: semaphore.NewWeighted(maxWaitingChecks),
 		resultSignal: make(chan struct{}, 1),
 	}
@@ -88,6 +94,7 @@ type checkStream struct {
 	caller  *caller
 	stream  tessalyv1.CheckService_CheckStreamServer
 	end     context.CancelCauseFunc
+	charge  *connlimit.Charge
 
 	sendMutex sync.Mutex
 	isClosed  bool
@@ -105,19 +112,55 @@ type checkBatch struct {
 	slotCount int64
 }
 
-// batchBuffers is the memory that consecutive batches reuse.
+// batchBuffers is the memory that batches reuse. It is pooled, so that an idle stream holds none.
 type batchBuffers struct {
-	request   *tessalyv1.CheckStreamRequest
 	check     check
 	responses []tessalyv1.CheckResponse
 	message   tessalyv1.CheckStreamResponse
 }
 
+var batchBuffersPool = sync.Pool{New: func() any { return new(batchBuffers) }}
+
+// messageCharge charges a stream for a request message while anything waits that refers to its strings. Nil is a message
+// that is too small to count.
+type messageCharge struct {
+	charge         *connlimit.Charge
+	byteCount      int
+	referenceCount atomic.Int32
+}
+
+// chargeMessage returns a charge with one reference.
+func (s *checkStream) chargeMessage(request *tessalyv1.CheckStreamRequest) (*messageCharge, error) {
+	byteCount := request.SizeVT()
+	if byteCount <= maxUnchargedBatchBytes {
+		return nil, nil //nolint:nilnil // Nil is a valid messageCharge.
+	}
+	if err := s.charge.Add(byteCount); err != nil {
+		return nil, err
+	}
+	charged := &messageCharge{charge: s.charge, byteCount: byteCount}
+	charged.addReferences(1)
+	return charged, nil
+}
+
+func (m *messageCharge) addReferences(count int32) {
+	if m != nil && m.referenceCount.Add(count) == 0 {
+		m.charge.Remove(m.byteCount)
+	}
+}
+
+// truncateForReuse drops the elements of list, and its memory too if that is large.
+func truncateForReuse[Element any](list []Element) []Element {
+	if cap(list) > maxReusedCount {
+		return nil
+	}
+	clear(list)
+	return list[:0]
+}
+
 // receiveBatches returns io.EOF once the caller has closed its side and every result is sent.
 func (s *checkStream) receiveBatches(ctx context.Context) error {
-	buffers := batchBuffers{request: new(tessalyv1.CheckStreamRequest)}
-	for {
-		request := buffers.request
+	for request := new(tessalyv1.CheckStreamRequest); ; {
 		err := s.stream.RecvMsg(request)
 		if errors.Is(err, io.EOF) {
 			return errors.Join(err, s.waitingSlots.Acquire(ctx, maxWaitingChecks))
@@ -129,8 +172,11 @@ func (s *checkStream) receiveBatches(ctx context.Context) error {
 			return err
 		}
 		request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
-		if err := s.serveBatch(ctx, request, &buffers); err != nil {
+		if err := s.serveBatch(ctx, request); err != nil {
 			return err
+		}
+		*request = tessalyv1.CheckStreamRequest{
+			Tokens: truncateForReuse(request.GetTokens()), Scopes: truncateForReuse(request.GetScopes()), Audiences: truncateForReuse(request.GetAudiences()),
 		}
 	}
 }
@@ -162,7 +208,8 @@ func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requireme
 
 // serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
 // checks. If that must wait for a grant, it continues on another goroutine, so later batches share it.
-func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, buffers *batchBuffers) error {
+// It then takes the lists out of request, which the caller may reuse.
+func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest) error {
 	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
 	if err := s.waitingSlots.Acquire(ctx, batch.slotCount); err != nil {
 		return err
@@ -170,13 +217,22 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 	sendTime := request.GetSendTimeUnixNanos()
 	access, isDecided, err := s.caller.tryAuthorizeChecks(batch.arrival, sendTime)
 	if isDecided {
-		return s.startChecks(batch, access, err, buffers)
+		return s.startChecks(batch, access, err)
 	}
 	s.gateway.prefetchGrants(batch.arrival, sendTime, request.GetTokens()...)
-	buffers.request = new(tessalyv1.CheckStreamRequest) // The goroutine keeps this one.
+	charged, err := s.chargeMessage(request)
+	if err != nil {
+		return err
+	}
+	waiting := batch
+	waiting.request = &tessalyv1.CheckStreamRequest{FirstCheckId: request.GetFirstCheckId(), SendTimeUnixNanos: sendTime}
+	waiting.request.Tokens, request.Tokens = request.GetTokens(), nil
+	waiting.request.Scopes, request.Scopes = request.GetScopes(), nil
+	waiting.request.Audiences, request.Audiences = request.GetAudiences(), nil
 	go func() {
+		defer charged.addReferences(-1)
 		access, err := s.caller.authorizeChecks(ctx, sendTime)
-		if err := s.startChecks(batch, access, err, new(batchBuffers)); err != nil {
+		if err := s.startChecks(waiting, access, err); err != nil {
 			s.end(err)
 		}
 	}()
@@ -184,10 +240,16 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 }
 
 // startChecks sends the results that are known at once, and keeps one slot for each of the others.
-func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, accessErr error, buffers *batchBuffers) error {
+func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, accessErr error) error {
 	if accessErr != nil && !errors.Is(accessErr, errNotFresh) {
 		return accessErr
 	}
+	buffers := batchBuffersPool.Get().(*batchBuffers)
+	defer batchBuffersPool.Put(buffers)
+	// The requirement of a waiting check refers to the message.
+	var charged *messageCharge
+	needsCharge := len(batch.request.GetScopes())+len(batch.request.GetAudiences()) > 0
+	defer func() { charged.addReferences(-1) }()
 	request, slotCount := batch.request, batch.slotCount
 	tokens, message := request.GetTokens(), &buffers.message
 	buffers.responses = slices.Grow(buffers.responses[:0], len(tokens))[:len(tokens)]
@@ -199,8 +261,17 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 		if accessErr != nil {
 			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
 		} else if !buffers.check.tryNow(tokenString, response) {
-			slotCount--
+			if needsCharge {
+				var err error
+				if charged, err = s.chargeMessage(request); err != nil {
+					return err
+				}
+			}
+			slotCount, needsCharge = slotCount-1, false
+			reference := charged
+			reference.addReferences(1)
 			buffers.check.submit(func(finished *check) {
+				defer reference.addReferences(-1)
 				requirement.Apply(finished.response)
 				s.addDelayedResult(checkID, finished.response)
 			})
@@ -231,13 +302,14 @@ func (s *checkStream) sendDelayedResults(ctx context.Context) error {
 		case <-s.resultSignal:
 		}
 		s.resultMutex.Lock()
-		message.CheckIds, s.delayed.CheckIds = s.delayed.GetCheckIds(), message.GetCheckIds()[:0]
-		message.Results, s.delayed.Results = s.delayed.GetResults(), message.GetResults()[:0]
+		message.CheckIds, s.delayed.CheckIds = s.delayed.GetCheckIds(), message.GetCheckIds()
+		message.Results, s.delayed.Results = s.delayed.GetResults(), message.GetResults()
 		s.resultMutex.Unlock()
 		if err := s.send(&message); err != nil {
 			return err
 		}
 		s.waitingSlots.Release(int64(len(message.GetResults())))
+		message.CheckIds, message.Results = truncateForReuse(message.GetCheckIds()), truncateForReuse(message.GetResults())
 	}
 }
 
@@ -253,22 +325,11 @@ func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
 		return errStopping
 	}
 	checkIDs, results := message.GetCheckIds(), message.GetResults()
-	for count := countFittingResults(results); count < len(results); count = countFittingResults(results) {
+	for count := countFittingMessages(results, maxResponseBytes); count < len(results); count = countFittingMessages(results, maxResponseBytes) {
 		if err := s.stream.Send(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs[:count], Results: results[:count]}); err != nil {
 			return err
 		}
 		checkIDs, results = checkIDs[count:], results[count:]
 	}
 	return s.stream.Send(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs, Results: results})
-}
-
-// countFittingResults returns how many results the next message holds, which is at least one.
-func countFittingResults(results []*tessalyv1.CheckResponse) int {
-	byteCount := 0
-	for index, result := range results {
-		if byteCount += result.SizeVT(); byteCount >= maxResponseBytes {
-			return index + 1
-		}
-	}
-	return len(results)
 }

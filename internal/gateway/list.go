@@ -47,46 +47,61 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 	defer read.release()
 
 	limit := min(listing.pageSize, 2*listing.pageSize/uint32(len(shards))+shardLimitSlack)
-	lists := make([][]*tessalyv1.Account, len(shards))
-	group, ctx := errgroup.WithContext(ctx)
+	lists := make([]shardList, len(shards))
+	group, groupContext := errgroup.WithContext(ctx)
 	for number, target := range shards {
 		group.Go(func() error {
-			response, err := read.readShard(ctx, target, &nodepb.ReadRequest{
-				Stale: request.GetAllowStale(),
+			response, err := read.readShard(groupContext, target, &nodepb.ReadRequest{
+				Stale: request.GetAllowStale(), MaxListSize: uint64(min(registry.MaxPageBytes, 2*registry.MaxPageBytes/len(shards))),
 				Query: &nodepb.ReadRequest_ListAccounts{
 					ListAccounts: &nodepb.ListAccountsQuery{Start: []byte(names.Start), End: []byte(names.End), Limit: limit},
 				},
 			})
-			lists[number] = response.GetAccounts()
+			lists[number] = shardList{response.GetAccounts(), response.GetTruncated() || len(response.GetAccounts()) == int(limit)}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	accounts, hasMore := mergeAccounts(lists, int(limit), int(listing.pageSize))
+	accounts, hasMore := mergeAccounts(lists, int(listing.pageSize))
 	response := &tessalyv1.ListAccountsResponse{Accounts: accounts}
 	if hasMore {
 		response.NextPageToken = listing.encodePageToken(accounts[len(accounts)-1].GetName())
 	}
-	return response, nil
+	return holdResponse(ctx, read, response)
 }
 
-// mergeAccounts merges sorted lists into a page. A list with limit elements may continue, so the page ends
-// at the latest with that list's last name.
-func mergeAccounts(lists [][]*tessalyv1.Account, limit, pageSize int) (page []*tessalyv1.Account, hasMore bool) {
-	page = slices.Concat(lists...)
-	slices.SortFunc(page, func(left, right *tessalyv1.Account) int { return strings.Compare(left.GetName(), right.GetName()) })
-	page, hasMore = page[:min(len(page), pageSize)], len(page) > pageSize
+// shardList is one shard's first accounts, sorted.
+type shardList struct {
+	accounts    []*tessalyv1.Account
+	mayContinue bool
+}
+
+// mergeAccounts merges the lists into a page, which ends at the latest with the last name of one that may continue.
+func mergeAccounts(lists []shardList, pageSize int) (page []*tessalyv1.Account, hasMore bool) {
 	for _, list := range lists {
-		if len(list) == limit {
-			hasMore = true
-			if index := slices.Index(page, list[limit-1]); index >= 0 {
-				page = page[:index+1]
-			}
+		page = append(page, list.accounts...)
+	}
+	slices.SortFunc(page, func(left, right *tessalyv1.Account) int { return strings.Compare(left.GetName(), right.GetName()) })
+	count := countFittingMessages(page[:min(len(page), pageSize)], registry.MaxPageBytes)
+	hasMore = count < len(page)
+	for _, list := range lists {
+		if list.mayContinue {
+			hasMore, count = true, min(count, slices.Index(page, list.accounts[len(list.accounts)-1])+1)
 		}
 	}
-	return page, hasMore
+	return slices.Clone(page[:count]), hasMore
+}
+
+// countFittingMessages returns how many of the first messages fit in maxBytes, but at least one if there is one.
+func countFittingMessages[Message interface{ SizeVT() int }](messages []Message, maxBytes int) int {
+	for index, message := range messages {
+		if maxBytes -= message.SizeVT(); maxBytes < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(messages)
 }
 
 func (s registryService) ListTokens(ctx context.Context, request *tessalyv1.ListTokensRequest) (*tessalyv1.ListTokensResponse, error) {
@@ -97,20 +112,21 @@ func (s registryService) ListTokens(ctx context.Context, request *tessalyv1.List
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.gateway.readSlot(ctx, token.SlotOf(request.GetAccount()), &nodepb.ReadRequest{
-		Stale: request.GetAllowStale(),
+	query := &nodepb.ReadRequest{
+		Stale: request.GetAllowStale(), MaxListSize: registry.MaxPageBytes,
 		Query: &nodepb.ReadRequest_ListTokens{
 			ListTokens: &nodepb.ListTokensQuery{Account: request.GetAccount(), AfterTokenId: listing.after, Limit: listing.pageSize},
 		},
+	}
+	return readSlot(ctx, s.gateway, token.SlotOf(request.GetAccount()), query, func(_ *admittedRead, result *nodepb.ReadResponse) (*tessalyv1.ListTokensResponse, error) {
+		tokens := result.GetTokens()
+		count := countFittingMessages(tokens, registry.MaxPageBytes)
+		response := &tessalyv1.ListTokensResponse{Tokens: slices.Clone(tokens[:count])}
+		if count == int(listing.pageSize) || count < len(tokens) || result.GetTruncated() {
+			response.NextPageToken = listing.encodePageToken(tokens[count-1].GetTokenId())
+		}
+		return response, nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	response := &tessalyv1.ListTokensResponse{Tokens: result.GetTokens()}
-	if count := len(response.GetTokens()); count == int(listing.pageSize) {
-		response.NextPageToken = listing.encodePageToken(response.GetTokens()[count-1].GetTokenId())
-	}
-	return response, nil
 }
 
 // listing is the position of a paged request. A page token grants no access; its checksum only detects one

@@ -25,13 +25,15 @@ func TestMergedPagesListEveryAccountOnce(t *testing.T) {
 
 		var actual []string
 		for after, hasMore := "", true; hasMore; {
-			var lists [][]*tessalyv1.Account
+			var lists []shardList
 			for _, accounts := range shards {
 				remaining := slices.DeleteFunc(slices.Clone(accounts), func(account *tessalyv1.Account) bool { return account.GetName() <= after })
-				lists = append(lists, remaining[:min(len(remaining), limit)])
+				// A shard's limit on bytes can end its list before the limit on records.
+				count := rapid.IntRange(1, limit).Draw(t, "count")
+				lists = append(lists, shardList{remaining[:min(len(remaining), count)], len(remaining) >= count})
 			}
 			var page []*tessalyv1.Account
-			page, hasMore = mergeAccounts(lists, limit, pageSize)
+			page, hasMore = mergeAccounts(lists, pageSize)
 			require.LessOrEqual(t, len(page), pageSize)
 			require.True(t, len(page) > 0 || !hasMore)
 			for _, account := range page {

@@ -76,8 +76,11 @@ func newMetrics(gateway *Gateway) *metrics {
 		operation.ProtoReflect().Mutable(kinds.Get(index))
 		created.committedOperations[reflect.TypeOf(operation.GetKind())] = created.operations.WithLabelValues(string(kinds.Get(index).Name()), "committed")
 	}
-	for _, class := range []budget{gateway.admission.revocations, gateway.admission.writes, gateway.admission.reads} {
+	for _, class := range []requestClass{gateway.admission.revocations, gateway.admission.writes, gateway.admission.reads} {
 		created.refusedRequests.WithLabelValues(class.name)
+		gauge := prometheus.GaugeOpts(describe("reserved_bytes", "Memory that the requests in progress and their unread responses hold, by class."))
+		gauge.ConstLabels = prometheus.Labels{"class": class.name}
+		factory.NewGaugeFunc(gauge, func() float64 { return float64(class.memory.GetUsedBytes()) })
 	}
 	created.refusedByBacklog = created.refusedRequests.WithLabelValues("shard_backlog")
 	return created

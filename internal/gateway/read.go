@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -13,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (
@@ -21,6 +21,8 @@ const (
 	// readSize is what a read reserves at first for each shard's response. A larger response costs a
 	// second round trip to the replica.
 	readSize = 64 << 10
+	// responseCopyCount covers a response in its decoded and its encoded form.
+	responseCopyCount = 2
 )
 
 // sequenceQuery is a freshness.Query that reads no key. It yields its floor, or is closed if refused.
@@ -43,25 +45,33 @@ func (q sequenceQuery) wait(ctx context.Context) (uint64, error) {
 
 // admittedRead is a read in progress. It may read several shards concurrently.
 type admittedRead struct {
-	gateway   *Gateway
+	*reservation
 	principal *nodepb.Principal
-	// releaseAdmission returns the first reservation, and extraBytes counts those added since.
-	releaseAdmission func()
-	extraBytes       atomic.Int64
 }
 
-// reserveBytes adds to the read's share of the budget, or refuses the read.
-func (r *admittedRead) reserveBytes(byteCount int64) error {
-	if err := r.gateway.reserveBytes(r.gateway.admission.reads, byteCount); err != nil {
+// holdResponse keeps memory for response, and only for it, until the caller has read it. It ends the read.
+func holdResponse[Response interface{ SizeVT() int }](ctx context.Context, read *admittedRead, response Response) (Response, error) {
+	held := &reservation{gateway: read.gateway, class: read.class, owner: read.owner}
+	held.byteCount.Store(read.byteCount.Swap(0))
+	if err := held.add(int64(requestOverhead+responseCopyCount*response.SizeVT()) - held.byteCount.Load()); err != nil {
+		held.release()
+		var none Response
+		return none, err
+	}
+	connlimit.GetCharge(ctx).ReleaseOnClose(held.release)
+	return response, nil
+}
+
+// decompressDocument replaces a stored document with its content, whose size is unknown until then.
+func (r *admittedRead) decompressDocument(document *[]byte) (err error) {
+	if len(*document) == 0 {
+		return nil
+	}
+	if err := r.add(responseCopyCount * registry.MaxDocumentSize); err != nil {
 		return err
 	}
-	r.extraBytes.Add(byteCount)
-	return nil
-}
-
-func (r *admittedRead) release() {
-	r.gateway.admission.reads.bytes.Release(r.extraBytes.Load())
-	r.releaseAdmission()
+	*document, err = registry.DecompressDocument(*document)
+	return err
 }
 
 // readShard reads any replica. Unless the request is stale, the read is linearizable: the replica has
@@ -107,7 +117,7 @@ func (r *admittedRead) fetchWithinBudget(request *nodepb.ReadRequest, fetch func
 		}
 		// The margin lets the records grow between two attempts.
 		size := response.GetRequiredSize() + readSize
-		if err := r.reserveBytes(int64(size - request.GetMaxResponseSize())); err != nil {
+		if err := r.add(responseCopyCount * int64(size-request.GetMaxResponseSize())); err != nil {
 			return nil, err
 		}
 		request.MaxResponseSize = size
@@ -147,41 +157,46 @@ func (g *Gateway) beginRead(ctx context.Context, shardCount int) (*admittedRead,
 	if err := access.RequireAny(registry.PermissionRead); err != nil {
 		return nil, g.metrics.denials.recordError(principal.GetName(), err)
 	}
-	release, err := g.admit(ctx, g.admission.reads, shardCount*readSize)
+	reserved, err := g.admit(ctx, g.admission.reads, principal, shardCount*readSize)
 	if err != nil {
 		return nil, err
 	}
-	return &admittedRead{gateway: g, principal: principal, releaseAdmission: release}, nil
+	return &admittedRead{reservation: reserved, principal: principal}, nil
 }
 
-// readSlot authenticates the caller and runs a query on the shard of one slot.
-func (g *Gateway) readSlot(ctx context.Context, slot token.Slot, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
+// readSlot authenticates the caller, runs a query on the shard of one slot, and returns what convert makes of the result.
+func readSlot[Response interface{ SizeVT() int }](
+	ctx context.Context, g *Gateway, slot token.Slot, request *nodepb.ReadRequest, convert func(*admittedRead, *nodepb.ReadResponse) (Response, error),
+) (none Response, err error) {
 	read, err := g.beginRead(ctx, 1)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer read.release()
 	target, err := g.findShard(slot)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
-	return read.readShard(ctx, target, request)
+	result, err := read.readShard(ctx, target, request)
+	if err != nil {
+		return none, err
+	}
+	response, err := convert(read, result)
+	if err != nil {
+		return none, err
+	}
+	return holdResponse(ctx, read, response)
 }
 
 func (s registryService) GetAccount(ctx context.Context, request *tessalyv1.GetAccountRequest) (*tessalyv1.Account, error) {
 	if err := registry.ValidateName(request.GetName()); err != nil {
 		return nil, err
 	}
-	response, err := s.gateway.readSlot(ctx, token.SlotOf(request.GetName()), &nodepb.ReadRequest{
-		Stale: request.GetAllowStale(),
-		Query: &nodepb.ReadRequest_GetAccount{GetAccount: request.GetName()},
+	query := &nodepb.ReadRequest{Stale: request.GetAllowStale(), Query: &nodepb.ReadRequest_GetAccount{GetAccount: request.GetName()}}
+	return readSlot(ctx, s.gateway, token.SlotOf(request.GetName()), query, func(read *admittedRead, result *nodepb.ReadResponse) (*tessalyv1.Account, error) {
+		account := result.GetAccounts()[0]
+		return account, read.decompressDocument(&account.Document)
 	})
-	if err != nil {
-		return nil, err
-	}
-	account := response.GetAccounts()[0]
-	account.Document, err = registry.DecompressDocument(account.GetDocument())
-	return account, err
 }
 
 func (s registryService) GetToken(ctx context.Context, request *tessalyv1.GetTokenRequest) (*tessalyv1.Token, error) {
@@ -189,14 +204,16 @@ func (s registryService) GetToken(ctx context.Context, request *tessalyv1.GetTok
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.gateway.readSlot(ctx, id.Slot(), &nodepb.ReadRequest{
-		Stale: request.GetAllowStale(),
-		Query: &nodepb.ReadRequest_GetToken{GetToken: request.GetTokenId()},
-	})
-	if err != nil {
-		return nil, err
+	if request.GetTimesOnly() {
+		principal, err := s.gateway.Authenticate(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return s.gateway.readTokenTimes(ctx, principal, id)
 	}
-	record := response.GetTokens()[0]
-	record.Document, err = registry.DecompressDocument(record.GetDocument())
-	return record, err
+	query := &nodepb.ReadRequest{Stale: request.GetAllowStale(), Query: &nodepb.ReadRequest_GetToken{GetToken: request.GetTokenId()}}
+	return readSlot(ctx, s.gateway, id.Slot(), query, func(read *admittedRead, result *nodepb.ReadResponse) (*tessalyv1.Token, error) {
+		record := result.GetTokens()[0]
+		return record, read.decompressDocument(&record.Document)
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/budget"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -18,9 +19,9 @@ func TestLargeResponsesAreChargedToTheReadBudget(t *testing.T) {
 	var reads []*admittedRead
 	receivedCount := 0
 	for {
-		release, err := g.admit(t.Context(), g.admission.reads, readSize)
+		reserved, err := g.admit(t.Context(), g.admission.reads, nil, readSize)
 		require.NoError(t, err)
-		read, request := &admittedRead{gateway: g, releaseAdmission: release}, new(nodepb.ReadRequest)
+		read, request := &admittedRead{reservation: reserved}, new(nodepb.ReadRequest)
 		reads = append(reads, read)
 		_, err = read.fetchWithinBudget(request, func() (*nodepb.ReadResponse, error) {
 			if request.GetMaxResponseSize() < responseSize {
@@ -35,9 +36,9 @@ func TestLargeResponsesAreChargedToTheReadBudget(t *testing.T) {
 		}
 		require.LessOrEqual(t, receivedCount*responseSize, readBudgetBytes)
 	}
-	require.Equal(t, readBudgetBytes/responseSize, receivedCount)
+	require.Equal(t, int(budget.ComputeConnectionLimit(readBudgetBytes))/(responseCopyCount*responseSize), receivedCount)
 	for _, read := range reads {
 		read.release()
 	}
-	require.True(t, g.admission.reads.bytes.TryAcquire(readBudgetBytes), "a reservation was not released")
+	require.Zero(t, g.admission.reads.memory.GetUsedBytes(), "a reservation was not released")
 }

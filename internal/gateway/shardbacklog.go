@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/backlog"
+	"github.com/tessaly/registry/internal/budget"
 )
 
 const (
@@ -36,12 +37,12 @@ type backlogShare struct {
 	isSingle  bool
 }
 
-// enterBacklog counts a write until leaveBacklog, or refuses it. A shard may hold as much of the write budget as
-// all shards together leave free, so however many of them stall, the others keep a part.
+// enterBacklog counts a write until leaveBacklog, or refuses it. A shard may hold as much of one connection's
+// share of the write budget as all shards together leave free, so however many of them stall, the others keep a part.
 func (g *Gateway) enterBacklog(target *shard, share backlogShare) error {
 	waiting := target.backlog
 	switch {
-	case share.byteCount > 0 && waiting.byteCount.Load() >= writeBudgetBytes-g.admission.forwardedBytes.Load():
+	case share.byteCount > 0 && waiting.byteCount.Load() >= budget.ComputeConnectionLimit(writeBudgetBytes)-g.admission.forwardedBytes.Load():
 		return apierror.NewShardOverloaded(target.number, "the writes that wait for it have used up its share of the gateway's memory")
 	case share.isSingle && !waiting.singles.Allows(waiting.singleCount.Load()+1):
 		return apierror.NewShardOverloaded(target.number, "it commits more slowly than writes arrive")

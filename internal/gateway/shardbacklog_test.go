@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/budget"
 )
 
 // fillBacklog enters share until the shard refuses it, and returns how often it was accepted.
@@ -25,7 +26,7 @@ func TestStalledShardsLeaveMemoryForTheOthers(t *testing.T) {
 	g, share := new(Gateway), backlogShare{byteCount: requestOverhead, isSingle: true}
 	stalled, healthy := newShard(0), newShard(1)
 	stalledCount := fillBacklog(t, g, stalled, share)
-	require.Equal(t, writeBudgetBytes/requestOverhead/2, stalledCount)
+	require.Equal(t, int(budget.ComputeConnectionLimit(writeBudgetBytes))/requestOverhead/2, stalledCount)
 	require.NoError(t, g.enterBacklog(stalled, backlogShare{}), "a revocation")
 	require.Equal(t, stalledCount/2, fillBacklog(t, g, healthy, share))
 

@@ -41,17 +41,20 @@ func (g *Gateway) write(
 		g.metrics.denials.recordDenials(principal.GetName(), len(operations), err.Error())
 		return nil, err
 	}
-	release, err := g.admit(ctx, class, size)
+	reserved, err := g.admit(ctx, class, principal, size)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer reserved.release()
 
 	// The gateway repeats a write after a change of leader, so every write needs a request ID.
 	if requestID == "" {
 		requestID = requestid.Generate()
 	}
 	fingerprint := registry.ComputeFingerprint(operations)
+	if err := g.fillRotationLifetimes(ctx, principal, operations); err != nil {
+		return nil, err
+	}
 	prepared, err := prepareOperations(operations, g.readWriteTime())
 	if err != nil {
 		return nil, err
@@ -97,7 +100,7 @@ func (g *Gateway) write(
 }
 
 // classifyWrite returns the arguments of admit. It denies a caller that can write nothing without asking a shard.
-func (g *Gateway) classifyWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (class budget, size int, err error) {
+func (g *Gateway) classifyWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (class requestClass, size int, err error) {
 	isRevocation := true
 	for _, operation := range operations {
 		size += operation.SizeVT()
@@ -110,9 +113,9 @@ func (g *Gateway) classifyWrite(principal *nodepb.Principal, operations []*tessa
 	case mayRevoke || access.AllowsAny(registry.PermissionWrite):
 		return g.admission.writes, size, nil
 	case isRevocation:
-		return budget{}, 0, access.RequireAny(registry.PermissionRevoke)
+		return requestClass{}, 0, access.RequireAny(registry.PermissionRevoke)
 	default:
-		return budget{}, 0, access.RequireAny(registry.PermissionWrite)
+		return requestClass{}, 0, access.RequireAny(registry.PermissionWrite)
 	}
 }
 

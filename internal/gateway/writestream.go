@@ -15,6 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/callstream"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (
@@ -32,7 +33,9 @@ func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStrea
 	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	served := &writeStream{caller: caller, ctx: ctx, replies: callstream.NewOutbox(writeReplyInterval), slots: semaphore.NewWeighted(maxStreamWrites)}
+	served := &writeStream{
+		caller: caller, ctx: ctx, charge: connlimit.GetCharge(ctx), replies: callstream.NewOutbox(writeReplyInterval), slots: semaphore.NewWeighted(maxStreamWrites),
+	}
 	go func() { cancel(served.receiveCalls(stream)) }()
 	go func() {
 		select {
@@ -51,6 +54,7 @@ func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStrea
 type writeStream struct {
 	caller  *caller
 	ctx     context.Context
+	charge  *connlimit.Charge
 	replies *callstream.Outbox
 	slots   *semaphore.Weighted
 	// running counts the calls that have no reply yet.
@@ -72,21 +76,29 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 			if err := s.slots.Acquire(s.ctx, 1); err != nil {
 				return err
 			}
+			byteCount := connlimit.CallOverheadBytes + call.SizeVT()
+			if err := s.charge.Add(byteCount); err != nil {
+				s.slots.Release(1)
+				s.replies.Add(&tessalyv1.WriteReply{CallId: call.GetCallId(), Result: &tessalyv1.WriteResult{Error: apierror.ToProto(err)}})
+				continue
+			}
 			s.running.Add(1)
-			s.caller.gateway.writeWorkers.start(func() { s.serveCall(call) })
+			s.caller.gateway.writeWorkers.start(func() { s.serveCall(call, byteCount) })
 		}
 	}
 	return s.ctx.Err()
 }
 
-// serveCall authenticates the caller again, since its credential may have been revoked.
-func (s *writeStream) serveCall(call *tessalyv1.WriteCall) {
+// serveCall authenticates the caller again, since its credential may have been revoked. It removes
+// chargedBytes from the stream's charge once admission takes over.
+func (s *writeStream) serveCall(call *tessalyv1.WriteCall, chargedBytes int) {
 	defer s.running.Done()
 	ctx, cancel := context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, leaderTimeout))
 	defer cancel()
 	var result *tessalyv1.WriteResult
 	arrival := s.caller.gateway.stampWrite(call.GetAttemptTimeUnixNanos())
 	principal, err := s.caller.authenticate(ctx, s.caller.filterSendTime(call.GetSendTimeUnixNanos()))
+	s.charge.Remove(chargedBytes)
 	if registry.IsRevocation(call.GetOperation()) {
 		// A stream that sends too many revocations is slowed down instead of refused.
 		defer s.slots.Release(1)

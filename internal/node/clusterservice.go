@@ -8,6 +8,7 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (
@@ -34,7 +35,10 @@ func (n *node) authorizeOperator(ctx context.Context) (pki.Identity, error) {
 
 // recognizeCaller is transport.Guard.RecognizeCaller.
 func (n *node) recognizeCaller(ctx context.Context) bool {
-	_, err := n.credentials.IdentifyCaller(ctx)
+	identity, err := n.credentials.IdentifyCaller(ctx)
+	if ticket := connlimit.FromContext(ctx); err == nil && ticket.IsAnonymous() {
+		ticket.SetPrincipal(identity.String())
+	}
 	return err == nil || n.gateway != nil && n.gateway.RecognizeAdminToken(ctx)
 }
 

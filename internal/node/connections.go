@@ -33,6 +33,8 @@ func (n *node) createConnectionLimiter() error {
 			func() float64 { return float64(limiter.GetStatistics().ConnectionCount) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessaly_public_anonymous_bytes", Help: "The bytes charged to connections without a credential."},
 			func() float64 { return float64(limiter.GetStatistics().AnonymousBytes) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessaly_public_call_bytes", Help: "The bytes charged to the calls of the other connections."},
+			func() float64 { return float64(limiter.GetStatistics().CallBytes) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tessaly_public_shed_connections_total", Help: "The connections that a limit has refused or closed."},
 			func() float64 { return float64(limiter.GetStatistics().ShedCount) }),
 	)

@@ -545,8 +545,10 @@ type ReadRequest struct {
 	Query isReadRequest_Query `protobuf_oneof:"query"`
 	// The bytes that the gateway has reserved for the response. Zero is unlimited.
 	MaxResponseSize uint64 `protobuf:"varint,10,opt,name=max_response_size,json=maxResponseSize,proto3" json:"max_response_size,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A listing ends with the first record that takes its rows to this size. Zero is unlimited.
+	MaxListSize   uint64 `protobuf:"varint,11,opt,name=max_list_size,json=maxListSize,proto3" json:"max_list_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -660,6 +662,13 @@ func (x *ReadRequest) GetListTokens() *ListTokensQuery {
 func (x *ReadRequest) GetMaxResponseSize() uint64 {
 	if x != nil {
 		return x.MaxResponseSize
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetMaxListSize() uint64 {
+	if x != nil {
+		return x.MaxListSize
 	}
 	return 0
 }
@@ -823,7 +832,9 @@ type ReadResponse struct {
 	Accounts []*v1.Account `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Tokens   []*v1.Token   `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The size of a response that exceeds max_response_size. No other field is then set.
-	RequiredSize  uint64 `protobuf:"varint,5,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
+	RequiredSize uint64 `protobuf:"varint,5,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
+	// max_list_size has ended the listing, so further records may follow.
+	Truncated     bool `protobuf:"varint,6,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +902,13 @@ func (x *ReadResponse) GetRequiredSize() uint64 {
 		return x.RequiredSize
 	}
 	return 0
+}
+
+func (x *ReadResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
 }
 
 type ChargeRevocationsRequest struct {
@@ -1914,7 +1932,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\x12\x1f\n" +
 	"\vstatus_code\x18\x03 \x01(\rR\n" +
 	"statusCode\x12%\n" +
-	"\x0estatus_message\x18\x04 \x01(\tR\rstatusMessage\"\xb7\x03\n" +
+	"\x0estatus_message\x18\x04 \x01(\tR\rstatusMessage\"\xdb\x03\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12)\n" +
@@ -1928,7 +1946,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\vlist_tokens\x18\t \x01(\v2 .tessaly.node.v1.ListTokensQueryH\x00R\n" +
 	"listTokens\x12*\n" +
 	"\x11max_response_size\x18\n" +
-	" \x01(\x04R\x0fmaxResponseSizeB\a\n" +
+	" \x01(\x04R\x0fmaxResponseSize\x12\"\n" +
+	"\rmax_list_size\x18\v \x01(\x04R\vmaxListSizeB\a\n" +
 	"\x05query\"Q\n" +
 	"\x11ListAccountsQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -1937,13 +1956,14 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x0fListTokensQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12$\n" +
 	"\x0eafter_token_id\x18\x02 \x01(\tR\fafterTokenId\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xd4\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf2\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12/\n" +
 	"\baccounts\x18\x03 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12)\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12#\n" +
-	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\"\x80\x01\n" +
+	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\x12\x1c\n" +
+	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"\x80\x01\n" +
 	"\x18ChargeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x14\n" +

@@ -18,6 +18,7 @@ const (
 	MaxBatchSize       = 8 << 20
 	DefaultPageSize    = 100
 	MaxPageSize        = 1000
+	MaxPageBytes       = 1 << 20
 )
 
 const (

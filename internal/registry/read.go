@@ -27,6 +27,8 @@ type recordReader struct {
 	access   Access
 	request  *nodepb.ReadRequest
 	response *nodepb.ReadResponse
+	// listedBytes is the size of the rows of a listing.
+	listedBytes uint64
 }
 
 // Read answers a query from a reader that shows one sequence, which the caller stores in the response.
@@ -84,20 +86,27 @@ func (r *recordReader) listAccounts(query *nodepb.ListAccountsQuery) error {
 	var names []string
 	var rows []*logentry.AccountRow
 	for _, part := range r.access.restrictRange(PermissionRead, NameRange{Start: string(query.GetStart()), End: string(query.GetEnd())}) {
-		if len(rows) == limit {
+		if len(rows) == limit || r.response.GetTruncated() {
 			break
 		}
 		start, end := part.KeyBounds(logentry.KindAccount)
 		r.scanRows(start, end, func(key, value []byte) bool {
 			row := new(logentry.AccountRow)
 			names, rows = append(names, string(r.parseKey(key).Name)), append(rows, row)
-			return r.decodeRow(key, value, row) && len(rows) < limit
+			return r.decodeRow(key, value, row) && len(rows) < limit && r.hasSpaceAfterRow(key, value)
 		})
 	}
 	for index, row := range rows {
 		r.appendAccount(names[index], row)
 	}
 	return nil
+}
+
+// hasSpaceAfterRow counts a listed row, and marks the response as truncated if no further one fits.
+func (r *recordReader) hasSpaceAfterRow(key, value []byte) bool {
+	r.listedBytes += uint64(len(key) + len(value))
+	r.response.Truncated = r.request.GetMaxListSize() > 0 && r.listedBytes >= r.request.GetMaxListSize()
+	return !r.response.GetTruncated()
 }
 
 func (r *recordReader) appendAccount(name string, row *logentry.AccountRow) *tessalyv1.Account {
@@ -149,7 +158,7 @@ func (r *recordReader) listTokens(query *nodepb.ListTokensQuery) error {
 	r.scanRows(start, end, func(key, value []byte) bool {
 		record := &tokenRecord{id: r.parseKey(key).TokenID, account: name, uid: account.GetUid(), row: new(logentry.TokenRow)}
 		records = append(records, record)
-		return r.decodeRow(key, value, record.row) && len(records) < limit
+		return r.decodeRow(key, value, record.row) && len(records) < limit && r.hasSpaceAfterRow(key, value)
 	})
 	ownerFacts := r.collectOwnerFacts(name, account.GetUid(), account)
 	for _, record := range records {

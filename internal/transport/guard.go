@@ -71,7 +71,7 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.MethodName)
 		guarded.Methods[index].Handler = func(service any, ctx context.Context, receive receiveFunc, interceptor grpc.UnaryServerInterceptor) (any, error) {
 			g.recognizeConnection(ctx)
-			receive, err := g.admitCall(ctx, guarded.ServiceName, limitDecoding(receive, maxSize), maxAnonymousRequestBytes)
+			receive, err := g.admitCall(ctx, guarded.ServiceName, limitDecoding(receive, maxSize, connlimit.GetCharge(ctx)), maxAnonymousRequestBytes)
 			if err != nil {
 				return nil, err
 			}
@@ -82,7 +82,7 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
 		guarded.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
 			g.recognizeConnection(stream.Context())
-			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize), maxAnonymousUnreadBytes)
+			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize, nil), maxAnonymousUnreadBytes)
 			if err != nil {
 				return err
 			}
@@ -119,11 +119,18 @@ func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiv
 	}
 }
 
-func limitDecoding(receive receiveFunc, maxSize int) receiveFunc {
+// limitDecoding adds each decoded message to charge, which is nil for a stream: that holds one message at a time.
+func limitDecoding(receive receiveFunc, maxSize int, charge *connlimit.Charge) receiveFunc {
 	return func(message any) error {
 		limited := &codec.Limited{Message: message.(proto.Message), MaxSize: maxSize}
+		if charge != nil {
+			limited.Charge = charge
+		}
 		if err := receive(limited); err != nil || limited.Err == nil {
 			return err
+		}
+		if status.Code(limited.Err) == codes.ResourceExhausted {
+			return limited.Err
 		}
 		return status.Errorf(codes.InvalidArgument, "decode request: %v", limited.Err)
 	}

@@ -894,7 +894,8 @@ type RotateTokenRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The token to revoke.
 	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	// ttl and new_token_id are as ttl and token_id in IssueTokenRequest.
+	// ttl and new_token_id are as ttl and token_id in IssueTokenRequest. Without either, the new token has the
+	// lifetime with which the old one was issued.
 	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	NewTokenId    string               `protobuf:"bytes,4,opt,name=new_token_id,json=newTokenId,proto3" json:"new_token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1996,7 +1997,8 @@ func (x *GetAccountRequest) GetAllowStale() bool {
 type ListAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// Zero selects 100. Values above 1,000 are lowered to 1,000.
+	// Zero selects 100. Values above 1,000 are lowered to 1,000. A page also ends at 1 MiB, so only an empty
+	// next_page_token ends a listing.
 	PageSize      int32  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	AllowStale    bool   `protobuf:"varint,4,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
@@ -2116,9 +2118,12 @@ func (x *ListAccountsResponse) GetNextPageToken() string {
 }
 
 type GetTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	AllowStale    bool                   `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TokenId    string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	AllowStale bool                   `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// Returns only the ID and the times, and requires the permissions of a rotation instead of tessaly:read. It is for
+	// a caller that generates the replacement itself.
+	TimesOnly     bool `protobuf:"varint,3,opt,name=times_only,json=timesOnly,proto3" json:"times_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2163,6 +2168,13 @@ func (x *GetTokenRequest) GetTokenId() string {
 func (x *GetTokenRequest) GetAllowStale() bool {
 	if x != nil {
 		return x.AllowStale
+	}
+	return false
+}
+
+func (x *GetTokenRequest) GetTimesOnly() bool {
+	if x != nil {
+		return x.TimesOnly
 	}
 	return false
 }
@@ -2457,11 +2469,13 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"allowStale\"o\n" +
 	"\x14ListAccountsResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"M\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"l\n" +
 	"\x0fGetTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
-	"allowStale\"\x8a\x01\n" +
+	"allowStale\x12\x1d\n" +
+	"\n" +
+	"times_only\x18\x03 \x01(\bR\ttimesOnly\"\x8a\x01\n" +
 	"\x11ListTokensRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +

@@ -101,7 +101,7 @@ func DecodeMessage(data []byte, value any) error {
 		message.Reset()
 		return message.UnmarshalVTUnsafe(bytes.Clone(data))
 	case *tessalyv1.CheckStreamRequest:
-		*message = tessalyv1.CheckStreamRequest{Tokens: truncate(message.Tokens), Scopes: truncate(message.Scopes), Audiences: truncate(message.Audiences)}
+		*message = tessalyv1.CheckStreamRequest{Tokens: message.Tokens[:0], Scopes: message.Scopes[:0], Audiences: message.Audiences[:0]}
 		return message.UnmarshalVTUnsafe(bytes.Clone(data))
 	case vtMessage:
 		message.Reset()
@@ -111,10 +111,4 @@ func DecodeMessage(data []byte, value any) error {
 	default:
 		return fmt.Errorf("unmarshal: type=%T, expected a protobuf message", value)
 	}
-}
-
-// truncate keeps the capacity of values, but no reference to an earlier message.
-func truncate(values []string) []string {
-	clear(values)
-	return values[:0]
 }

@@ -19,7 +19,7 @@ func FuzzCheckOverhead(f *testing.F) {
 	f.Add(seed[:len(seed)-1])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		request := new(tessalyv1.BatchWriteRequest)
-		err := checkOverhead(request.ProtoReflect().Descriptor(), encoded)
+		_, err := computeOverhead(request.ProtoReflect().Descriptor(), encoded)
 		if len(encoded) < 1<<10 && proto.Unmarshal(encoded, request) == nil {
 			require.NoError(t, err)
 		}

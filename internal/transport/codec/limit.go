@@ -12,6 +12,8 @@ const (
 	// maxDecodingOverheadBytes bounds the memory of a Limited message beyond its encoded size. The largest
 	// valid batch needs about 28 MB.
 	maxDecodingOverheadBytes = 32 << 20
+	// maxUnchargedOverheadBytes spares a message of up to 512 bytes the computation.
+	maxUnchargedOverheadBytes = 64 << 10
 	// The approximate memory of a decoded nested message, and of a string or byte slice, without contents.
 	messageOverheadBytes = 256
 	stringOverheadBytes  = 24
@@ -25,23 +27,29 @@ type Limited struct {
 	Message proto.Message
 	// MaxSize bounds the encoded message, in bytes. A larger one is not decoded.
 	MaxSize int
-	Err     error
+	// Charge, if not nil, is asked for the memory that the decoded message takes beyond its encoded size.
+	Charge interface{ Add(byteCount int) error }
+	Err    error
 }
 
 func (l *Limited) decode(data []byte) error {
 	if size := len(data); size > l.MaxSize {
 		return fmt.Errorf("%s: size=%d bytes, expected at most %d", l.Message.ProtoReflect().Descriptor().Name(), size, l.MaxSize)
 	}
-	if len(data)/minFieldBytes*messageOverheadBytes > maxDecodingOverheadBytes {
-		if err := checkOverhead(l.Message.ProtoReflect().Descriptor(), data); err != nil {
+	if bound := len(data) / minFieldBytes * messageOverheadBytes; bound > maxDecodingOverheadBytes || l.Charge != nil && bound > maxUnchargedOverheadBytes {
+		overheadBytes, err := computeOverhead(l.Message.ProtoReflect().Descriptor(), data)
+		if err == nil && l.Charge != nil {
+			err = l.Charge.Add(overheadBytes)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return DecodeMessage(data, l.Message)
 }
 
-// checkOverhead fails if data is malformed or would exceed maxDecodingOverheadBytes. It decodes nothing.
-func checkOverhead(root protoreflect.MessageDescriptor, data []byte) error {
+// computeOverhead fails if data is malformed or would exceed maxDecodingOverheadBytes. It decodes nothing.
+func computeOverhead(root protoreflect.MessageDescriptor, data []byte) (int, error) {
 	type remainder struct {
 		descriptor protoreflect.MessageDescriptor
 		data       []byte
@@ -55,7 +63,7 @@ func checkOverhead(root protoreflect.MessageDescriptor, data []byte) error {
 		}
 		number, wireType, size := protowire.ConsumeField(top.data)
 		if size < 0 {
-			return protowire.ParseError(size)
+			return 0, protowire.ParseError(size)
 		}
 		field, encoded := top.descriptor.Fields().ByNumber(number), top.data[:size]
 		top.data = top.data[size:]
@@ -69,8 +77,8 @@ func checkOverhead(root protoreflect.MessageDescriptor, data []byte) error {
 			overheadBytes, stack = overheadBytes+messageOverheadBytes, append(stack, remainder{field.Message(), nested})
 		}
 		if overheadBytes > maxDecodingOverheadBytes {
-			return fmt.Errorf("%s has too many fields: they need more than %d bytes of memory", root.Name(), maxDecodingOverheadBytes)
+			return 0, fmt.Errorf("%s has too many fields: they need more than %d bytes of memory", root.Name(), maxDecodingOverheadBytes)
 		}
 	}
-	return nil
+	return overheadBytes, nil
 }

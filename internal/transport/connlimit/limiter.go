@@ -1,7 +1,7 @@
 // Package connlimit bounds the connections of the public listeners, and the memory that callers without a credential
 // can occupy. A connection is anonymous until a credential is recognized on it. At either limit an anonymous connection
 // is closed instead of the new one being refused, because a new caller has had no chance to present its credential.
-// See journal/listener-limits.md.
+// See journal/listener-limits.md. The calls of the other connections share a budget, through their Charge.
 package connlimit
 
 import (
@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/budget"
 )
 
 // An anonymous connection is charged these estimates and its inputPeak.
@@ -23,6 +25,7 @@ const (
 type Limiter struct {
 	maxConnections    int
 	maxAnonymousBytes int64
+	calls             *budget.Budget
 
 	mutex sync.Mutex
 	// anonymous holds *Ticket values, the oldest first.
@@ -34,20 +37,24 @@ type Limiter struct {
 type Statistics struct {
 	ConnectionCount int
 	AnonymousBytes  int64
+	// CallBytes is the used part of the budget of calls.
+	CallBytes int64
 	// ShedCount counts the connections that were refused or closed.
 	ShedCount uint64
 }
 
 // NewLimiter returns a limiter without connections.
 func NewLimiter(maxConnections int, maxAnonymousBytes int64) *Limiter {
-	return &Limiter{maxConnections: maxConnections, maxAnonymousBytes: maxAnonymousBytes}
+	return &Limiter{maxConnections: maxConnections, maxAnonymousBytes: maxAnonymousBytes, calls: budget.New("calls", callBudgetBytes)}
 }
 
 // GetStatistics returns the current state.
 func (l *Limiter) GetStatistics() Statistics {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.statistics
+	statistics := l.statistics
+	statistics.CallBytes = l.calls.GetUsedBytes()
+	return statistics
 }
 
 // Ticket is one admitted connection. A nil Ticket has no limits.
@@ -56,6 +63,7 @@ type Ticket struct {
 	closeConnection func()
 	acceptTime      time.Time
 	isRecognized    atomic.Bool
+	calls           callMemory
 
 	// The limiter's mutex guards the remaining fields. element is nil once the ticket is recognized or released.
 	element    *list.Element

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"golang.org/x/net/http2"
+
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // The violations that close a connection.
@@ -92,6 +94,7 @@ func (c *connection) handleHeaders(frame *http2.HeadersFrame) error {
 	}
 	call := &stream{
 		connection: c, id: id, method: request.method, origin: request.origin, deadline: request.deadline,
+		metadataBytes: request.metadataBytes, charge: connlimit.Charge{Ticket: c.socket.ticket},
 		isRequestEnded: isEnded, receiveWindow: c.server.options.StreamWindow, sendWindow: c.streamSendWindow,
 	}
 	if request.refusal != nil {
@@ -150,6 +153,7 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 	call.receiveWindow -= int(frame.Length)
 	call.received.add(frame.Data())
 	call.enforceUnreadLimit()
+	call.updateInputCharge()
 	call.isRequestEnded = frame.StreamEnded()
 	call.receiveSignal.notify()
 	if call.isAwaitingData && call.canBorrow() {

@@ -253,3 +253,9 @@ func TestRefusedCompressionNamesTheAcceptedEncoding(t *testing.T) {
 	client.sendCall(1, emptyMessage, "grpc-encoding", "gzip")
 	require.Contains(t, readFrame[*http2.MetaHeadersFrame](t, client).Fields, hpack.HeaderField{Name: "grpc-accept-encoding", Value: "identity"})
 }
+
+func TestBinaryMetadataIsSplitAtCommas(t *testing.T) {
+	parser := new(requestParser)
+	require.Equal(t, []string{"a", "bc", "d"}, parser.buildMetadata("key-bin\nYQ==, YmM\nkey-bin\nZA\n")["key-bin"])
+	require.NoError(t, parser.refusal)
+}

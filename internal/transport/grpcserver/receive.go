@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"io"
 	"math/bits"
+	"net/http"
 	"sync"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,6 +16,9 @@ import (
 
 // messagePrefixBytes precede each message: a compression flag and a big-endian length.
 const messagePrefixBytes = 5
+
+// maxUnchargedBytes is the largest buffer, or metadata, that a call holds without a charge for it. It exceeds a check's.
+const maxUnchargedBytes = 2 << 10
 
 // storagePools[n] holds *[]byte values with a capacity of 2^n bytes.
 var storagePools [bits.UintSize]sync.Pool
@@ -52,7 +57,8 @@ func (b *receiveBuffer) take(size int) (taken receiveBuffer) {
 }
 
 func (b *receiveBuffer) release() {
-	if b.storage != nil {
+	// A pool counts as live heap, which the garbage collector lets the process double.
+	if b.storage != nil && cap(*b.storage) <= maxPooledMessageBytes {
 		storagePools[bits.TrailingZeros(uint(cap(*b.storage)))].Put(b.storage)
 	}
 	*b = receiveBuffer{}
@@ -84,6 +90,7 @@ func (s *stream) takeMessage() (receiveBuffer, error) {
 		case available >= size:
 			taken := s.received.take(size)
 			s.extendWindow(0)
+			s.updateInputCharge()
 			return taken, nil
 		case s.isRequestEnded && available == 0:
 			return receiveBuffer{}, io.EOF
@@ -102,6 +109,26 @@ func (s *stream) takeMessage() (receiveBuffer, error) {
 		}
 	}
 	return receiveBuffer{}, errStreamClosed
+}
+
+// updateInputCharge charges the call for its receive buffer, or ends it. A unary call's handler has then not received
+// the request. The caller holds the mutex.
+func (s *stream) updateInputCharge() {
+	byteCount := 0
+	if storage := s.received.storage; storage != nil && cap(*storage) > maxUnchargedBytes {
+		byteCount = cap(*storage)
+	}
+	// A unary call holds its decoded request until it ends.
+	if byteCount == s.chargedInputBytes || byteCount < s.chargedInputBytes && s.method.handleUnary != nil {
+		return
+	}
+	if err := s.charge.Add(byteCount - s.chargedInputBytes); err == nil {
+		s.chargedInputBytes = byteCount
+	} else if s.received.release(); s.isMessageIncomplete {
+		s.reset(http2.ErrCodeEnhanceYourCalm)
+	} else {
+		s.sendStatus(http.StatusOK, encodeStatus(err))
+	}
 }
 
 // getNextMessageSize includes the prefix, and returns only the prefix's size until that has arrived.

@@ -24,6 +24,8 @@ const (
 	binarySuffix = "-bin"
 	// Headers above Options.MaxHeaderBytes fail their call. Above this multiple, they close the connection.
 	headerLimitTolerance = 2
+	// stringHeaderBytes is the memory of an empty metadata value, which takes one comma to send.
+	stringHeaderBytes = 16
 )
 
 // request is what a call's headers say.
@@ -35,6 +37,8 @@ type request struct {
 	// refusal, if not nil, is the call's status, and httpStatus that of its response.
 	refusal    error
 	httpStatus int
+	// metadataBytes is the size of the metadata, unless the previous call had the same.
+	metadataBytes int
 }
 
 func (r *request) refuse(httpStatus int, code codes.Code, format string, args ...any) {
@@ -109,6 +113,7 @@ func (h *headerReader) parse(block []byte, server *Server) (request, error) {
 		parser.refuse(http.StatusOK, codes.Unimplemented, "the server has no method with this :path")
 	case parser.refusal == nil && string(parser.metadataLines) != h.metadataLines:
 		lines := string(parser.metadataLines)
+		parser.metadataBytes = parser.byteCount
 		if values := parser.buildMetadata(lines); parser.refusal == nil {
 			h.metadataLines, h.lastOrigin = lines, &origin{context: metadata.NewIncomingContext(h.peerContext, values)}
 		}
@@ -162,13 +167,18 @@ func (p *requestParser) buildMetadata(lines string) metadata.MD {
 		value, lines, _ = strings.Cut(lines, "\n")
 		isValid := httpguts.ValidHeaderFieldName(key) && key == strings.ToLower(key) && httpguts.ValidHeaderFieldValue(value)
 		if strings.HasSuffix(key, binarySuffix) {
-			decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(value, "="))
-			value, isValid = string(decoded), isValid && err == nil
+			// A proxy may join the values of one key with commas.
+			for encoded := range strings.SplitSeq(value, ",") {
+				decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.Trim(encoded, " \t"), "="))
+				values[key], isValid = append(values[key], string(decoded)), isValid && err == nil
+				p.metadataBytes += stringHeaderBytes
+			}
+		} else {
+			values[key] = append(values[key], value)
 		}
 		if !isValid {
 			p.refuse(http.StatusBadRequest, codes.Internal, "header=%.40q is malformed", key)
 		}
-		values[key] = append(values[key], value)
 	}
 	return values
 }

@@ -17,10 +17,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // maxPooledMessageBytes holds a full message of a check stream.
 const maxPooledMessageBytes = 2 << 20
+
+// blockedStreamBytes estimates the responses that a streaming handler queues behind one that its client does not read.
+const blockedStreamBytes = 4 << 20
 
 var messagePool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -142,18 +146,36 @@ func (s *stream) queueHeader() {
 func (s *stream) queueMessage(message any) error {
 	c := s.connection
 	storage := messagePool.Get().(*[]byte)
-	defer messagePool.Put(storage)
+	defer func() { messagePool.Put(storage) }()
 	payload, err := codec.AppendMessage((*storage)[:0], message)
 	if err != nil {
 		return status.Errorf(codes.Internal, "encode the response: %v", err)
 	}
-	if cap(payload) <= maxPooledMessageBytes {
+	if *storage = nil; cap(payload) <= maxPooledMessageBytes {
 		*storage = payload
 	}
 	prefix := binary.BigEndian.AppendUint32(make([]byte, 1, messagePrefixBytes), uint32(len(payload)))
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !s.isClosed && !s.canQueueAtOnce(len(prefix)+len(payload)) {
+		// A small response must not keep a large buffer of the pool.
+		if cap(payload) > 2*len(payload) {
+			payload = slices.Clone(payload)
+			messagePool.Put(storage)
+			storage = new([]byte)
+		}
+		byteCount := connlimit.CallOverheadBytes + cap(payload)
+		if s.method.handleUnary == nil {
+			byteCount += blockedStreamBytes
+		}
+		if s.charge.Add(byteCount) != nil {
+			// The status OVERLOADED would say that the call had no effect.
+			s.reset(http2.ErrCodeEnhanceYourCalm)
+			return errStreamClosed
+		}
+		defer s.charge.Remove(byteCount)
+	}
 	for len(prefix)+len(payload) > 0 {
 		size, err := s.acquireWindow(min(len(prefix)+len(payload), maxFrameBytes))
 		if err != nil {
@@ -166,6 +188,11 @@ func (s *stream) queueMessage(message any) error {
 	}
 	s.isMessageIncomplete = false
 	return nil
+}
+
+// canQueueAtOnce reports whether acquireWindow would not wait for a message of that size.
+func (s *stream) canQueueAtOnce(size int) bool {
+	return int64(size) <= min(s.sendWindow, s.connection.sendWindow) && s.connection.output.size()+size <= maxDataOutputBytes
 }
 
 // acquireWindow waits until some DATA may be queued, and takes up to maxSize bytes from both windows.

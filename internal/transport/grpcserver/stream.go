@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 var errStreamClosed = status.Error(codes.Canceled, "the call has ended")
@@ -32,10 +34,14 @@ type stream struct {
 	isStarted            bool
 	completeRequestBytes int
 	readerThread         readerThread
+	metadataBytes        int
+	charge               connlimit.Charge
 
 	// The connection's mutex guards the remaining fields.
 	received      receiveBuffer
 	receiveWindow int
+	// chargedInputBytes is the part of charge that is for received.
+	chargedInputBytes int
 	// maxUnreadBytes is zero unless LimitUnreadBytes has set it.
 	maxUnreadBytes int
 	sendWindow     int64
@@ -110,6 +116,9 @@ func (c *callContext) Value(key any) any {
 	if key == (streamKey{}) {
 		return (*stream)(c)
 	}
+	if key == (connlimit.ChargeKey{}) {
+		return &c.charge
+	}
 	if cancelable := c.cancelable.Load(); cancelable != nil {
 		return cancelable.Value(key)
 	}
@@ -170,6 +179,14 @@ func (s *stream) runHandler() {
 	ticket := s.connection.socket.ticket
 	ticket.StartCall()
 	defer ticket.FinishCall()
+	defer s.charge.Close()
+	// An inline call has no goroutine of its own.
+	if byteCount := s.metadataBytes; !s.isReader.Load() || byteCount > maxUnchargedBytes {
+		if err := s.charge.Add(connlimit.CallOverheadBytes + byteCount); err != nil {
+			s.finish(err)
+			return
+		}
+	}
 	if s.method.handleUnary == nil {
 		s.finish(s.method.handleStream(s.method.service, s))
 		return

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// maxConcurrentLifetimeReads bounds the reads of one batch of rotations.
+const maxConcurrentLifetimeReads = 16
+
+// fillRotationLifetimes gives each rotation without a ttl or a new ID the lifetime of its old token. The shard cannot do
+// that, because the new ID contains the expiry. A token's times are immutable, so the write needs no condition.
+func (g *Gateway) fillRotationLifetimes(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) error {
+	var rotations []*tessalyv1.RotateTokenRequest
+	for _, operation := range operations {
+		if rotation := operation.GetRotateToken(); rotation != nil && rotation.GetTtl() == nil && rotation.GetNewTokenId() == "" {
+			rotations = append(rotations, rotation)
+		}
+	}
+	if len(rotations) == 0 {
+		return nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLifetimeReads)
+	for _, rotation := range rotations {
+		group.Go(func() error {
+			id, err := token.ParseID(rotation.GetTokenId())
+			if err != nil {
+				return nil //nolint:nilerr // PrepareOperation reports it.
+			}
+			times, err := g.readTokenTimes(groupContext, principal, id)
+			switch apierror.ReasonOf(err) {
+			case tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND, tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+				err = nil // The shard rejects this operation alone.
+			default:
+			}
+			rotation.Ttl = durationpb.New(registry.ComputeReplacementLifetime(id, times, time.Now()))
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// readTokenTimes returns a token's ID and times to a principal that may rotate it, even without the permission to read.
+// It uses the budget of revocations, so that other reads cannot make a rotation fail.
+func (g *Gateway) readTokenTimes(ctx context.Context, principal *nodepb.Principal, id token.ID) (*tessalyv1.Token, error) {
+	reader, err := registry.BuildRotationReader(principal)
+	if err != nil {
+		return nil, err
+	}
+	target, err := g.findShard(id.Slot())
+	if err != nil {
+		return nil, err
+	}
+	read := &admittedRead{reservation: g.newReservation(ctx, g.admission.revocations, principal), principal: reader}
+	defer read.release()
+	if err := read.add(requestOverhead + readSize); err != nil {
+		return nil, err
+	}
+	response, err := read.readShard(ctx, target, &nodepb.ReadRequest{Query: &nodepb.ReadRequest_GetToken{GetToken: id.String()}})
+	if err != nil {
+		return nil, err
+	}
+	record := response.GetTokens()[0]
+	return &tessalyv1.Token{TokenId: record.GetTokenId(), CreateTime: record.GetCreateTime(), ExpireTime: record.GetExpireTime()}, nil
+}
