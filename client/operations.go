@@ -8,7 +8,7 @@ import (
 	"github.com/tessaly/registry/internal/token"
 )
 
-// DefaultTTL is the lifetime of a token whose TTL is zero.
+// DefaultTTL is the lifetime of a token that is issued with a TTL of zero.
 const DefaultTTL = time.Hour
 
 // Operation is one write: an argument of Client.Write, or an element of a batch. In every operation,
@@ -72,7 +72,8 @@ type IssueToken struct {
 type RotateToken struct {
 	// TokenID names the token to revoke.
 	TokenID string
-	// TTL and NewTokenID are as TTL and TokenID in IssueToken.
+	// TTL and NewTokenID are as TTL and TokenID in IssueToken. Without either, the client first reads the lifetime with
+	// which the old token was issued, and gives the new one the same.
 	TTL        time.Duration
 	NewTokenID string
 }

@@ -58,6 +58,10 @@ func selectRequestID(options []WriteOption) string {
 // Write runs one operation. It retries across gateways until the end of ctx or of
 // Options.RequestTimeout. OutcomeOf classifies the error.
 func (c *Client) Write(ctx context.Context, operation Operation, options ...WriteOption) (WriteResult, error) {
+	operation, err := c.fillLifetime(ctx, operation)
+	if err != nil {
+		return WriteResult{}, err
+	}
 	prepared, err := operation.prepare()
 	if err != nil {
 		return WriteResult{}, err
@@ -82,16 +86,22 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 // error is nil if every operation committed, and otherwise that of the first one that did not.
 func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options ...WriteOption) ([]BatchResult, error) {
 	results := make([]BatchResult, len(operations))
+	failAll := func(failure error) ([]BatchResult, error) {
+		for index := range results {
+			results[index].Err = failure
+		}
+		return results, failure
+	}
+	operations, err := c.fillLifetimes(ctx, operations)
+	if err != nil {
+		return failAll(err)
+	}
 	states := make([]writeState, len(operations))
 	request := &tessalyv1.BatchWriteRequest{RequestId: selectRequestID(options)}
 	for index, operation := range operations {
 		prepared, err := operation.prepare()
 		if err != nil {
-			failure := newError(ReasonInvalidArgument, "operations[%d]: %v", index, err)
-			for index := range results {
-				results[index].Err = failure
-			}
-			return results, failure
+			return failAll(newError(ReasonInvalidArgument, "operations[%d]: %v", index, err))
 		}
 		states[index].prepared = prepared
 		request.Operations = append(request.Operations, prepared.message)

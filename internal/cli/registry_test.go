@@ -79,6 +79,8 @@ func (m *mockRegistry) interceptCall(_ context.Context, request any, _ *grpc.Una
 			response.Results = append(response.Results, m.createAccount(operation.GetCreateAccount()))
 		}
 		return response, nil
+	case *tessalyv1.GetTokenRequest:
+		return &tessalyv1.Token{CreateTime: timestamppb.Now()}, nil
 	case *tessalyv1.GetAccountRequest:
 		return m.accounts[request.Name], nil
 	case *tessalyv1.ListAccountsRequest:

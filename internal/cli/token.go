@@ -28,10 +28,10 @@ Its ID (tid1_...) is public. Wherever a TOKEN_ID is expected, - reads a token or
 	return command
 }
 
-func registerTTL(command *cobra.Command, ttl *time.Duration) {
-	command.Flags().DurationVar(ttl, "ttl", client.DefaultTTL, "lifetime of the new token")
+func registerTTL(command *cobra.Command, ttl *time.Duration, defaultTTL time.Duration, usage string) {
+	command.Flags().DurationVar(ttl, "ttl", defaultTTL, usage)
 	command.PreRunE = func(*cobra.Command, []string) error {
-		if *ttl <= 0 {
+		if *ttl < 0 {
 			return fmt.Errorf("--ttl=%s, expected a positive duration", *ttl)
 		}
 		return nil
@@ -66,7 +66,7 @@ here and only its digest is sent, so it cannot be shown again.`,
 			return app.runWrite(command, &flags, writePlan{operation: operation, summary: "Issued a token for " + args[0]})
 		},
 	}
-	registerTTL(command, &operation.TTL)
+	registerTTL(command, &operation.TTL, client.DefaultTTL, "lifetime of the token, such as 15m or 90d")
 	command.Flags().StringArrayVar(&operation.Scopes, "scope", nil, "limit the token to this `scope`; repeat the flag for more")
 	command.Flags().StringArrayVar(&operation.Audiences, "audience", nil, "an `audience` of the token; repeat the flag for more")
 	command.Flags().Uint32Var(&operation.RevocationsPerMinute, "revocations-per-minute", 0, "revocation rate limit of an admin token")
@@ -104,11 +104,11 @@ func newTokenRotateCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rotate TOKEN_ID",
 		Short: "Revoke a token and issue its replacement atomically",
-		Long:  "Revoke a token and issue one with the same account, scopes, audiences and document, in one write.",
+		Long:  "Revoke a token and issue one with the same account, scopes, audiences, document and lifetime, in one write.",
 		Example: `  tessaly token rotate "$TOKEN_ID" --ttl 24h --json
   tessaly token rotate - < old.token > new.token`,
 	}
-	registerTTL(command, &ttl)
+	registerTTL(command, &ttl, 0, "lifetime of the new token (default that of the old one)")
 	return addTokenWrite(app, command, &writeFlags{}, func(tokenID string) (writePlan, error) {
 		return writePlan{operation: client.RotateToken{TokenID: tokenID, TTL: ttl}, summary: "Replaced token " + tokenID}, nil
 	})
