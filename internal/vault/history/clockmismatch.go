@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -114,6 +115,36 @@ func (s *Shard) ListClockMismatches() (mismatches []*vaultpb.ClockMismatch) {
 	return mismatches
 }
 
+// AdoptClockMismatch signs another copy's mismatch if this copy received its entries too late to judge them, as after
+// a refill. Otherwise its own receipt times decide, so one copy's wrong clock does not affect the others.
+func (s *Shard) AdoptClockMismatch(ctx context.Context, mismatch *vaultpb.ClockMismatch) error {
+	known := findMismatch(s.GetState().GetClockMismatches(), mismatch.GetStartTime()+1)
+	if known.GetEndTime() >= mismatch.GetEndTime() {
+		return nil
+	}
+	// The last entry may be the first with a right commit time.
+	for _, sequence := range []uint64{mismatch.GetFirstSequence(), max(mismatch.GetFirstSequence(), mismatch.GetLastSequence()-1)} {
+		commitTime, receiptTime, err := s.readEntryTimes(ctx, sequence)
+		if errors.Is(err, ErrNotCovered) {
+			return nil
+		} else if err != nil || time.Duration(receiptTime-commitTime) <= maxReceiptDelay {
+			return err
+		}
+	}
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.ClockMismatches = mergeMismatches(state.GetClockMismatches(), []*vaultpb.ClockMismatch{mismatch})
+		return nil
+	})
+}
+
+func (s *Shard) readEntryTimes(ctx context.Context, sequence uint64) (commitTime, receiptTime int64, err error) {
+	indexed, frame, err := s.readFrame(ctx, sequence)
+	if err != nil {
+		return 0, 0, err
+	}
+	return indexed.commitTimes[sequence-indexed.firstSequence], frame.ReceiptTime, nil
+}
+
 // AcceptCommitTimes signs that ResolveTime may rely on the commit times through the head.
 func (s *Shard) AcceptCommitTimes(ctx context.Context) error {
 	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
@@ -147,14 +178,11 @@ func (s *Shard) readUnlistedMismatch(ctx context.Context, instant int64, sequenc
 	if err != nil || previous == instant {
 		return nil, err
 	}
-	indexed, frame, err := s.readFrame(ctx, sequence+1)
-	if err != nil {
+	next, receiptTime, err := s.readEntryTimes(ctx, sequence+1)
+	if err != nil || time.Duration(next-receiptTime) <= maxCommitTimeError {
 		return nil, err
 	}
-	if next := indexed.commitTimes[sequence+1-indexed.firstSequence]; time.Duration(next-frame.ReceiptTime) > maxCommitTimeError {
-		return &vaultpb.ClockMismatch{StartTime: previous, EndTime: next}, nil
-	}
-	return nil, nil
+	return &vaultpb.ClockMismatch{StartTime: previous, EndTime: next}, nil
 }
 
 func formatTime(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339Nano) }

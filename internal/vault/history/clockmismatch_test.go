@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 // runCluster archives one entry per second from a cluster whose clock is ahead of the vault's by offset.
@@ -94,4 +95,12 @@ func TestForwardStepIsRefusedInManifestsThatDoNotListIt(t *testing.T) {
 	require.NoError(t, f.shard.DropClockMismatches(t.Context()))
 	f.requireClockMismatch(f.clock.Now())
 	f.requireResolved(before, 5)
+}
+
+func TestCopyThatReceivedEntriesInTimeIgnoresAnotherCopysMismatch(t *testing.T) {
+	f := newFixture(t, 1)
+	f.runCluster(10, 0)
+	mismatch := &vaultpb.ClockMismatch{FirstSequence: 3, LastSequence: 8, StartTime: f.log.Positions[2].GetCommitTime(), EndTime: f.log.Positions[8].GetCommitTime()}
+	require.NoError(t, f.shard.AdoptClockMismatch(t.Context(), mismatch))
+	f.requireResolved(f.clock.Now().Add(-5*time.Second), 5)
 }

@@ -197,7 +197,8 @@ func (g *Ingester) repeat(ctx context.Context, period int, run func()) {
 	}
 }
 
-// compareHeads raises or clears each shared shard's fork alarm. An unreachable peer changes nothing.
+// compareHeads raises or clears each shared shard's fork alarm, and learns the peer's clock mismatches. An
+// unreachable peer changes nothing.
 func (g *Ingester) compareHeads(ctx context.Context, peer Peer) {
 	followers := slices.DeleteFunc(g.listFollowers(), func(f *follower) bool { return !peer.OwnsShard(f.shard.GetNumber()) })
 	request := &vaultpb.CompareHeadsRequest{Heads: map[uint32]*logentry.Position{}}
@@ -220,6 +221,13 @@ func (g *Ingester) compareHeads(ctx context.Context, peer Peer) {
 			}
 		}
 		f.setProblem(formatCompareTask(peer), forkErr)
+		var adoptErr error
+		for _, reported := range response.GetClockMismatches() {
+			if forkErr == nil && reported.GetShard() == f.shard.GetNumber() {
+				adoptErr = errors.Join(adoptErr, f.shard.AdoptClockMismatch(ctx, reported.GetMismatch()))
+			}
+		}
+		f.setProblem("adopt clock mismatches of "+peer.Name, adoptErr)
 	}
 }
 

@@ -26,6 +26,9 @@ func (p *PeerServer) CompareHeads(ctx context.Context, request *vaultpb.CompareH
 	for _, shard := range p.Archive.ListShards() {
 		if head := request.GetHeads()[shard.GetNumber()]; head != nil {
 			response.Heads[shard.GetNumber()] = shard.GetHead()
+			for _, mismatch := range shard.ListClockMismatches() {
+				response.ClockMismatches = append(response.ClockMismatches, &vaultpb.ShardClockMismatch{Shard: shard.GetNumber(), Mismatch: mismatch})
+			}
 			if errors.Is(shard.CheckPosition(ctx, head), history.ErrFork) {
 				response.ForkedShards = append(response.ForkedShards, shard.GetNumber())
 			}

@@ -71,9 +71,10 @@ type CompareHeadsResponse struct {
 	state protoimpl.MessageState        `protogen:"open.v1"`
 	Heads map[uint32]*logentry.Position `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The shards whose head in the request contradicts this copy.
-	ForkedShards  []uint32 `protobuf:"varint,2,rep,packed,name=forked_shards,json=forkedShards,proto3" json:"forked_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForkedShards    []uint32              `protobuf:"varint,2,rep,packed,name=forked_shards,json=forkedShards,proto3" json:"forked_shards,omitempty"`
+	ClockMismatches []*ShardClockMismatch `protobuf:"bytes,3,rep,name=clock_mismatches,json=clockMismatches,proto3" json:"clock_mismatches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CompareHeadsResponse) Reset() {
@@ -120,6 +121,65 @@ func (x *CompareHeadsResponse) GetForkedShards() []uint32 {
 	return nil
 }
 
+func (x *CompareHeadsResponse) GetClockMismatches() []*ShardClockMismatch {
+	if x != nil {
+		return x.ClockMismatches
+	}
+	return nil
+}
+
+type ShardClockMismatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Mismatch      *ClockMismatch         `protobuf:"bytes,2,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardClockMismatch) Reset() {
+	*x = ShardClockMismatch{}
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardClockMismatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardClockMismatch) ProtoMessage() {}
+
+func (x *ShardClockMismatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardClockMismatch.ProtoReflect.Descriptor instead.
+func (*ShardClockMismatch) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardClockMismatch) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardClockMismatch) GetMismatch() *ClockMismatch {
+	if x != nil {
+		return x.Mismatch
+	}
+	return nil
+}
+
 type ReadImageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -134,7 +194,7 @@ type ReadImageRequest struct {
 
 func (x *ReadImageRequest) Reset() {
 	*x = ReadImageRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +206,7 @@ func (x *ReadImageRequest) String() string {
 func (*ReadImageRequest) ProtoMessage() {}
 
 func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +219,7 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
 func (*ReadImageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadImageRequest) GetShard() uint32 {
@@ -194,20 +254,24 @@ var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\"\xbf\x01\n" +
+	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"\xbf\x01\n" +
 	"\x13CompareHeadsRequest\x12O\n" +
 	"\x05heads\x18\x01 \x03(\v29.tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntryR\x05heads\x1aW\n" +
 	"\n" +
 	"HeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"\xe6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"\xc0\x02\n" +
 	"\x14CompareHeadsResponse\x12P\n" +
 	"\x05heads\x18\x01 \x03(\v2:.tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntryR\x05heads\x12#\n" +
-	"\rforked_shards\x18\x02 \x03(\rR\fforkedShards\x1aW\n" +
+	"\rforked_shards\x18\x02 \x03(\rR\fforkedShards\x12X\n" +
+	"\x10clock_mismatches\x18\x03 \x03(\v2-.tessaly.vault.internal.v1.ShardClockMismatchR\x0fclockMismatches\x1aW\n" +
 	"\n" +
 	"HeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"p\n" +
+	"\x12ShardClockMismatch\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12D\n" +
+	"\bmismatch\x18\x02 \x01(\v2(.tessaly.vault.internal.v1.ClockMismatchR\bmismatch\"\xa8\x01\n" +
 	"\x10ReadImageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -230,34 +294,38 @@ func file_internal_vault_vaultpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_vault_vaultpb_peer_proto_rawDescData
 }
 
-var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_vault_vaultpb_peer_proto_goTypes = []any{
 	(*CompareHeadsRequest)(nil),       // 0: tessaly.vault.internal.v1.CompareHeadsRequest
 	(*CompareHeadsResponse)(nil),      // 1: tessaly.vault.internal.v1.CompareHeadsResponse
-	(*ReadImageRequest)(nil),          // 2: tessaly.vault.internal.v1.ReadImageRequest
-	nil,                               // 3: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	nil,                               // 4: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
-	(*logentry.Position)(nil),         // 5: tessaly.logentry.v1.Position
-	(*nodepb.PullEntriesRequest)(nil), // 6: tessaly.node.v1.PullEntriesRequest
-	(*nodepb.EntryBatch)(nil),         // 7: tessaly.node.v1.EntryBatch
-	(*nodepb.SnapshotChunk)(nil),      // 8: tessaly.node.v1.SnapshotChunk
+	(*ShardClockMismatch)(nil),        // 2: tessaly.vault.internal.v1.ShardClockMismatch
+	(*ReadImageRequest)(nil),          // 3: tessaly.vault.internal.v1.ReadImageRequest
+	nil,                               // 4: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	nil,                               // 5: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	(*ClockMismatch)(nil),             // 6: tessaly.vault.internal.v1.ClockMismatch
+	(*logentry.Position)(nil),         // 7: tessaly.logentry.v1.Position
+	(*nodepb.PullEntriesRequest)(nil), // 8: tessaly.node.v1.PullEntriesRequest
+	(*nodepb.EntryBatch)(nil),         // 9: tessaly.node.v1.EntryBatch
+	(*nodepb.SnapshotChunk)(nil),      // 10: tessaly.node.v1.SnapshotChunk
 }
 var file_internal_vault_vaultpb_peer_proto_depIdxs = []int32{
-	3, // 0: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	4, // 1: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
-	5, // 2: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	5, // 3: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0, // 4: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
-	6, // 5: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	2, // 6: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
-	1, // 7: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
-	7, // 8: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	8, // 9: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4,  // 0: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	5,  // 1: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	2,  // 2: tessaly.vault.internal.v1.CompareHeadsResponse.clock_mismatches:type_name -> tessaly.vault.internal.v1.ShardClockMismatch
+	6,  // 3: tessaly.vault.internal.v1.ShardClockMismatch.mismatch:type_name -> tessaly.vault.internal.v1.ClockMismatch
+	7,  // 4: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	7,  // 5: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 6: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
+	8,  // 7: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	3,  // 8: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
+	1,  // 9: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
+	9,  // 10: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	10, // 11: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_vault_vaultpb_peer_proto_init() }
@@ -265,13 +333,14 @@ func file_internal_vault_vaultpb_peer_proto_init() {
 	if File_internal_vault_vaultpb_peer_proto != nil {
 		return
 	}
+	file_internal_vault_vaultpb_manifest_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vault_vaultpb_peer_proto_rawDesc), len(file_internal_vault_vaultpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
