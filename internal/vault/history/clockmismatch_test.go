@@ -20,14 +20,14 @@ func (f *fixture) runCluster(secondCount int, offset time.Duration) {
 
 func (f *fixture) requireResolved(instant time.Time, expected uint64) {
 	f.Helper()
-	actual, err := f.shard.ResolveTime(instant.UnixNano())
+	actual, err := f.shard.ResolveTime(f.Context(), instant.UnixNano())
 	require.NoError(f, err)
 	require.Equal(f, expected, actual)
 }
 
 func (f *fixture) requireClockMismatch(instant time.Time) {
 	f.Helper()
-	sequence, err := f.shard.ResolveTime(instant.UnixNano())
+	sequence, err := f.shard.ResolveTime(f.Context(), instant.UnixNano())
 	require.ErrorIs(f, err, history.ErrNotCovered, "sequence=%d", sequence)
 	require.ErrorContains(f, err, "contradict the vault's clock")
 }

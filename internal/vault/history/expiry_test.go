@@ -78,9 +78,9 @@ func TestRecordWrittenBeforeTheWindowIsRestorable(t *testing.T) {
 
 	for _, removed := range [][]string{nil, {"/data/index"}} {
 		f.reopen(removed...)
-		_, err := f.shard.ResolveTime(f.clock.Now().Add(-16 * day).UnixNano())
+		_, err := f.shard.ResolveTime(f.Context(), f.clock.Now().Add(-16*day).UnixNano())
 		require.ErrorIs(t, err, history.ErrNotCovered)
-		from, err := f.shard.ResolveTime(f.clock.Now().Add(-14 * day).UnixNano())
+		from, err := f.shard.ResolveTime(f.Context(), f.clock.Now().Add(-14*day).UnixNano())
 		require.NoError(t, err)
 		changes := collect(t, f.shard.ScanChanges(t.Context(), history.NameRange{Start: []byte("old")}, from, f.log.GetHead().GetSequence()))
 		require.Len(t, changes, 1)

@@ -25,11 +25,11 @@ type indexedFrame struct {
 
 // ResolveTime returns the last entry committed at or before instant. It returns ErrNotCovered unless a
 // restorable interval includes instant and the commit times around it are reliable.
-func (s *Shard) ResolveTime(instant int64) (sequence uint64, err error) {
+func (s *Shard) ResolveTime(ctx context.Context, instant int64) (sequence uint64, err error) {
 	for _, interval := range s.ListIntervals() {
 		if interval.FirstTime <= instant && instant <= interval.LastTime {
 			if sequence, err = s.searchTime(interval.FirstSequence, interval.LastSequence, instant); err == nil {
-				err = s.checkCommitTimes(context.Background(), instant, sequence)
+				err = s.checkCommitTimes(ctx, instant, sequence)
 			}
 			return sequence, err
 		}

@@ -71,7 +71,7 @@ func isMissing(f *fixture, sequence uint64) bool {
 // checkSequence reports whether the sequence is restorable.
 func checkSequence(f *fixture, sequence uint64) bool {
 	commitTime := f.log.Positions[sequence].GetCommitTime()
-	resolved, err := f.shard.ResolveTime(commitTime)
+	resolved, err := f.shard.ResolveTime(f.Context(), commitTime)
 	if isMissing(f, sequence) && !slices.ContainsFunc(f.shard.ListGaps(), func(gap history.Gap) bool { return gap.Last.GetSequence() == sequence }) {
 		require.ErrorIs(f, err, history.ErrNotCovered)
 		_, _, err = f.shard.GetVersion(f.Context(), []byte{1}, sequence)
@@ -80,7 +80,7 @@ func checkSequence(f *fixture, sequence uint64) bool {
 	}
 	require.NoError(f, err)
 	require.Equal(f, sequence, resolved)
-	if resolved, err = f.shard.ResolveTime(commitTime + 1); isMissing(f, sequence+1) || sequence == f.log.GetHead().GetSequence() {
+	if resolved, err = f.shard.ResolveTime(f.Context(), commitTime+1); isMissing(f, sequence+1) || sequence == f.log.GetHead().GetSequence() {
 		require.ErrorIs(f, err, history.ErrNotCovered)
 	} else {
 		require.Equal(f, sequence, resolved)
@@ -212,7 +212,7 @@ func TestNarrowRestoreReadsLittleAtAnyAge(t *testing.T) {
 
 	for _, age := range []time.Duration{time.Minute, 7 * day, 14*day - time.Minute} {
 		storageBefore, indexBefore := f.archive.CountBytesRead()
-		from, err := f.shard.ResolveTime(f.clock.Now().Add(-age).UnixNano())
+		from, err := f.shard.ResolveTime(f.Context(), f.clock.Now().Add(-age).UnixNano())
 		require.NoError(t, err)
 		changes := collect(t, f.shard.ScanChanges(t.Context(), history.NameRange{Start: []byte("narrow/"), End: []byte("narrow0")}, from, f.log.GetHead().GetSequence()))
 		require.Len(t, changes, damagedCount)

@@ -70,7 +70,7 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 	}
 	waitForHead(ctx, shard, func(head *logentry.Position) bool { return head.GetCommitTime() >= target.UnixNano() })
 	c := &comparison{shard: shard, names: names, principal: specification.GetChangedByPrincipal(), maxBufferedRows: maxBufferedRows}
-	if c.targetSequence, err = shard.ResolveTime(target.UnixNano()); err != nil {
+	if c.targetSequence, err = shard.ResolveTime(ctx, target.UnixNano()); err != nil {
 		return nil, err
 	}
 	var watermark logentry.WatermarkRow
