@@ -4,7 +4,7 @@ BUF := $(GO) tool -modfile=tools/generate/go.mod buf
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY := dist
 
-.PHONY: build test test-race simulate integration lint generate verify release
+.PHONY: build test test-race test-upgrade simulate integration lint generate verify release
 
 # Builds bin/tessaly.
 build:
@@ -27,6 +27,15 @@ SEED_COUNT ?= 10000
 simulate:
 	TESSALY_SEED=$(SEED) TESSALY_FIRST_SEED=$(FIRST_SEED) TESSALY_SEED_COUNT=$(SEED_COUNT) TESSALY_FAULTS=$(FAULTS) \
 		$(GO) test -v -count=1 -timeout 0 -run '^TestSimulation$$' ./internal/simulation
+
+# Upgrades a cluster under load from the commit RELEASE, one zone at a time. It needs that commit in the clone.
+RELEASE := 67ce6ce
+test-upgrade: build
+	rm -rf bin/release && mkdir bin/release
+	git archive --output bin/release/source.tar $(RELEASE)
+	cd bin/release && tar -xf source.tar && $(GO) build -buildvcs=false -o ../tessaly-$(RELEASE) ./cmd/tessaly
+	rm -r bin/release
+	bin/tessaly verify --upgrade-from bin/tessaly-$(RELEASE) --duration 40s
 
 # Runs the tests with the build tag `integration`, which need other programs.
 INTEGRATION_FILES = $(shell grep -rl --include='*_test.go' '^//go:build.*integration' .)

@@ -26,6 +26,8 @@ type partition struct {
 	// other fields end at that time; see applyLosses.
 	afterLoss *partition
 	lossTime  history.Time
+	// quarantineEnd is the time until which even a lost revocation holds.
+	quarantineEnd history.Time
 }
 
 // index is a history, grouped for the checkers.

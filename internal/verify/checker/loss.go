@@ -8,7 +8,7 @@ import (
 
 // An operator's command that overrides a lost quorum may lose the writes of one interval, Fault.Loss. An account without a
 // write in that interval keeps every promise. For any other account, the history is checked in full up to the end of the
-// interval, and from then on only its revocations outside such intervals are.
+// interval, and from then on only its revocations are: all of them during a quarantine, and later those outside such intervals.
 
 // mayBeLost reports whether loss may include the effect of a write or a restore, or what a read has revealed.
 func mayBeLost(event *history.Event, loss *history.Interval) bool {
@@ -40,6 +40,7 @@ func (x *index) applyLosses(account *partition) {
 		}
 		isEarlier := func(event *history.Event) bool { return event.End <= loss.End }
 		account.afterLoss = &partition{name: account.name, writes: account.writes, reads: account.reads}
+		account.quarantineEnd = fault.Fault.QuarantineEnd
 		account.lossTime, account.writes = loss.End, truncateEvents(account.writes, loss.End)
 		account.reads, account.staleReads = filterEvents(account.reads, isEarlier), filterEvents(account.staleReads, isEarlier)
 		return

@@ -7,9 +7,12 @@ import (
 	"github.com/tessaly/registry/internal/verify/history"
 )
 
-// addLoss adds an operator's command at 200 ms that may lose the writes since 100 ms. The recovery ends at 300 ms.
+// addLoss adds an operator's command at 200 ms that may lose the writes since 100 ms. The quarantine ends at 250 ms,
+// and the recovery at 300 ms.
 func (s *script) addLoss() {
-	s.addFault(50, 300, history.Fault{Loss: &history.Interval{Start: convertMilliseconds(100), End: convertMilliseconds(200)}})
+	s.addFault(50, 300, history.Fault{
+		Loss: &history.Interval{Start: convertMilliseconds(100), End: convertMilliseconds(200)}, QuarantineEnd: convertMilliseconds(250),
+	})
 }
 
 func TestCommandsThatMayLoseWrites(t *testing.T) {
@@ -33,7 +36,8 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 		}
 	}
 	runScripts(t, map[string]scriptCase{
-		"loses a revocation of the interval":            {build: revokeAndCheck(100, 101, 400)},
+		"loses a revocation of the interval":            {build: revokeAndCheck(100, 101, 250)},
+		"loses it during the quarantine":                {revokeAndCheck(100, 101, 249), []string{Revocation}},
 		"loses it before the command":                   {revokeAndCheck(100, 101, 199), []string{Revocation, Linearizability}},
 		"loses an earlier revocation":                   {revokeAndCheck(99, 100, 400), []string{Revocation, Linearizability}},
 		"loses a later revocation":                      {revokeAndCheck(201, 202, 400), []string{Revocation, Linearizability}},

@@ -18,13 +18,19 @@ const (
 // revealed by an answer. It makes no exception for restores, nor for a revocation that follows an operator's command.
 func checkRevocation(x *index, result *Result) {
 	for _, account := range x.partitions {
-		checkRevokedReads(account.reads, findRevocations(account, func(*history.Event) bool { return true }), result)
+		checkRevokedReads(account.reads, findRevocations(account, acceptEvent), result)
 		if whole := account.afterLoss; whole != nil {
-			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > account.lossTime })
+			quarantinedReads := filterEvents(whole.reads, func(read *history.Event) bool {
+				return account.lossTime < read.End && read.End <= account.quarantineEnd
+			})
+			checkRevokedReads(quarantinedReads, findRevocations(whole, acceptEvent), result)
+			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > max(account.lossTime, account.quarantineEnd) })
 			checkRevokedReads(laterReads, findRevocations(whole, x.isDurable), result)
 		}
 	}
 }
+
+func acceptEvent(*history.Event) bool { return true }
 
 func checkRevokedReads(reads []*history.Event, revocations map[string]*history.Event, result *Result) {
 	for _, read := range reads {

@@ -168,7 +168,7 @@ func (i *Injector) overrideQuorum(ctx context.Context, injected *injection, loss
 		if err := i.repeatCommand(ctx, command...); err != nil {
 			return err
 		}
-		if err := pollUntilSuccess(ctx, func(ctx context.Context) error { return i.advanceRecovery(ctx, injected.Loss) }); err != nil {
+		if err := pollUntilSuccess(ctx, func(ctx context.Context) error { return i.advanceRecovery(ctx, &injected.Fault) }); err != nil {
 			return err
 		}
 		openedShards := map[uint32]bool{}
@@ -177,8 +177,8 @@ func (i *Injector) overrideQuorum(ctx context.Context, injected *injection, loss
 }
 
 // advanceRecovery takes the next step of a recovery, and returns nil if none is left. If the cluster reports a shorter
-// interval than loss, it is held to that.
-func (i *Injector) advanceRecovery(ctx context.Context, loss *history.Interval) error {
+// interval than fault.Loss, it is held to that.
+func (i *Injector) advanceRecovery(ctx context.Context, fault *history.Fault) error {
 	var status struct {
 		MissingSince time.Time `json:"missing_since"`
 		Shards       []struct {
@@ -199,10 +199,11 @@ func (i *Injector) advanceRecovery(ctx context.Context, loss *history.Interval) 
 	case counts["awaiting_vault"] > 0:
 		return errors.Join(pending, i.runCommand(ctx, nil, "recovery", "approve"))
 	case counts["accepted"]+counts["quarantined"] == len(status.Shards):
-		if counts["accepted"] == 0 {
-			loss.Start = min(max(loss.Start, history.Time(status.MissingSince.UnixNano())), loss.End)
+		// A failed attempt to accept may still take effect, so only the time before the first one counts.
+		if sleep(ctx, quarantineTime); counts["accepted"] == 0 && fault.QuarantineEnd == 0 {
+			fault.Loss.Start = min(max(fault.Loss.Start, history.Time(status.MissingSince.UnixNano())), fault.Loss.End)
+			fault.QuarantineEnd = i.Recorder.Now()
 		}
-		sleep(ctx, quarantineTime)
 		return errors.Join(pending, i.runCommand(ctx, nil, "recovery", "accept", "--missing-since", status.MissingSince.Format(time.RFC3339Nano)))
 	default:
 		return pending

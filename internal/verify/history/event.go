@@ -212,6 +212,8 @@ type Fault struct {
 	// Loss is set by an operator's command that overrides a lost quorum. The writes of this interval may be lost. It ends
 	// before the command is sent, and the event ends after the recovery is complete.
 	Loss *Interval `json:"loss,omitzero"`
+	// QuarantineEnd is set if every shard was quarantined. The operator accepted the loss after this time.
+	QuarantineEnd Time `json:"quarantine_end,omitzero"`
 	// ErasedCopy names a vault copy whose disk was lost between Start and End.
 	ErasedCopy string `json:"erased_copy,omitzero"`
 }

@@ -1,0 +1,68 @@
+# Verifying varied data, operator commands and upgrades
+
+## Problem
+
+At 67ce6ce `tessaly verify` passed every run, and the release still had three faults that a user meets: a restore of a compressible
+document never finished, a revoked token was valid after `trust-disk`, and an expired one was valid on a node that started with a slow clock.
+The checkers were right and the input was too narrow. Documents were labels of about ten bytes, below the size at which they are
+compressed. No fault left the documented assumptions, so no operator command ran. Clocks were stepped, but never wrong from the start.
+
+## Documents
+
+| Option | Verdict |
+|---|---|
+| Record the bytes | A history of ten minutes would hold gigabytes. |
+| Put a label in each document and record that | Empty and short documents have no room for one, and the rest would go unchecked. |
+| Record size and digest, and the index from which the bytes are generated | Chosen. The checkers already compared opaque strings, and did not change. |
+
+Three in four documents are short, one in four follows `internal/dataset`, and one in 200 has a boundary size. The dataset's own mean of 12 KB would
+write about 3 MB/s to each of six disks on one machine (an estimate). Scope lists are interned, because millions of answers repeat them.
+
+## Commands that may lose writes
+
+After `trust-disk` or a forced recovery the history is not linearizable, by design.
+
+| Option | Verdict |
+|---|---|
+| A separate scenario that checks a few tokens | It would see only the sequence that its author thought of. |
+| Let the model drop any suffix of an account's writes | Exact, but a write with an unknown outcome can then apply twice, and a restore can later apply a lost revocation. Not built. |
+| Exempt only the accounts with a write in the interval, and keep their revocations | Chosen: about 60 lines, and all other accounts stay under every checker. |
+
+The interval does not rest on the cluster's report alone. The injector first makes the survivor part of a quorum on every shard, or waits
+for the vault. A later `missing_since` narrows the interval, so a report that understates the loss fails too. Restores, the ledger and the
+admin rounds depend on their own earlier writes, so they are suspended until the recovery ends.
+
+The cost: after the command, an exempt account is checked for revocations only. `TestLifeCycleEqualsModel` covers the rest. It writes one
+operation at a time and kills nodes in an order that makes the loss exact, so it compares everything.
+
+## What the old binaries show
+
+| Executable | Arguments | Result |
+|---|---|---|
+| 67ce6ce | `--faults none --duration 10s --seed 2` | `recovery`: a restore did not finish |
+| 67ce6ce | `--faults trust-disk --gateways-per-zone 1 --duration 2s --seed 2` | `revocation`: 1,472 violations |
+| ff38280, which is 67ce6ce plus the key for a wrong clock | `--faults wrong-clock-start --duration 20s --seed 1` | `expiry`: 33 violations |
+
+A second run of the `trust-disk` row never reached its fault, because the stuck restore came first. Both binaries also fail
+`linearizability`, since they ignore required scopes.
+
+## The released data
+
+The archive has the disks of three stores and three vault copies after SIGKILL: two epochs, flushed state, a log tail, a copy that is behind,
+and a job that the release could not finish. It takes 2.6 MB. The stores' copies compress against each other; the vault's have different keys
+and do not. So random content stops at 33 KiB per document, and the 1 MiB documents are compressible.
+
+To keep it usable for years, it has no certificate (`devcluster.Provision` issues new ones for its cluster ID), its tokens last 50 years, and it has a legal hold. With every
+node's clock three years ahead the test passed too. Before the fix for compressible documents it failed, with the job's original error.
+
+## Wrong guesses
+
+- I expected a plan to count a name whose UID changes as one recreation. It also counts a removal.
+- I read `insufficient_scope` from `/v1/auth` as the reason for a missing scope. It also stands for a wrong audience.
+- A valid answer without `requirement_met` was first recorded as an invalid state, which would have hidden it from the revocation checker.
+- The injector first ran `vault epoch open` for as long as a copy showed its alarm, which opened a second epoch. It now runs once per shard.
+
+## Found
+
+A copy that lacked an epoch boundary signed a gap up to the first image that it got, then took a peer's earlier image and listed times
+inside that gap as restorable. `vault_completeness` reported it in the first run with a forced recovery without the vault.
