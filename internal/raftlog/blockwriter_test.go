@@ -2,9 +2,7 @@ package raftlog
 
 import (
 	"errors"
-	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,54 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A power loss leaves any subset of a write's sectors. The write repeats the end of the previous frame, and replaces the
-// frames of a recycled file.
-func TestTornSectorsLoseOnlyTheFrameInProgress(t *testing.T) {
-	t.Parallel()
-	const sectorSize, fileSize = 512, 64 << 10
-	for seed := range uint64(200) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var encoder frameEncoder
-		var file []byte
-		// writeFrame returns the file as it was before the write.
-		writeFrame := func(sequence uint64) (previous []byte) {
-			encoder.startFrame()
-			encoder.addEntry(1, newEntry(sequence, 1, random.IntN(2*blockSize)))
-			_, blocks := encoder.finishFrame(sequence)
-			previous = slices.Clone(file)
-			copy(file[encoder.bufferOffset:], blocks)
-			return previous
-		}
-		file = make([]byte, fileSize)
-		encoder.startSegment(1, testSalt+1)
-		for sequence := range uint64(7) {
-			writeFrame(sequence + 1)
-		}
-		copy(file, padBlocks(append(allocateBlocks(blockSize), encodeSegmentHeader(2, testSalt)...)))
-		encoder.startSegment(2, testSalt)
-
-		for sequence := uint64(1); sequence <= 7; sequence++ {
-			torn := writeFrame(sequence)
-			for offset := 0; offset < fileSize; offset += sectorSize {
-				if random.IntN(4) > 0 {
-					copy(torn[offset:offset+sectorSize], file[offset:])
-				}
-			}
-			salt, err := parseSegmentHeader(torn, 2)
-			require.NoError(t, err)
-			var last uint64
-			require.NoError(t, scanFrames(torn, salt, func(f *frame) error {
-				last++
-				require.Equal(t, last, f.sequence)
-				require.Equal(t, newEntry(last, 1, len(f.records[0].data)).Data, f.records[0].data)
-				return nil
-			}), "seed=%d sequence=%d", seed, sequence)
-			require.Contains(t, []uint64{sequence - 1, sequence}, last, "seed=%d", seed)
-		}
-	}
-}
-
-// Readers keep loading the last block into the page cache while direct writes replace it.
+// Readers keep loading the last block into the page cache while direct writes add the next.
 func TestConcurrentReadsSeeEveryDirectWrite(t *testing.T) {
 	t.Parallel()
 	directories := map[string]string{"disk": t.TempDir()}

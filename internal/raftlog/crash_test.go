@@ -89,16 +89,59 @@ func (c *crashRun) hasCrashed() bool {
 }
 
 func (c *crashRun) wrapFS(fs *vfs.MemFS, config vfs.CrashCloneCfg) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(tearingFS{fs, c, config}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			if c.remainingOperations--; c.remainingOperations == 0 {
+			if c.remainingOperations--; c.remainingOperations == 0 && c.crashed == nil {
 				c.crashed = fs.CrashClone(config)
 			}
 		}
 		return nil
 	}))
+}
+
+// tearingFS also crashes during some writes. Each sector of such a write is then old, new or garbage.
+type tearingFS struct {
+	*vfs.MemFS
+	run    *crashRun
+	config vfs.CrashCloneCfg
+}
+
+type tearingFile struct {
+	vfs.File
+	fs tearingFS
+}
+
+func (fs tearingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.MemFS.OpenReadWrite(name, category, options...)
+	return tearingFile{file, fs}, err
+}
+
+func (f tearingFile) WriteAt(data []byte, offset int64) (int, error) {
+	const sectorSize = 512
+	run, random := f.fs.run, f.fs.config.RNG
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	if run.crashed == nil && random.IntN(25) == 0 {
+		for start := 0; start < len(data); start += sectorSize {
+			sector := slices.Clone(data[start : start+sectorSize])
+			switch random.IntN(4) {
+			case 0:
+				continue
+			case 1:
+				_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32())}).Read(sector)
+			}
+			if _, err := f.File.WriteAt(sector, offset+int64(start)); err != nil {
+				return 0, err
+			}
+		}
+		if err := f.Sync(); err != nil {
+			return 0, err
+		}
+		run.crashed = f.fs.CrashClone(f.fs.config)
+	}
+	return f.File.WriteAt(data, offset)
 }
 
 // writeUntilCrash pipelines writes while another goroutine compacts. Group 0 is rarely written, so
@@ -129,7 +172,8 @@ func (c *crashRun) writeUntilCrash(t *testing.T, l *Log, random *rand.Rand) {
 }
 
 // TestCrashKeepsAPrefixWithEveryAcknowledgedWrite crashes repeatedly, during recovery and compaction
-// too, and keeps a random part of the unsynced blocks and directory entries.
+// too, and keeps a random part of the unsynced blocks and directory entries. Some crashes garble
+// the sectors that are being written.
 func TestCrashKeepsAPrefixWithEveryAcknowledgedWrite(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -17,11 +17,16 @@ import (
 //	frame header:   salt[8] sequence[8] payload_size[4] checksum[4]
 //	record:         checksum[4] body_size[4] kind[1] group[4] body
 //
+// The segment header and each frame are padded with zeros to whole blocks, so no write touches a block that is durable
+// already, which a power loss during that write could destroy. Version 1 had no padding, and is only read.
+//
 // The random salt marks frame headers and seeds record checksums, so neither the earlier contents
 // of a recycled file nor bytes inside an entry can pass for a frame or a record.
 const (
 	segmentMagic  = "TSRAFTLG"
-	formatVersion = 1
+	formatVersion = 2
+	// unpaddedFormatVersion is the version without padding.
+	unpaddedFormatVersion = 1
 
 	segmentHeaderSize = 28
 	frameHeaderSize   = 24
@@ -82,43 +87,49 @@ func encodeSegmentHeader(number uint32, salt uint64) []byte {
 	return byteOrder.AppendUint32(header, computeChecksum(0, header))
 }
 
-// parseSegmentHeader returns the salt. An unknown version is an error, but not ErrCorrupt.
-func parseSegmentHeader(data []byte, number uint32) (uint64, error) {
+// segmentHeader holds what the frames of a segment depend on.
+type segmentHeader struct {
+	version uint32
+	salt    uint64
+}
+
+// skipPadding returns the offset of the frame that follows data which ends at offset.
+func (h segmentHeader) skipPadding(offset int) int {
+	if h.version == unpaddedFormatVersion {
+		return offset
+	}
+	return roundUpToBlock(offset)
+}
+
+// parseSegmentHeader reports an unknown version as an error, but not as ErrCorrupt.
+func parseSegmentHeader(data []byte, number uint32) (segmentHeader, error) {
 	if len(data) < segmentHeaderSize || string(data[:8]) != segmentMagic ||
 		byteOrder.Uint32(data[24:]) != computeChecksum(0, data[:24]) {
-		return 0, fmt.Errorf("%w: invalid segment header", ErrCorrupt)
+		return segmentHeader{}, fmt.Errorf("%w: invalid segment header", ErrCorrupt)
 	}
-	if version := byteOrder.Uint32(data[8:]); version != formatVersion {
-		return 0, fmt.Errorf("format_version=%d, expected %d", version, formatVersion)
+	version := byteOrder.Uint32(data[8:])
+	if version != formatVersion && version != unpaddedFormatVersion {
+		return segmentHeader{}, fmt.Errorf("format_version=%d, expected %d or %d", version, unpaddedFormatVersion, formatVersion)
 	}
 	if actual := byteOrder.Uint32(data[12:]); actual != number {
-		return 0, fmt.Errorf("%w: segment_number=%d, expected %d", ErrCorrupt, actual, number)
+		return segmentHeader{}, fmt.Errorf("%w: segment_number=%d, expected %d", ErrCorrupt, actual, number)
 	}
-	return byteOrder.Uint64(data[16:]), nil
+	return segmentHeader{version, byteOrder.Uint64(data[16:])}, nil
 }
 
 // frameEncoder builds a segment's frames one at a time, and lists the records of the current one.
-// Frames are not aligned, so a frame's first block repeats the bytes that precede it.
 type frameEncoder struct {
 	salt uint64
-	// buffer holds the segment from bufferOffset, a multiple of blockSize, on. The current frame is
-	// buffer[frameStart:].
-	buffer       []byte
-	bufferOffset int64
-	frameStart   int
-	records      []record
+	// buffer holds the current frame, which starts at frameOffset of its segment.
+	buffer      []byte
+	frameOffset int64
+	records     []record
 }
 
-func (e *frameEncoder) startSegment(number uint32, salt uint64) {
-	e.salt, e.bufferOffset = salt, 0
-	e.buffer = append(growBlocks(e.buffer[:0], segmentHeaderSize), encodeSegmentHeader(number, salt)...)
-}
-
-func (e *frameEncoder) startFrame() {
-	finishedSize := len(e.buffer) / blockSize * blockSize
-	e.bufferOffset += int64(finishedSize)
-	e.frameStart = copy(e.buffer, e.buffer[finishedSize:])
-	e.buffer = growBlocks(e.buffer[:e.frameStart], frameHeaderSize)[:e.frameStart+frameHeaderSize]
+// startFrame requires that offset is a multiple of blockSize.
+func (e *frameEncoder) startFrame(salt uint64, offset int64) {
+	e.salt, e.frameOffset = salt, offset
+	e.buffer = growBlocks(e.buffer[:0], frameHeaderSize)[:frameHeaderSize]
 	clear(e.records)
 	e.records = e.records[:0]
 }
@@ -158,13 +169,13 @@ func (e *frameEncoder) addRecord(r record) {
 	encoded := e.buffer[start:]
 	byteOrder.PutUint32(encoded[4:], uint32(len(encoded)-recordHeaderSize))
 	byteOrder.PutUint32(encoded, computeChecksum(e.salt, encoded[4:]))
-	r.offset, r.size = uint32(e.bufferOffset)+uint32(start), uint32(len(encoded))
+	r.offset, r.size = uint32(e.frameOffset)+uint32(start), uint32(len(encoded))
 	e.records = append(e.records, r)
 }
 
-// finishFrame fills in the frame header. It returns the frame, and the blocks to write at bufferOffset.
+// finishFrame fills in the frame header. It returns the frame, and the blocks to write at frameOffset.
 func (e *frameEncoder) finishFrame(sequence uint64) (frame, blocks []byte) {
-	frame = e.buffer[e.frameStart:]
+	frame = e.buffer
 	byteOrder.PutUint64(frame, e.salt)
 	byteOrder.PutUint64(frame[8:], sequence)
 	byteOrder.PutUint32(frame[16:], uint32(len(frame)-frameHeaderSize))
@@ -233,10 +244,10 @@ func parseFrame(segment []byte, offset int, salt uint64, f *frame) bool {
 
 // scanFrames visits the intact frames of a segment. Only the last frame can be torn, because a frame
 // is written only after its predecessor's fsync; a frame header beyond a damaged one is corruption.
-func scanFrames(segment []byte, salt uint64, visit func(*frame) error) error {
+func scanFrames(segment []byte, header segmentHeader, visit func(*frame) error) error {
 	var f frame
-	offset := segmentHeaderSize
-	for ; parseFrame(segment, offset, salt, &f); offset = f.end {
+	salt, offset := header.salt, header.skipPadding(segmentHeaderSize)
+	for ; offset < len(segment) && parseFrame(segment, offset, salt, &f); offset = header.skipPadding(f.end) {
 		if err := visit(&f); err != nil {
 			return err
 		}

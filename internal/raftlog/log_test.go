@@ -21,7 +21,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const testSegmentSize = 4 << 10
+// testSegmentSize holds the header and 13 small frames.
+const testSegmentSize = 14 * blockSize
 
 func getTestOptions(fs vfs.FS) Options {
 	return Options{FS: fs, Directory: "log", SegmentSize: testSegmentSize, CacheSize: 6 << 10}
@@ -141,7 +142,7 @@ func TestStagedWritesWaitForFlush(t *testing.T) {
 // The real file system is written with direct I/O and read through the page cache, which must not go stale.
 func TestRealFilesAreFilledRecycledAndReadBack(t *testing.T) {
 	t.Parallel()
-	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentSize: 256 << 10, CacheSize: 1}
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentSize: (fillFrameCount + 8) * blockSize, CacheSize: 1}
 	l, err := Open(options)
 	require.NoError(t, err)
 	g := l.Group(1)
@@ -170,9 +171,9 @@ func TestRealFilesAreFilledRecycledAndReadBack(t *testing.T) {
 
 func TestRingHoldsOnlyTheNewestBytes(t *testing.T) {
 	ring, buffer := frameRing{contents: make([]byte, 8)}, make([]byte, 4)
-	ring.append([]byte("abcde"))
+	ring.append([]byte("abcde"), 0)
 	require.False(t, ring.read(buffer, -1))
-	ring.append([]byte("fghijklmnopqr"))
+	ring.append([]byte("fghijklmnopqr"), 0)
 	for position, expected := range map[int64]string{9: "", 10: "klmn", 14: "opqr", 15: ""} {
 		if isFound := ring.read(buffer, position); assert.Equal(t, expected != "", isFound, "position=%d", position) && isFound {
 			require.Equal(t, expected, string(buffer))
@@ -266,8 +267,8 @@ func TestDamageBeforeTheLastFrameIsCorruption(t *testing.T) {
 	}
 	for name, damage := range map[string]func(vfs.FS, []string){
 		"segment header":                 flipByte(1, 17),
-		"frame header in last segment":   flipByte(3, segmentHeaderSize+17),
-		"entry in last segment":          flipByte(3, 400),
+		"frame header in last segment":   flipByte(3, blockSize+17),
+		"entry in last segment":          flipByte(3, 2*blockSize+200),
 		"last frame of an older segment": flipByte(2, -1),
 		"missing first segment":          removeSegment(0),
 		"missing middle segment":         removeSegment(2),
@@ -286,7 +287,7 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 		byteOrder.PutUint32(contents[24:], computeChecksum(0, contents[:24]))
 	})
 	_, err := Open(getTestOptions(fs))
-	require.ErrorContains(t, err, "format_version=2, expected 1")
+	require.ErrorContains(t, err, "format_version=3, expected 1 or 2")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 

@@ -56,7 +56,7 @@ func (l *Log) recoverSegment(path string, number uint32, buffer []byte) ([]byte,
 	if buffer, err = readWholeFile(file, buffer); err == nil {
 		err = l.replaySegment(s, buffer)
 	}
-	if err != nil || s.size.Load() == segmentHeaderSize {
+	if err != nil || s.isEmpty() {
 		return buffer, errors.Join(err, s.close())
 	}
 	l.segments = append(l.segments, s)
@@ -73,15 +73,17 @@ func readWholeFile(file vfs.File, buffer []byte) ([]byte, error) {
 	return buffer, err
 }
 
-func (l *Log) replaySegment(s *segment, contents []byte) (err error) {
-	if s.salt, err = parseSegmentHeader(contents, s.number); err != nil {
+func (l *Log) replaySegment(s *segment, contents []byte) error {
+	header, err := parseSegmentHeader(contents, s.number)
+	if err != nil {
 		return err
 	}
-	return scanFrames(contents, s.salt, func(f *frame) error {
+	s.salt = header.salt
+	return scanFrames(contents, header, func(f *frame) error {
 		if previous := l.sequence.Swap(f.sequence); previous != 0 && f.sequence != previous+1 {
 			return fmt.Errorf("%w: frame_sequence=%d, expected %d", ErrCorrupt, f.sequence, previous+1)
 		}
-		s.size.Store(int64(f.end))
+		s.size.Store(int64(header.skipPadding(f.end)))
 		for i := range f.records {
 			r := &f.records[i]
 			if err := l.Group(r.group).applyRecord(r, s.number); err != nil {

@@ -12,13 +12,15 @@ type frameRing struct {
 	end int64
 }
 
-func (r *frameRing) append(frame []byte) {
+// append counts the padding that follows the frame, but leaves those bytes as they are.
+func (r *frameRing) append(frame []byte, paddingSize int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for len(frame) > 0 {
 		count := copy(r.contents[r.end%int64(len(r.contents)):], frame)
 		frame, r.end = frame[count:], r.end+int64(count)
 	}
+	r.end += int64(paddingSize)
 }
 
 // read fills buffer from position on, and reports whether the ring holds all of those bytes.

@@ -26,7 +26,7 @@ type indexRange struct{ first, last uint64 }
 type segment struct {
 	number uint32
 	salt   uint64
-	// size is the offset that follows the last durable frame.
+	// size is the offset that follows the last durable frame and its padding, or zero if there is none.
 	size atomic.Int64
 	// ranges bounds the indexes that each group wrote to the segment. Log.mutex guards it.
 	ranges map[uint32]indexRange
@@ -43,10 +43,10 @@ type segment struct {
 }
 
 func newSegment(number uint32, salt uint64, file vfs.File) *segment {
-	s := &segment{number: number, salt: salt, file: file, ranges: map[uint32]indexRange{}, ringOrigin: math.MinInt64}
-	s.size.Store(segmentHeaderSize)
-	return s
+	return &segment{number: number, salt: salt, file: file, ranges: map[uint32]indexRange{}, ringOrigin: math.MinInt64}
 }
+
+func (s *segment) isEmpty() bool { return s.size.Load() == 0 }
 
 func (s *segment) extendRange(group uint32, index uint64) {
 	current, found := s.ranges[group]

@@ -51,7 +51,7 @@ func (w *writer) run() {
 			break
 		}
 	}
-	if w.active != nil && w.active.size.Load() == segmentHeaderSize {
+	if w.active != nil && w.active.isEmpty() {
 		_ = w.active.close() // Its first frame failed, and that error has been reported.
 	}
 }
@@ -100,7 +100,7 @@ func (w *writer) startFrame() error {
 		if w.frameCount++; w.frameCount == fillFrameCount {
 			w.log.allocator.requestFill()
 		}
-		w.encoder.startFrame()
+		w.encoder.startFrame(w.active.salt, w.active.size.Load())
 		return nil
 	}
 	if w.active != nil {
@@ -112,9 +112,8 @@ func (w *writer) startFrame() error {
 	if err != nil {
 		return err
 	}
-	w.active, w.frameCount, next.ringOrigin = next, 1, w.log.ring.end-segmentHeaderSize
-	w.encoder.startSegment(next.number, next.salt)
-	w.encoder.startFrame()
+	w.active, w.frameCount, next.ringOrigin = next, 1, w.log.ring.end-blockSize
+	w.encoder.startFrame(next.salt, blockSize)
 	for _, g := range w.log.Groups() {
 		w.encoder.addState(g.id, g.pending.groupState)
 		w.encoder.addMetadata(g.id, g.pending.metadata)
@@ -152,17 +151,17 @@ func (w *writer) encodeRequest(r *request) error {
 
 func (w *writer) syncFrame() error {
 	l, s := w.log, w.active
-	sequence, offset := l.sequence.Load()+1, s.size.Load()
+	sequence, offset := l.sequence.Load()+1, w.encoder.frameOffset
 	encoded, blocks := w.encoder.finishFrame(sequence)
 	time.Sleep(time.Duration(l.syncDelay.Load()))
-	if err := s.writer.writeBlocks(blocks, w.encoder.bufferOffset); err != nil {
+	if err := s.writer.writeBlocks(blocks, offset); err != nil {
 		return err
 	}
-	l.ring.append(encoded)
+	l.ring.append(encoded, len(blocks)-len(encoded))
 	l.metrics.writtenBytes.Add(float64(len(encoded)))
-	s.size.Add(int64(len(encoded)))
+	s.size.Store(offset + int64(len(blocks)))
 	l.sequence.Store(sequence)
-	if offset == segmentHeaderSize {
+	if offset == blockSize {
 		l.mutex.Lock()
 		l.segments = append(l.segments, s)
 		l.mutex.Unlock()
