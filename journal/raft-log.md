@@ -82,3 +82,31 @@ only in `BenchmarkAppend`: it was not run under a whole cluster.
 
 Recovery reads the whole log. An index at the end of each full segment would avoid that; it has not been needed or
 measured yet.
+
+## Torn sectors
+
+**Problem.** Not padding the frames was a wrong choice. It assumed that a power loss leaves each sector old or new, and the test of it
+assumed the same. A disk without power-loss protection can leave the sector garbled. A frame rewrote the last block of its predecessor,
+and a segment's first frame rewrote the segment header. With garbage in the sectors of the interrupted write,
+`TestCrashKeepsAPrefixWithEveryAcknowledgedWrite` failed for 27 of its 30 seeds: some lost acknowledged writes without an error, and
+others reported a damaged header. One power loss can do this on every machine of a cluster.
+
+| Option | Verdict |
+|---|---|
+| Pad the header and each frame to 4 KiB | Chosen, as format version 2. Recovery never appends to an old segment, so version 1 needs only its reader, which differs in one function. |
+| Write the partial block alternately to two spare blocks | It keeps the log dense, but recovery would have to choose between copies, and a frame would take two writes. Not built. |
+| Pad to the device's sector size | Smaller on some disks, but a disk that reports 512 bytes may rewrite 4 KiB. Not built. |
+
+`BenchmarkAppend` with 3 KiB entries, three alternating runs on a machine with a load average near 100, so the times show only that
+there is no large change:
+
+| Groups | Format | p50, µs | CPU per entry, µs | Write amplification |
+|---|---|---|---|---|
+| 2 | Version 1 | 646; 645; 532 | 182; 197; 173 | 3.72; 3.71; 3.72 |
+| 2 | Version 2 | 636; 654; 742 | 186; 204; 203 | 2.70; 2.70; 2.70 |
+| 32 | Version 1 | 1,045; 1,362; 805 | 23; 27; 20 | 1.59; 1.80; 1.57 |
+| 32 | Version 2 | 1,101; 993; 1,065 | 26; 24; 23 | 1.81; 1.51; 1.57 |
+
+Fewer blocks are written for small frames, because a frame no longer straddles a block boundary that it could avoid. The cost is space:
+a lone small entry takes 4 KiB of a segment and of the frame cache. Compaction bounds that on disk, since it packs the oldest
+segment's entries once the files take twice the live bytes.

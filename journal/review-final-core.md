@@ -70,4 +70,5 @@ it has new contents, and the directory after it. Nothing was found in placement 
 
 - An error from a direct write names the file as it was opened, `N.spare`, although it is `N.log` by then. The message also has the segment number.
 - A frame rewrites the end of its predecessor's last block. That is safe if a power loss leaves each sector either old or new.
+  (Since fixed, because a sector can also be left unreadable: [raft-log.md](raft-log.md#torn-sectors).)
 - Only tests call `topology.NewCache`, those of several packages.
