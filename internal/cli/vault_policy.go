@@ -101,8 +101,9 @@ func newVaultEpochCommand(app *application) *cobra.Command {
 	open := newPolicyCommand(app, &cobra.Command{
 		Use:   "open",
 		Short: "Accept a history that does not extend the archived one",
-		Long: `Let shards start a new hash chain from a store's image. Earlier epochs stay restorable. 'tessaly recovery
-approve' does this by itself. Use it only for a fork whose cause you know: a store may be compromised or corrupt.`,
+		Long: `Let shards start a new hash chain from a store's image. Earlier epochs stay restorable, and a shard whose
+history continues is left alone. 'tessaly recovery approve' does this by itself.
+Use it only for a fork whose cause you know: a store may be compromised or corrupt.`,
 		Example: `  tessaly vault epoch open --shard 3`,
 		Args:    cobra.NoArgs,
 	}, func([]string) (string, policyChange, error) {

@@ -140,3 +140,18 @@ func TestClusterWithAnotherShardCountIsAFork(t *testing.T) {
 	h.cluster.SetReportedShardCount("b", 3)
 	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
 }
+
+func TestOpeningAnEpochWithoutAForkLosesNoEntry(t *testing.T) {
+	h := newHarness(t, "a1")
+	h.write(10)
+	h.waitUntilArchived("a1")
+	_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{})
+	require.NoError(t, err)
+	h.write(10)
+	status := h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		assert.Empty(t, status.GetAlarms())
+		assert.EqualValues(t, 20, status.GetShards()[0].GetArchivedSequence())
+	})
+	require.Empty(t, status.GetGaps())
+	require.EqualValues(t, 1, status.GetShards()[0].GetEpoch())
+}

@@ -85,3 +85,15 @@ func (s *Shard) OpenEpoch(ctx context.Context, operator string) error {
 		return nil
 	})
 }
+
+// WithdrawEpoch ends a pending epoch after the stores have extended the hash chain, unless a fork needs it. Starting
+// it would leave a permanent gap for nothing.
+func (s *Shard) WithdrawEpoch(ctx context.Context) error {
+	if s.GetState().GetPendingEpoch() == nil || s.CheckFork() != nil {
+		return nil
+	}
+	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.PendingEpoch = nil
+		return nil
+	})
+}

@@ -96,6 +96,9 @@ func (f *follower) advanceHead(ctx context.Context) error {
 // skipTruncatedEntries continues from an image. A copy that is new, or missed the opening of an epoch, crosses the
 // boundary with the image of a copy that has it.
 func (f *follower) skipTruncatedEntries(ctx context.Context) error {
+	if f.shard.GetState().GetPendingEpoch() != nil {
+		return f.takeStoreImage(ctx)
+	}
 	// The empty range makes a peer that does not know sequence_before_epoch answer that it has nothing.
 	request := f.buildImageRequest(1, 0)
 	request.SequenceBeforeEpoch = f.shard.GetHead().GetSequence()
@@ -125,6 +128,10 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 			if err == nil && !source.isPeer {
 				err = f.shard.SetHeadForked(ctx, false)
 			}
+			// A store of a new epoch may still have entries of the old one, but its own position is beyond them.
+			if err == nil && !source.isPeer && source.applied.GetSequence() <= f.shard.GetHead().GetSequence() {
+				err = f.shard.WithdrawEpoch(ctx)
+			}
 		}
 		if err == nil {
 			err = f.shard.SealIfDue(ctx)
@@ -138,7 +145,7 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 
 func (f *follower) isImageRequested() bool {
 	state := f.shard.GetState()
-	return f.needsImage.Load() && !state.GetHeadForked() || state.GetPendingEpoch() != nil
+	return f.needsImage.Load() && !state.GetHeadForked() || state.GetPendingEpoch() != nil && f.shard.CheckFork() != nil
 }
 
 func (f *follower) findPreferredStore() *Store {
