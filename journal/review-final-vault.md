@@ -35,7 +35,7 @@ The duplicate search found only generated code, import blocks and boilerplate. T
 
 ## Left as it is
 
-These come from reading, and were not reproduced.
+These come from reading, and were not reproduced. The last three were fixed later; see [forks and wrong commit times](vault-divergence.md).
 
 - **A plan does not count revocations inside a gap.** They are enforced, and the plan is flagged. A token's revocation names
   no account, so without its entry it cannot be assigned to a range from that row alone.
