@@ -10,7 +10,7 @@ import (
 // A group whose quorum is lost continues in a new epoch: from a term and an index, both equal to the epoch, that
 // exceed every earlier one. To Raft the earlier replicas are then members that lag, or no members at all, so they
 // can neither win a vote nor overwrite an entry. One store, the seed, installs the first state with ReplaceState.
-// The other voters call CreateReplica, elect it, and receive its snapshot.
+// The other voters do the same if they can derive that state, and otherwise call CreateReplica and receive a snapshot.
 
 // tailReadBytes bounds one read of ReadTail.
 const tailReadBytes = 4 << 20
@@ -29,6 +29,7 @@ func (r *Replica) Inspect() *nodepb.InspectedReplica {
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
 		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
 		Voters: r.applied.Configuration.Voters, OutgoingVoters: r.applied.Configuration.OutgoingVoters,
+		FloorTerm: r.record.FloorTerm, FloorIndex: r.record.FloorIndex, OlderCopy: r.inquiry != nil && r.host.mark.isOlderCopy.Load(),
 	}
 }
 
@@ -55,10 +56,12 @@ func (r *Replica) IsRetired() bool {
 	return r.isRetired
 }
 
-// ReadTail returns the entries of a retired replica from index first on, committed or not, and the highest index
-// that is known to be committed.
+// ReadTail returns the entries from index first on, committed or not, and the highest index that is known to be
+// committed. Unless the replica is retired, the log can change meanwhile.
 func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, err error) {
-	r.tasks.Wait()
+	if r.IsRetired() {
+		r.tasks.Wait()
+	}
 	if err := r.host.log.WaitDurable(); err != nil {
 		return nil, 0, err
 	}
@@ -70,6 +73,19 @@ func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, e
 		entries, first = append(entries, convertEntries(stored)...), first+uint64(len(stored))
 	}
 	return entries, max(r.log.HardState().Commit, r.getApplied().Index), nil
+}
+
+// ReadAfter returns the entries of a retired replica that follow index, or nil if the log lacks some or they exceed maxBytes.
+func (r *Replica) ReadAfter(index uint64, maxBytes uint64) []Entry {
+	lastIndex := r.log.LastPosition().Index
+	if index >= lastIndex {
+		return nil
+	}
+	stored, err := r.log.ReadEntries(index+1, lastIndex+1, maxBytes)
+	if err != nil || uint64(len(stored)) < lastIndex-index {
+		return nil
+	}
+	return convertEntries(stored)
 }
 
 // CreateReplica creates an empty replica unless the store has one. A leader's heartbeat does the same, but the

@@ -114,6 +114,7 @@ func (h *Host) observeOwnIncarnation(peerID, newest uint64) {
 		h.fail(fmt.Errorf("store_id=%016x has seen incarnation=%016x of this store, which is newer than this process: "+
 			"make sure that no copy of the data directory is running, and start again", peerID, newest))
 	case isSuperseded:
+		h.mark.isOlderCopy.Store(true)
 		h.logger.Warn("the store has run from another copy of its data or runtime directory", "peer", formatStoreID(peerID))
 		sendSignal(h.verifierSignal)
 	}

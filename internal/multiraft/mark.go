@@ -29,6 +29,8 @@ type highWaterMark struct {
 	file        vfs.File
 	bootIDHash  uint64
 	incarnation atomic.Uint64
+	// isOlderCopy is set if the mark, or a peer that knows a later incarnation, has contradicted the disk.
+	isOlderCopy atomic.Bool
 }
 
 // open takes the given incarnation unless the stored mark vouches for the log.
@@ -58,6 +60,7 @@ func (m *highWaterMark) open(options Options, logSequence, incarnation uint64) (
 	if stored, sequence, isValid := m.read(); isValid && sequence <= logSequence {
 		m.incarnation.Store(stored)
 	} else if isValid {
+		m.isOlderCopy.Store(true)
 		options.Logger.Warn("the data directory is an older copy", "log_sequence", logSequence, "high_water_mark", sequence)
 	}
 	return m.advance(logSequence)

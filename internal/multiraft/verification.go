@@ -25,26 +25,6 @@ const (
 // learned what it may have lost. Until then it takes no part in the group, and must not serve.
 func (r *Replica) IsVerified() bool { return r.view.Load() != nil }
 
-// ForceVerification makes the replica vote by its own log alone: it ends the wait for other voters
-// and drops the vote floor. If the disk is an older copy, acknowledged writes can be lost, so only
-// an operator may ask for it, and on no more replicas than a majority needs.
-func (r *Replica) ForceVerification() error {
-	r.mutex.Lock()
-	finished := make(chan error, 1)
-	switch {
-	case r.ctx.Err() != nil:
-		finished <- ErrStopped
-	case r.inquiry != nil:
-		hardState, _ := r.inquiry.conclude(r.log.HardState(), r.log.LastPosition())
-		r.storeVerification(&hardState, raftlog.Position{}, finished)
-	default:
-		r.storeVerification(nil, raftlog.Position{}, finished)
-	}
-	r.mutex.Unlock()
-	r.logger.Warn("forcing verification without evidence")
-	return <-finished
-}
-
 // startInquiry requires r.mutex.
 func (r *Replica) startInquiry(own *nodepb.ReplicaReport) {
 	r.inquiry = newInquiry(r.host.options.StoreID, own)
@@ -57,25 +37,24 @@ func (r *Replica) getVoteFloor() raftlog.Position {
 	return raftlog.Position{Index: r.record.FloorIndex, Term: r.record.FloorTerm}
 }
 
-// storeVerification starts Raft once the result is durable, and then sends the outcome to finished,
-// which has capacity 1. It requires r.mutex.
-func (r *Replica) storeVerification(hardState *raftlog.HardState, floor raftlog.Position, finished chan<- error) {
+// storeVerification starts Raft once the result of the inquiry is durable. It requires r.mutex.
+func (r *Replica) storeVerification() {
+	hardState, floor := r.inquiry.conclude(r.log.HardState(), r.log.LastPosition())
+	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = r.inquiry.incarnation, floor.Index, floor.Term
 	r.inquiry = nil
-	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = r.host.incarnations.getOwn(), floor.Index, floor.Term
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
-		err = r.log.Enqueue(raftlog.Write{HardState: hardState, Metadata: metadata}, func(err error) {
+		// A failure of the log stops the host.
+		err = r.log.Enqueue(raftlog.Write{HardState: &hardState, Metadata: metadata}, func(err error) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			if err == nil && r.node == nil && r.ctx.Err() == nil {
+			if err == nil && r.ctx.Err() == nil {
 				r.startRaft()
 			}
-			finished <- err
 		})
 	}
 	if err != nil {
 		r.host.fail(err)
-		finished <- err
 	}
 }
 
@@ -160,8 +139,7 @@ func (r *Replica) addQuestions(questions map[uint64][]question) {
 		r.inquiry = nil
 		r.startRaft()
 	default:
-		hardState, floor := q.conclude(r.log.HardState(), r.log.LastPosition())
-		r.storeVerification(&hardState, floor, make(chan error, 1)) // A failure of the log stops the host.
+		r.storeVerification()
 	}
 }
 

@@ -129,14 +129,6 @@ func TestOlderDiskWaitsForTheOnlyVoterWithTheEntry(t *testing.T) {
 	}
 }
 
-func TestOperatorCanForceVerification(t *testing.T) {
-	t.Parallel()
-	c := loseRevocation(t, 1)
-	c.requireWaitingForStore1()
-	require.NoError(t, c.stores[2].getReplica().ForceVerification())
-	require.NotContains(t, c.waitForConvergence(testGroup, 2, 3), "revocation")
-}
-
 // The leader still counts the entries that the follower has lost, and the group is idle, so only a
 // heartbeat can reveal the loss.
 func TestOlderDiskCatchesUpUnderAnIdleLeader(t *testing.T) {

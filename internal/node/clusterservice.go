@@ -127,25 +127,7 @@ func (s *clusterService) ForceVerification(ctx context.Context, request *tessaly
 	if err != nil {
 		return nil, err
 	}
-	if request.Name != s.node.self.Name {
-		return nil, apierror.New(reasonInvalid, "name=%q, but the called node is %q", request.Name, s.node.self.Name)
-	}
-	if err := s.node.requireStore(); err != nil {
-		return nil, err
-	}
-	response := &tessalyv1.ForceVerificationResponse{}
-	for _, replica := range s.node.host.Replicas() {
-		// A verified replica is still blocked if it has no leader and its log is below its vote floor.
-		if state := replica.Status(); state.Verified && (!state.Recovering || state.LeaderID != 0) {
-			continue
-		}
-		s.node.logger.Warn("trusting the disk without evidence", "operator", operator.Name, "group", replica.Group())
-		if err := replica.ForceVerification(); err != nil {
-			return nil, apierror.New(reasonUnavailable, "force verification: group=%d: %v", replica.Group(), err)
-		}
-		response.Groups = append(response.Groups, replica.Group())
-	}
-	return response, nil
+	return s.node.recovery.TrustDisks(ctx, request, operator.String())
 }
 
 func (n *node) requireStore() error {

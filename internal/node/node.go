@@ -210,9 +210,13 @@ func (n *node) createPlacement() {
 }
 
 func (n *node) createRecovery() {
-	n.recovery = recovery.NewManager(recovery.Options{
+	options := recovery.Options{
 		Self: n.self, Store: n.store, ExpectsVault: n.config.Vault.Expected, MetadataFile: n.directory.locate(metadataFileName),
 		AuthorizeOperator: n.authorizeOperator, Placement: n.placement,
 		Credentials: n.credentials, Topology: n.topology, Pool: n.pool, Monitor: n.monitor, Clock: n.clock, Logger: n.logger,
-	})
+	}
+	if n.gateway != nil {
+		options.ListGatewayPositions = n.gateway.ListReceivedPositions
+	}
+	n.recovery = recovery.NewManager(options)
 }

@@ -422,8 +422,10 @@ type InspectedReplica struct {
 	Voters         []uint64 `protobuf:"fixed64,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	OutgoingVoters []uint64 `protobuf:"fixed64,8,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	// The replica votes only for a log that ends at this position or a newer one.
-	FloorTerm     uint64 `protobuf:"varint,9,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
-	FloorIndex    uint64 `protobuf:"varint,10,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	FloorTerm  uint64 `protobuf:"varint,9,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex uint64 `protobuf:"varint,10,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	// The replica is unverified, and the high-water mark or a peer has shown that its disk is an older copy.
+	OlderCopy     bool `protobuf:"varint,11,opt,name=older_copy,json=olderCopy,proto3" json:"older_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,13 @@ func (x *InspectedReplica) GetFloorIndex() uint64 {
 		return x.FloorIndex
 	}
 	return 0
+}
+
+func (x *InspectedReplica) GetOlderCopy() bool {
+	if x != nil {
+		return x.OlderCopy
+	}
+	return false
 }
 
 type ReplaceTopologyRequest struct {
@@ -1084,7 +1093,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"d\n" +
 	"\x16ReadEpochStartResponse\x124\n" +
 	"\aentries\x18\x01 \x03(\v2\x1a.tessaly.logentry.v1.EntryR\aentries\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xbe\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xdd\x02\n" +
 	"\x10InspectedReplica\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x1a\n" +
 	"\bverified\x18\x02 \x01(\bR\bverified\x12\x12\n" +
@@ -1099,7 +1108,9 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"floor_term\x18\t \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18\n" +
 	" \x01(\x04R\n" +
-	"floorIndex\"z\n" +
+	"floorIndex\x12\x1d\n" +
+	"\n" +
+	"older_copy\x18\v \x01(\bR\tolderCopy\"z\n" +
 	"\x16ReplaceTopologyRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x125\n" +
 	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\"\x19\n" +

@@ -12,16 +12,27 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
+// minVoterCount voters of distinct zones keep every commit in two zones. A group has so few only while it waits for a third.
+const minVoterCount = 2
+
 // Recovery describes the groups to re-form.
 type Recovery struct {
 	// Epoch exceeds every topology version, Raft term and Raft index so far.
 	Epoch uint64
 	// Reachable holds the running nodes' descriptions of themselves. Each becomes or stays a member.
 	Reachable []*nodepb.Node
-	// Survivors maps each lost shard's group to the store with its newest replica, or to zero.
-	Survivors   map[uint32]uint64
-	AwaitsVault bool
-	StartedBy   string
+	// Groups holds the lost shards by group.
+	Groups map[uint32]LostGroup
+	// KeepsPlacement leaves unreachable stores in the placement. They are no voters of the epoch, and join it when they return.
+	KeepsPlacement bool
+	StartedBy      string
+}
+
+// LostGroup says how a group obtains its first state.
+type LostGroup struct {
+	// SurvivorID is the store with the newest replica, or zero.
+	SurvivorID             uint64
+	AwaitsVault, IsTrusted bool
 }
 
 // NewUnplacedTopology returns the topology of a cluster that has lost every node.
@@ -42,26 +53,55 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 	if err != nil {
 		return nil, err
 	}
-	if err := ValidateLayout(reachable, next.ShardCount); err != nil {
+	if err := ValidateLayout(reachable, next.ShardCount); err != nil && !recovery.KeepsPlacement {
 		return nil, apierror.New(reasonPrecondition, "among the reachable nodes, %v; start replacements first", err)
 	}
-	survivors := map[uint32]uint64{MetadataGroup: 0}
-	maps.Copy(survivors, recovery.Survivors)
+	lostGroups := map[uint32]LostGroup{MetadataGroup: {}}
+	maps.Copy(lostGroups, recovery.Groups)
 	groups, replicaCounts, seedCounts := ListGroups(next), map[uint64]int{}, map[uint64]int{}
 	for group, placed := range groups {
-		if _, isLost := survivors[uint32(group)]; !isLost {
+		if _, isLost := lostGroups[uint32(group)]; !isLost {
 			for _, storeID := range placed.StoreIds {
 				replicaCounts[storeID]++
 			}
 		}
 	}
-	for _, group := range slices.Sorted(maps.Keys(survivors)) {
-		storeIDs := selectVoters(&nodepb.Topology{Nodes: reachable}, survivors[group], replicaCounts, seedCounts)
-		placed := groups[group]
-		placed.StoreIds, placed.BootstrapStoreIds, placed.Epoch = storeIDs, slices.Clone(storeIDs), recovery.Epoch
-		placed.Recovery = &nodepb.PendingRecovery{AwaitsVault: recovery.AwaitsVault && group != MetadataGroup, StartedBy: recovery.StartedBy}
+	candidates := &nodepb.Topology{Nodes: reachable}
+	for _, group := range slices.Sorted(maps.Keys(lostGroups)) {
+		placed, lost := groups[group], lostGroups[group]
+		if recovery.KeepsPlacement {
+			if placed.BootstrapStoreIds, placed.StoreIds = keepVoters(next, candidates, lost.SurvivorID, placed.StoreIds); len(placed.BootstrapStoreIds) < minVoterCount {
+				return nil, apierror.New(reasonPrecondition, "group=%d: the reachable stores are in one zone, expected at least %d", group, minVoterCount)
+			}
+		} else {
+			placed.StoreIds = selectVoters(candidates, lost.SurvivorID, replicaCounts, seedCounts)
+			placed.BootstrapStoreIds = slices.Clone(placed.StoreIds)
+		}
+		placed.Epoch = recovery.Epoch
+		placed.Recovery = &nodepb.PendingRecovery{AwaitsVault: lost.AwaitsVault, Trusted: lost.IsTrusted, StartedBy: recovery.StartedBy}
 	}
 	return next, nil
+}
+
+// keepVoters returns the survivor, if there is one, and the reachable stores of placedIDs as voters, with other stores
+// only if those are too few. The placement also has the unreachable stores of the remaining zones.
+func keepVoters(current, reachable *nodepb.Topology, survivorID uint64, placedIDs []uint64) (voters, placement []uint64) {
+	addStores := func(storeIDs []uint64, from *nodepb.Topology, maxCount int, isEligible func(*nodepb.Node) bool) []uint64 {
+		for _, node := range from.Nodes {
+			sharesZone := func(other *nodepb.Node) bool {
+				return other.Zone == node.Zone && slices.Contains(storeIDs, other.StoreId)
+			}
+			if len(storeIDs) < maxCount && node.StoreId != 0 && isEligible(node) && !slices.ContainsFunc(current.Nodes, sharesZone) {
+				storeIDs = append(storeIDs, node.StoreId)
+			}
+		}
+		return storeIDs
+	}
+	isPlaced := func(node *nodepb.Node) bool { return slices.Contains(placedIDs, node.StoreId) }
+	voters = addStores(nil, reachable, 1, func(node *nodepb.Node) bool { return node.StoreId == survivorID })
+	voters = addStores(voters, reachable, ReplicaCount, isPlaced)
+	voters = addStores(voters, reachable, minVoterCount, func(*nodepb.Node) bool { return true })
+	return voters, addStores(slices.Clone(voters), current, ReplicaCount, isPlaced)
 }
 
 // admitNodes adds or updates members, and returns them in name order.

@@ -60,10 +60,11 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 	if placed.Epoch != offer.Epoch || !m.awaitsVault(offer.Shard, placed) {
 		return apierror.New(reasonPrecondition, "store %q does not wait for shard=%d in epoch=%d", m.options.Self.Name, offer.Shard, offer.Epoch)
 	}
-	if err := m.waitForVoters(ctx, group, placed); err != nil {
+	answers, err := m.waitForVoters(ctx, group, placed)
+	if err != nil {
 		return err
 	}
-	row, err := m.seedGroup(group, placed, &store.ArchivedState{Copy: caller.Copy, Position: offer.Position, Head: offer.Head, Rows: requestRows(stream)})
+	row, err := m.seedGroup(group, placed, answers, &store.ArchivedState{Copy: caller.Copy, Position: offer.Position, Head: offer.Head, Rows: requestRows(stream)})
 	if errors.Is(err, store.ErrNoSurvivingState) {
 		return apierror.New(reasonPrecondition, "%v", err)
 	} else if err != nil {
@@ -73,16 +74,18 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 }
 
 // waitForVoters returns once survey.canSeed holds. The voters may need a moment to agree on the topology version.
-func (m *Manager) waitForVoters(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) error {
+func (m *Manager) waitForVoters(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) (survey, error) {
 	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
-	for !m.inspectVoters(ctx, placed.BootstrapStoreIds).canSeed(group, placed) {
+	for {
+		if answers := m.inspectVoters(ctx, placed.BootstrapStoreIds); answers.canSeed(group, placed) {
+			return answers, nil
+		}
 		if !waitForNextStep(ctx) {
-			return apierror.New(reasonUnavailable, "not all of stores %v have confirmed that group=%d has no state in epoch=%d",
+			return nil, apierror.New(reasonUnavailable, "not all of stores %v have confirmed that group=%d has no state in epoch=%d",
 				placement.NameStores(m.options.Topology, placed.BootstrapStoreIds), group, placed.Epoch)
 		}
 	}
-	return nil
 }
 
 // requestRows asks for the rows when the iteration starts, and fails if the stream ends before they are complete.

@@ -6,8 +6,10 @@ import (
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/placement"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/store"
+	"github.com/tessaly/registry/internal/token"
 )
 
 // peerService serves other nodes. recovery.proto states the contract of each method.
@@ -18,14 +20,53 @@ type peerService struct {
 
 func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsRequest) (*nodepb.InspectGroupsResponse, error) {
 	options := &s.manager.options
-	response := &nodepb.InspectGroupsResponse{Node: options.Self, TopologyVersion: options.Topology.Get().GetVersion()}
+	current := options.Topology.Get()
+	response := &nodepb.InspectGroupsResponse{Node: options.Self, TopologyVersion: current.GetVersion()}
+	if options.ListGatewayPositions != nil {
+		for shard, position := range options.ListGatewayPositions() {
+			response.GatewayPositions = append(response.GatewayPositions, &nodepb.WitnessedPosition{Shard: shard, Witness: "gateway:" + options.Self.Name, Position: position})
+		}
+	}
 	if options.Store != nil {
+		// A seed relies on a store with its topology version to acknowledge nothing more of an earlier epoch.
+		for group, placed := range placement.ListGroups(current) {
+			s.manager.retireReplica(uint32(group), placed)
+		}
 		response.ExpectsVault, response.Replicas = options.ExpectsVault, map[uint32]*nodepb.InspectedReplica{}
+		response.VaultPositions = options.Store.ListArchivedPositions()
 		for _, replica := range options.Store.Host().Replicas() {
 			response.Replicas[replica.Group()] = replica.Inspect()
 		}
 	}
 	return response, nil
+}
+
+func (s *peerService) CompareHistory(_ context.Context, request *nodepb.CompareHistoryRequest) (*nodepb.CompareHistoryResponse, error) {
+	options := &s.manager.options
+	if options.Store == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
+	}
+	missing, err := options.Store.FindMissingPositions(request.Positions)
+	if err != nil {
+		return nil, apierror.New(reasonUnavailable, "compare history: %v", err)
+	}
+	return &nodepb.CompareHistoryResponse{MissingPositions: missing}, nil
+}
+
+func (s *peerService) ReadEpochStart(_ context.Context, request *nodepb.ReadEpochStartRequest) (*nodepb.ReadEpochStartResponse, error) {
+	if request.Shard >= token.MaxShardCount {
+		return nil, apierror.New(reasonInvalid, "shard=%d, expected less than %d", request.Shard, token.MaxShardCount)
+	}
+	m, group := s.manager, store.GetGroup(request.Shard)
+	m.groupMutexes[group].Lock()
+	transition := m.transitions[group]
+	m.groupMutexes[group].Unlock()
+	if transition != nil && transition.Epoch == request.Epoch {
+		if response, err := transition.ReadFrom(request.Position); response != nil && err == nil {
+			return response, nil
+		}
+	}
+	return nil, apierror.New(reasonNotFound, "epoch=%d of shard=%d cannot be derived from sequence=%d", request.Epoch, request.Shard, request.Position.GetSequence())
 }
 
 func (s *peerService) ReplaceTopology(_ context.Context, request *nodepb.ReplaceTopologyRequest) (*nodepb.ReplaceTopologyResponse, error) {

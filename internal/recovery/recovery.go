@@ -1,11 +1,12 @@
 // Package recovery re-forms Raft groups whose quorum is lost for good. Rebuilding a cluster from the vault is the
 // case in which every group is lost and no replica survives. docs/disaster-recovery.md describes it for operators.
 //
-//  1. An operator's call surveys the nodes and installs a topology that gives each lost group a new epoch and three
+//  1. An operator's call surveys the nodes and installs a topology that gives each lost group a new epoch and
 //     reachable voters. It spreads through the ordinary probes.
 //  2. Every store retires its replicas of earlier epochs, and every gateway drops its index of those shards.
 //  3. The first voter, the seed, installs the newer of its own replica and the vault's state, with a quarantine.
-//  4. The other voters replace their retired replicas with empty ones, elect the seed and receive its snapshot.
+//  4. The other voters derive the same state from their retired replicas, or replace those with empty ones, elect the
+//     seed and receive its snapshot.
 //  5. The metadata group marks the group as recovered, and the remaining retired replicas are removed.
 //
 // A shard's replica is saved before it is removed. The topology and the replicas hold all progress, so every step
@@ -22,6 +23,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/peers"
 	"github.com/tessaly/registry/internal/pki"
@@ -34,6 +36,7 @@ import (
 
 const (
 	reasonInvalid      = tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT
+	reasonNotFound     = tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND
 	reasonPrecondition = tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION
 	reasonUnavailable  = tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
 )
@@ -44,6 +47,8 @@ type Options struct {
 	// Store is nil if the node is not a store.
 	Store        *store.Store
 	ExpectsVault bool
+	// ListGatewayPositions is nil if the node is not a gateway.
+	ListGatewayPositions func() map[uint32]*logentry.Position
 	// MetadataFile is the path that placement.OpenMetadataState gets.
 	MetadataFile string
 	// AuthorizeOperator fails unless the caller has an operator certificate.
@@ -63,6 +68,8 @@ type Manager struct {
 	options Options
 	// groupMutexes lets one goroutine at a time seed or replace a group's replica.
 	groupMutexes [token.MaxShardCount + 1]sync.Mutex
+	// transitions holds, under those mutexes, what this store has seeded while the group's recovery is pending.
+	transitions [token.MaxShardCount + 1]*store.EpochTransition
 }
 
 // NewManager returns a manager that changes no replica until Run.

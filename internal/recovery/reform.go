@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/multiraft"
@@ -61,7 +64,7 @@ func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacem
 	answers := m.inspectVoters(ctx, pendingVoters)
 	for group, placed := range groups {
 		if mutex := &m.groupMutexes[group]; placed.Epoch != 0 && mutex.TryLock() {
-			if stepErr := m.reformGroup(uint32(group), placed, answers); stepErr != nil {
+			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers); stepErr != nil {
 				err = errors.Join(err, fmt.Errorf("group=%d: %w", group, stepErr))
 			}
 			mutex.Unlock()
@@ -100,11 +103,19 @@ func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) survey {
 
 // reformGroup takes this store's next step for one group. A retired replica is kept until the new epoch has a state
 // elsewhere, because a repeated recovery may need it.
-func (m *Manager) reformGroup(group uint32, placed *nodepb.GroupPlacement, answers survey) error {
+func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers survey) error {
 	host := m.options.Store.Host()
 	joinsEpoch := m.isPendingVoter(placed) && answers.isSeeded(group, placed.Epoch)
+	if placed.Recovery == nil {
+		m.transitions[group] = nil
+	}
 	if (placed.Recovery == nil || joinsEpoch) && m.retireReplica(group, placed) {
 		if group != placement.MetadataGroup {
+			if joinsEpoch && answers.hasAnswered(placed.BootstrapStoreIds[:1]) {
+				if hasJoined, err := m.deriveEpoch(ctx, group, placed); hasJoined || err != nil {
+					return err
+				}
+			}
 			if err := m.options.Store.SaveAbandonedReplica(group - store.GetGroup(0)); err != nil {
 				return err
 			}
@@ -117,16 +128,37 @@ func (m *Manager) reformGroup(group uint32, placed *nodepb.GroupPlacement, answe
 	case joinsEpoch:
 		return host.CreateReplica(group)
 	case m.isPendingSeed(placed) && !placed.Recovery.AwaitsVault && answers.canSeed(group, placed):
-		_, err := m.seedGroup(group, placed, nil)
+		_, err := m.seedGroup(group, placed, answers, nil)
 		return err
 	default:
 		return nil
 	}
 }
 
+// deriveEpoch tries to turn the shard's retired replica into the seed's first state, which saves a snapshot.
+func (m *Manager) deriveEpoch(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) (bool, error) {
+	if m.isPendingSeed(placed) {
+		return false, nil
+	}
+	seed, err := m.dialPeer(placement.NameStore(m.options.Topology, placed.BootstrapStoreIds[0]))
+	if err != nil {
+		return false, err
+	}
+	shard := group - store.GetGroup(0)
+	return m.options.Store.JoinEpoch(shard, placed.Epoch, func(position *logentry.Position) (*nodepb.ReadEpochStartResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, voterTimeout)
+		defer cancel()
+		response, err := seed.ReadEpochStart(ctx, &nodepb.ReadEpochStartRequest{Shard: shard, Epoch: placed.Epoch, Position: position})
+		if code := status.Code(err); code == codes.Unavailable || code == codes.Canceled {
+			return nil, err
+		}
+		return response, nil
+	})
+}
+
 // seedGroup installs the first state of the group's epoch. It requires the group's mutex, and survey.canSeed. The
 // result is nil for the metadata group.
-func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, archived *store.ArchivedState) (*logentry.RecoveryRow, error) {
+func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers survey, archived *store.ArchivedState) (*logentry.RecoveryRow, error) {
 	host := m.options.Store.Host()
 	if err := host.CreateReplica(group); err != nil {
 		return nil, err
@@ -144,9 +176,13 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, archive
 	row, err := m.options.Store.StartEpoch(store.EpochStart{
 		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds,
 		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
+		// If the absent voter has returned since the plan, it may have committed entries with another store.
+		IsTrusted:        placed.Recovery.Trusted && !getLastPosition(replica.Inspect()).IsOlderThan(getLastPosition(answers.findSurvivor(group).GetReplicas()[group])),
+		KeepTransition:   func(transition *store.EpochTransition) { m.transitions[group] = transition },
+		ShortestLogIndex: answers.findShortestLog(group),
 	})
 	if err == nil {
-		m.options.Logger.Warn("started a quarantined epoch", "shard", shard, "epoch", row.Epoch, "source", row.Source,
+		m.options.Logger.Warn("started an epoch", "shard", shard, "quarantined", row.AcceptedBy == "", "epoch", row.Epoch, "source", row.Source,
 			"missing_since", time.Unix(0, row.MissingSince).UTC().Format(time.RFC3339Nano))
 	}
 	return row, err

@@ -22,7 +22,7 @@ type assessment struct {
 	// members are the reachable members in name order, and newNodes those to add.
 	members, newNodes []*nodepb.Node
 	plan              *tessalyv1.RecoveryPlan
-	survivors         map[uint32]uint64
+	lostGroups        map[uint32]placement.LostGroup
 }
 
 func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRecoveryRequest, operator string) (*tessalyv1.RecoveryPlan, error) {
@@ -33,15 +33,7 @@ func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRec
 	if len(a.plan.Shards) == 0 && !a.plan.MetadataLost {
 		return a.plan, nil
 	}
-	// No history commits an entry every microsecond, so the time exceeds every term, index and version so far,
-	// those of stores that did not answer included.
-	epoch := uint64(m.options.Clock.UnixNano() / int64(time.Microsecond))
-	if newest := a.findHighestCounter(); epoch <= newest {
-		return nil, apierror.New(reasonPrecondition, "the clock gives epoch=%d, expected more than %d: correct the clock of node %q", epoch, newest, m.options.Self.Name)
-	}
-	next, err := placement.PlanRecovery(a.topology, placement.Recovery{
-		Epoch: epoch, Reachable: slices.Concat(a.members, a.newNodes), Survivors: a.survivors, AwaitsVault: a.plan.AwaitsVault, StartedBy: operator,
-	})
+	next, err := m.planTopology(a, placement.Recovery{Reachable: slices.Concat(a.members, a.newNodes), Groups: a.lostGroups, StartedBy: operator})
 	if err != nil || request.ValidateOnly {
 		return a.plan, err
 	}
@@ -50,12 +42,28 @@ func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRec
 			return nil, apierror.New(reasonPrecondition, "shard=%d is lost, but is not among confirmed_shards=%v", lost.Shard, request.ConfirmedShards)
 		}
 	}
-	if err := m.installTopology(ctx, a, next); err != nil {
-		return nil, err
+	return a.plan, m.startEpoch(ctx, a, next, "operator", operator, "plan", a.plan.String())
+}
+
+// planTopology chooses the epoch, which is the version of the result.
+func (m *Manager) planTopology(a *assessment, recovery placement.Recovery) (*nodepb.Topology, error) {
+	// No history commits an entry every microsecond, so the time exceeds every term, index and version so far,
+	// those of stores that did not answer included.
+	recovery.Epoch = uint64(m.options.Clock.UnixNano() / int64(time.Microsecond))
+	if newest := a.findHighestCounter(); recovery.Epoch <= newest {
+		return nil, apierror.New(reasonPrecondition, "the clock gives epoch=%d, expected more than %d: correct the clock of node %q", recovery.Epoch, newest, m.options.Self.Name)
 	}
-	m.options.Logger.Warn("started a recovery", "operator", operator, "epoch", epoch, "plan", a.plan.String())
-	m.waitForSpread(ctx, a, epoch)
-	return a.plan, nil
+	return placement.PlanRecovery(a.topology, recovery)
+}
+
+// startEpoch installs the result of planTopology, and logs that with the given attributes.
+func (m *Manager) startEpoch(ctx context.Context, a *assessment, next *nodepb.Topology, attributes ...any) error {
+	if err := m.installTopology(ctx, a, next); err != nil {
+		return err
+	}
+	m.options.Logger.Warn("started a recovery", append(attributes, "epoch", next.Version)...)
+	m.waitForSpread(ctx, a, next.Version)
+	return nil
 }
 
 // waitForSpread waits briefly until the reachable nodes have the epoch's topology, so that the operator's next
@@ -81,7 +89,7 @@ func listNames(nodes []*nodepb.Node) []string {
 }
 
 func (m *Manager) assessCluster(ctx context.Context, request *tessalyv1.StartRecoveryRequest) (*assessment, error) {
-	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan), survivors: map[uint32]uint64{}}
+	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan), lostGroups: map[uint32]placement.LostGroup{}}
 	inspect := m.inspectMembers
 	if a.topology == nil {
 		inspect = m.inspectEmptyCluster
@@ -139,10 +147,14 @@ func (a *assessment) findLostGroups(withoutVault bool) error {
 		if survivor == nil && withoutVault {
 			return apierror.New(reasonPrecondition, "shard=%d has no surviving replica, so it needs the vault", shard)
 		}
-		a.survivors[group], needsVault = survivor.GetStoreId(), needsVault || survivor == nil
+		a.lostGroups[group], needsVault = placement.LostGroup{SurvivorID: survivor.GetStoreId()}, needsVault || survivor == nil
 		a.plan.Shards = append(a.plan.Shards, &tessalyv1.LostShard{Shard: uint32(shard), Survivor: survivor.GetName()})
 	}
 	a.plan.AwaitsVault = needsVault && !withoutVault && len(a.plan.Shards) > 0
+	for group, lost := range a.lostGroups {
+		lost.AwaitsVault = a.plan.AwaitsVault
+		a.lostGroups[group] = lost
+	}
 	return nil
 }
 

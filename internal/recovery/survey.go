@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raftlog"
 )
 
 // peerTimeout bounds one call to a node. It is below a client's timeout for one attempt.
@@ -73,7 +73,7 @@ func (s survey) hasAnswered(storeIDs []uint64) bool {
 func (s survey) findSurvivor(group uint32) (newest *nodepb.InspectGroupsResponse) {
 	for _, answer := range s {
 		replica, best := answer.GetReplicas()[group], newest.GetReplicas()[group]
-		if replica.GetAppliedIndex() > 0 && cmp.Or(cmp.Compare(replica.GetLastTerm(), best.GetLastTerm()), cmp.Compare(replica.GetLastIndex(), best.GetLastIndex())) > 0 {
+		if replica.GetAppliedIndex() > 0 && getLastPosition(best).IsOlderThan(getLastPosition(replica)) {
 			newest = answer
 		}
 	}
@@ -94,8 +94,41 @@ func (s survey) isLost(group uint32, placed *nodepb.GroupPlacement, withoutVault
 		}
 	}
 	newest := s.findSurvivor(group).GetReplicas()[group]
-	return !multiraft.Configuration{Voters: newest.GetVoters(), OutgoingVoters: newest.GetOutgoingVoters()}.HasQuorum(func(storeID uint64) bool {
+	return !getConfiguration(newest).HasQuorum(func(storeID uint64) bool {
 		replica := s.findStore(storeID).GetReplicas()[group]
-		return replica.GetVerified() && replica.GetAppliedIndex() >= max(epoch, 1)
+		return hasState(replica, placed) && canVoteFor(replica, newest)
 	})
+}
+
+// findShortestLog returns the lowest last index among the group's replicas that have state.
+func (s survey) findShortestLog(group uint32) uint64 {
+	shortest := s.findSurvivor(group).GetReplicas()[group].GetLastIndex()
+	for _, answer := range s {
+		if replica := answer.GetReplicas()[group]; replica.GetAppliedIndex() > 0 {
+			shortest = min(shortest, replica.LastIndex)
+		}
+	}
+	return shortest
+}
+
+func getConfiguration(replica *nodepb.InspectedReplica) multiraft.Configuration {
+	return multiraft.Configuration{Voters: replica.GetVoters(), OutgoingVoters: replica.GetOutgoingVoters()}
+}
+
+func getLastPosition(replica *nodepb.InspectedReplica) raftlog.Position {
+	return raftlog.Position{Index: replica.GetLastIndex(), Term: replica.GetLastTerm()}
+}
+
+// hasState reports whether the replica has state of the group's current epoch.
+func hasState(replica *nodepb.InspectedReplica, placed *nodepb.GroupPlacement) bool {
+	return replica.GetAppliedIndex() >= max(placed.GetEpoch(), 1)
+}
+
+// meetsFloor reports whether the candidate's log is at least as new as the voter's vote floor.
+func meetsFloor(candidate, voter *nodepb.InspectedReplica) bool {
+	return !getLastPosition(candidate).IsOlderThan(raftlog.Position{Index: voter.GetFloorIndex(), Term: voter.GetFloorTerm()})
+}
+
+func canVoteFor(voter, candidate *nodepb.InspectedReplica) bool {
+	return voter.GetVerified() && meetsFloor(candidate, voter)
 }

@@ -52,7 +52,7 @@ func (r *replica) saveAbandonedState(log *survivingLog) error {
 	return errors.Join(syncDirectory(options.FS, parent), syncDirectory(options.FS, options.DataDirectory))
 }
 
-// writeCheckpoint replaces directory with the replica's rows after log. See installOwnState for repeated entries.
+// writeCheckpoint replaces directory with the replica's rows after log. See installEntries for repeated entries.
 func (r *replica) writeCheckpoint(directory string, log *survivingLog) error {
 	options := &r.store.options
 	if err := options.FS.RemoveAll(directory); err != nil {

@@ -38,6 +38,12 @@ type EpochStart struct {
 	FenceDelay time.Duration
 	// Archived is nil if the vault takes no part.
 	Archived *ArchivedState
+	// IsTrusted accepts the possible loss in the name of StartedBy, unless the shard is already quarantined.
+	IsTrusted bool
+	// KeepTransition, if set, receives the transition if the store's own state is used. It suits the voters whose logs
+	// reach ShortestLogIndex.
+	KeepTransition   func(*EpochTransition)
+	ShortestLogIndex uint64
 }
 
 // ArchivedState is a vault copy's offer.
@@ -85,20 +91,12 @@ func (r *replica) checkSnapshotRow(row *logentry.Row) error {
 // and the vault's state, quarantined. After a crash or an error, the replica is either unchanged or replaced. Calls
 // for one shard must not overlap.
 func (s *Store) StartEpoch(start EpochStart) (*logentry.RecoveryRow, error) {
-	// Close waits for the slot, and so for the view and the staged files.
-	if s.openViews.Acquire(s.running, 1) != nil {
-		return nil, errStopped
-	}
-	defer s.openViews.Release(1)
-	retired := s.getReplica(start.Shard)
-	if retired == nil || !retired.raft.Retire(start.Epoch) {
-		return nil, fmt.Errorf("start epoch=%d: shard=%d has no replica of an earlier epoch", start.Epoch, start.Shard)
-	}
-	own, err := retired.readSurvivingLog()
+	builder, err := s.openEpochBuilder(start)
 	if err != nil {
 		return nil, err
 	}
-	builder := &epochBuilder{EpochStart: start, store: s, retired: retired, own: own}
+	defer builder.close()
+	own := builder.own
 	switch archived := start.Archived.getPosition(); {
 	case !own.includes(archived):
 		err = builder.installArchivedState()
@@ -112,6 +110,27 @@ func (s *Store) StartEpoch(start EpochStart) (*logentry.RecoveryRow, error) {
 	}
 	return builder.recovery, nil
 }
+
+// openEpochBuilder retires the shard's replica. The caller closes the result.
+func (s *Store) openEpochBuilder(start EpochStart) (builder *epochBuilder, err error) {
+	// Close waits for the slot, and so for the view and the staged files.
+	if s.openViews.Acquire(s.running, 1) != nil {
+		return nil, errStopped
+	}
+	builder = &epochBuilder{EpochStart: start, store: s, retired: s.getReplica(start.Shard)}
+	if builder.retired == nil || !builder.retired.raft.Retire(start.Epoch) {
+		err = fmt.Errorf("start epoch=%d: shard=%d has no replica of an earlier epoch", start.Epoch, start.Shard)
+	} else {
+		builder.own, err = builder.retired.readSurvivingLog()
+	}
+	if err != nil {
+		builder.close()
+		return nil, err
+	}
+	return builder, nil
+}
+
+func (b *epochBuilder) close() { b.store.openViews.Release(1) }
 
 func (a *ArchivedState) getPosition() *logentry.Position {
 	if a == nil {
@@ -139,28 +158,39 @@ func (r *replica) readSurvivingLog() (*survivingLog, error) {
 		return nil, err
 	}
 	log := &survivingLog{committed: applied.GetPosition(), last: applied.GetPosition()}
-	for _, raftEntry := range raftEntries {
-		if len(raftEntry.Data) == 0 {
-			continue
-		}
-		entries, position, err := followProposal(log.last, raftEntry.Term, raftEntry.Data)
-		if errors.Is(err, errTermMismatch) || errors.Is(err, logentry.ErrChainMismatch) {
-			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("read surviving log: shard=%d index=%d: %w", r.shard, raftEntry.Index, err)
-		}
-		if log.entries, log.last = append(log.entries, entries...), position; raftEntry.Index <= commitIndex {
-			log.committed = position
-		}
+	if err := log.extend(raftEntries, commitIndex); err != nil {
+		return nil, fmt.Errorf("read surviving log: shard=%d: %w", r.shard, err)
 	}
 	return log, nil
 }
 
-// includes reports whether the history includes a committed position, which may be nil. Length alone does not
-// decide: the uncommitted entries may be those of a deposed leader.
+// extend appends the proposals that continue the history, and skips the others.
+func (l *survivingLog) extend(raftEntries []multiraft.Entry, commitIndex uint64) error {
+	for _, raftEntry := range raftEntries {
+		if len(raftEntry.Data) == 0 {
+			continue
+		}
+		entries, position, err := followProposal(l.last, raftEntry.Term, raftEntry.Data)
+		if errors.Is(err, errTermMismatch) || errors.Is(err, logentry.ErrChainMismatch) {
+			continue
+		} else if err != nil {
+			return fmt.Errorf("index=%d: %w", raftEntry.Index, err)
+		}
+		if l.entries, l.last = append(l.entries, entries...), position; raftEntry.Index <= commitIndex {
+			l.committed = position
+		}
+	}
+	return nil
+}
+
+// includes reports whether the history includes a committed position, which may be nil or have only a prefix of its
+// hash. Length alone does not decide: the uncommitted entries may be those of a deposed leader.
 func (l *survivingLog) includes(position *logentry.Position) bool {
-	return position.GetSequence() <= l.committed.GetSequence() || bytes.Equal(position.GetHash(), l.last.GetHash()) ||
-		slices.ContainsFunc(l.entries, func(entry *logentry.Entry) bool { return bytes.Equal(position.GetHash(), entry.GetPreviousHash()) })
+	sequence, hash := position.GetSequence(), position.GetHash()
+	return sequence <= l.committed.GetSequence() || sequence == l.last.GetSequence() && bytes.HasPrefix(l.last.GetHash(), hash) ||
+		slices.ContainsFunc(l.entries, func(entry *logentry.Entry) bool {
+			return entry.GetSequence() == sequence+1 && bytes.HasPrefix(entry.GetPreviousHash(), hash)
+		})
 }
 
 // epochBuilder produces the first state of an epoch.
@@ -209,6 +239,9 @@ func (b *epochBuilder) buildRow(kind logentry.Kind, previous []byte) ([]byte, er
 			return nil, fmt.Errorf("decode recovery row: %w", err)
 		}
 		registry.InheritQuarantine(b.recovery, &row)
+		if b.IsTrusted && registry.GetQuarantinedThrough(&row) == 0 {
+			b.recovery.AcceptedBy = b.StartedBy
+		}
 		return b.recovery.MarshalVT()
 	}
 	// The lost history's lease holders are unknown. One holder that never acknowledges stands for them all, so the
@@ -222,8 +255,7 @@ func (b *epochBuilder) buildRow(kind logentry.Kind, previous []byte) ([]byte, er
 	return (&logentry.RosterRow{HolderIds: []uint64{b.Epoch}, LeaseBound: bound}).MarshalVT()
 }
 
-// installOwnState applies the surviving log and the epoch's rows in one batch. The applier may have written a
-// prefix of that log meanwhile; entries contain only blind writes, so repeating them changes nothing.
+// installOwnState continues from the surviving log.
 func (b *epochBuilder) installOwnState() error {
 	state, err := b.buildState("store:"+b.StoreName, b.own.last)
 	if err != nil {
@@ -241,8 +273,19 @@ func (b *epochBuilder) installOwnState() error {
 		}
 		first.Mutations = append(first.Mutations, mutation)
 	}
+	tail := b.retired.raft.ReadAfter(b.ShortestLogIndex, maxEpochTailBytes)
+	err = b.installEntries([]*logentry.Entry{first}, state)
+	if err == nil && b.KeepTransition != nil {
+		b.KeepTransition(&EpochTransition{Epoch: b.Epoch, tail: tail, last: b.own.last, first: first, state: state})
+	}
+	return err
+}
+
+// installEntries applies the surviving log and then entries in one batch. The applier may have written a prefix of
+// that log meanwhile; entries contain only blind writes, so repeating them changes nothing.
+func (b *epochBuilder) installEntries(entries []*logentry.Entry, state *storepb.AppliedState) error {
 	return b.replaceState(func() error {
-		if err := b.store.db.Write(b.Shard, append(b.own.entries, first), state); err != nil {
+		if err := b.store.db.Write(b.Shard, append(b.own.entries, entries...), state); err != nil {
 			return err
 		}
 		return b.store.db.Flush()

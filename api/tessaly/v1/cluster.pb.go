@@ -1370,8 +1370,8 @@ type TrustedShard struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The store with the newest log.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	// The gateways and vault copies, as "gateway:NAME" or "vault:COPY", that have seen writes which that log
-	// lacks. The shard is quarantined if there is one.
+	// Who has evidence of writes that this log may lack: "gateway:NAME", "vault:COPY" or "store:NAME".
+	// The shard is quarantined if there is one.
 	ContradictedBy []string `protobuf:"bytes,3,rep,name=contradicted_by,json=contradictedBy,proto3" json:"contradicted_by,omitempty"`
 	AwaitsVault    bool     `protobuf:"varint,4,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+)
+
+// vaultReportTimeout is how long a running vault may take to tell a restarted store what it has archived.
+const vaultReportTimeout = 5 * time.Second
+
+// trustDiskOutput is the JSON result of trust-disk.
+type trustDiskOutput struct {
+	Started          bool                 `json:"started"`
+	Groups           []uint32             `json:"groups"`
+	Shards           []trustedShardOutput `json:"shards"`
+	UnreachableNodes []string             `json:"unreachable_nodes"`
+	VaultUnknown     bool                 `json:"vault_unknown"`
+}
+
+type trustedShardOutput struct {
+	Shard          uint32   `json:"shard"`
+	Source         string   `json:"source"`
+	ContradictedBy []string `json:"contradicted_by"`
+	AwaitsVault    bool     `json:"awaits_vault"`
+}
+
+func newTrustDiskCommand(app *application) *cobra.Command {
+	request := new(tessalyv1.ForceVerificationRequest)
+	command := &cobra.Command{
+		Use:   "trust-disk [NAME]...",
+		Short: "End the wait of rebooted stores for a voter that is down",
+		Long: `After a reboot, a store votes only once every other voter has confirmed that its disk is not an older copy. If one
+is down, this command continues each waiting shard from its newest reachable log, in a new epoch. It trusts the named
+stores, or all. A shard is quarantined if a gateway, the vault or a store shows that its log lacks writes. Otherwise
+an older disk loses acknowledged writes unnoticed, and tokens that they revoked become valid again.`,
+		Example: `  tessaly cluster trust-disk --dry-run
+  tessaly cluster trust-disk --yes`,
+		RunE: func(command *cobra.Command, names []string) error {
+			request.OtherNames = names
+			return app.callNodes(func(connection grpc.ClientConnInterface) error {
+				return runTrustDisk(command.Context(), app, connection, request)
+			})
+		},
+	}
+	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
+	command.Flags().BoolVar(&request.FromVault, "from-vault", false, "where the vault has more than the disks, wait for 'tessaly recovery approve' and use its state")
+	return command
+}
+
+func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientConnInterface, request *tessalyv1.ForceVerificationRequest) error {
+	cluster, isDryRun := tessalyv1.NewClusterServiceClient(connection), request.ValidateOnly
+	plan, err := planTrust(ctx, cluster, request)
+	if err != nil {
+		return err
+	}
+	result := newTrustDiskOutput(plan, false)
+	if isDryRun || len(plan.Groups) == 0 {
+		return app.printResult(result, result.printText)
+	}
+	if err := app.confirm(ctx, "Start a new epoch for %d shards, of which %d are known to lack writes and will be quarantined? The other disks must not be restored copies.",
+		len(result.Shards), result.countQuarantined()); err != nil {
+		return err
+	}
+	request.ValidateOnly = false
+	started, err := cluster.ForceVerification(ctx, request)
+	if err != nil {
+		return err
+	}
+	// A call that the client has repeated finds no waiting group.
+	if result.Started = true; len(started.Groups) > 0 {
+		result = newTrustDiskOutput(started, true)
+	}
+	if !result.awaitsVault() {
+		if _, err := readRecovery(ctx, app, tessalyv1.NewRecoveryServiceClient(connection), true); err != nil {
+			return err
+		}
+	}
+	return app.printResult(result, result.printText)
+}
+
+// planTrust repeats the plan for a short time while it lacks the vault's positions.
+func planTrust(ctx context.Context, cluster tessalyv1.ClusterServiceClient, request *tessalyv1.ForceVerificationRequest) (*tessalyv1.ForceVerificationResponse, error) {
+	request.ValidateOnly = true
+	for start := time.Now(); ; time.Sleep(recoveryPollInterval) {
+		plan, err := cluster.ForceVerification(ctx, request)
+		if err != nil || !plan.VaultUnknown || len(plan.Shards) == 0 || time.Since(start) > vaultReportTimeout {
+			return plan, err
+		}
+	}
+}
+
+func newTrustDiskOutput(response *tessalyv1.ForceVerificationResponse, isStarted bool) trustDiskOutput {
+	return trustDiskOutput{
+		Started: isStarted, Groups: append([]uint32{}, response.Groups...), UnreachableNodes: replaceNil(response.UnreachableNodes), VaultUnknown: response.VaultUnknown,
+		Shards: convertAll(response.Shards, func(shard *tessalyv1.TrustedShard) trustedShardOutput {
+			return trustedShardOutput{shard.Shard, shard.Source, replaceNil(shard.ContradictedBy), shard.AwaitsVault}
+		}),
+	}
+}
+
+func (o trustDiskOutput) countQuarantined() (count int) {
+	for _, shard := range o.Shards {
+		if len(shard.ContradictedBy) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (o trustDiskOutput) awaitsVault() bool {
+	return slices.ContainsFunc(o.Shards, func(shard trustedShardOutput) bool { return shard.AwaitsVault })
+}
+
+func (o trustDiskOutput) printText(output io.Writer) {
+	if len(o.Groups) == 0 {
+		fmt.Fprintln(output, "no group waits for the verification of these disks")
+		return
+	}
+	printTable(output, []string{"SHARD", "NEWEST LOG", "LACKS WRITES ACCORDING TO"}, convertAll(o.Shards, func(shard trustedShardOutput) []string {
+		return []string{fmt.Sprint(shard.Shard), shard.Source, formatList(shard.ContradictedBy)}
+	}))
+	fields := []field{{"unreachable", formatList(o.UnreachableNodes)}}
+	if o.VaultUnknown {
+		fields = append(fields, field{"warning", "the vault is unreachable, and was not compared with the disks"})
+	}
+	if !o.Started {
+		fields = append(fields, field{"next", "repeat the command without --dry-run"})
+	} else {
+		if o.awaitsVault() {
+			fields = append(fields, field{"next", "a vault operator runs 'tessaly recovery approve'"})
+		}
+		fields = append(fields, field{"next", "if there is a vault, its operator runs 'tessaly vault epoch open' to resume archiving"})
+		if o.countQuarantined() > 0 {
+			fields = append(fields, field{"next", "'tessaly recovery status' shows the quarantine, and how to end it"})
+		}
+	}
+	fmt.Fprintln(output)
+	printFields(output, fields...)
+}

@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"encoding/binary"
+
+	"github.com/tessaly/registry/internal/logentry"
+)
+
+// ListReceivedPositions returns the newest committed position of each loaded shard. Its hash is a prefix of the
+// entry's, and may be empty.
+func (g *Gateway) ListReceivedPositions() map[uint32]*logentry.Position {
+	positions := map[uint32]*logentry.Position{}
+	for _, listed := range g.getShards() {
+		listed.mutex.RLock()
+		if listed.holder != nil {
+			position := &logentry.Position{Sequence: listed.holder.Received()}
+			if listed.receivedHash != 0 {
+				position.Hash = binary.LittleEndian.AppendUint64(nil, listed.receivedHash)
+			}
+			positions[listed.number] = position
+		}
+		listed.mutex.RUnlock()
+	}
+	return positions
+}

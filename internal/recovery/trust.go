@@ -1,0 +1,126 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/store"
+)
+
+// TrustDisks re-forms the groups that lack a quorum only because stores cannot verify their disks. A disk may be
+// older although the operator trusts it, so the groups start an epoch like lost ones: whoever has followed the earlier
+// history then reloads. Unlike a forced recovery it needs only two zones, and quarantines only a shard of which
+// something shows that the disks lack writes.
+func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerificationRequest, operator string) (*tessalyv1.ForceVerificationResponse, error) {
+	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan)}
+	if a.topology == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", m.options.Self.Name)
+	}
+	names := request.OtherNames
+	if request.Name != "" {
+		names = append(names, request.Name)
+	}
+	for _, name := range names {
+		if node, _ := m.options.Topology.NodeByName(name); node.GetStoreId() == 0 {
+			return nil, apierror.New(reasonPrecondition, "node %q is not a store of the cluster", name)
+		}
+	}
+	if err := m.inspectMembers(ctx, a, 0); err != nil {
+		return nil, err
+	}
+	response := &tessalyv1.ForceVerificationResponse{UnreachableNodes: a.plan.UnreachableNodes, VaultUnknown: a.answers.isVaultUnknown()}
+	recovery := placement.Recovery{Reachable: a.members, Groups: map[uint32]placement.LostGroup{}, KeepsPlacement: true, StartedBy: operator}
+	for index, placed := range placement.ListGroups(a.topology) {
+		group := uint32(index)
+		if !a.answers.awaitsTrust(group, placed, names) {
+			continue
+		}
+		if response.Groups = append(response.Groups, group); group == placement.MetadataGroup {
+			continue
+		}
+		described, err := m.compareShard(ctx, a.answers, group, request.FromVault)
+		if err != nil {
+			return nil, err
+		}
+		response.Shards = append(response.Shards, described)
+		recovery.Groups[group] = placement.LostGroup{
+			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0,
+		}
+	}
+	if len(response.Groups) == 0 {
+		return response, nil
+	}
+	next, err := m.planTopology(a, recovery)
+	if err != nil || request.ValidateOnly {
+		return response, err
+	}
+	return response, m.startEpoch(ctx, a, next, "operator", operator, "trusted", response.String())
+}
+
+// compareShard lists who contradicts the newest reachable log of a shard's group.
+func (m *Manager) compareShard(ctx context.Context, answers survey, group uint32, fromVault bool) (*tessalyv1.TrustedShard, error) {
+	survivor := answers.findSurvivor(group)
+	described := &tessalyv1.TrustedShard{Shard: group - store.GetGroup(0), Source: survivor.Node.Name}
+	request, vaultCopies, witnesses := new(nodepb.CompareHistoryRequest), map[string]bool{}, map[string]bool{}
+	for _, answer := range answers {
+		for _, witnessed := range slices.Concat(answer.GatewayPositions, answer.VaultPositions) {
+			if witnessed.Shard == described.Shard {
+				request.Positions = append(request.Positions, witnessed)
+			}
+		}
+		for _, witnessed := range answer.VaultPositions {
+			vaultCopies[witnessed.Witness] = true
+		}
+		if replica := answer.Replicas[group]; replica.GetOlderCopy() || !meetsFloor(survivor.Replicas[group], replica) {
+			witnesses["store:"+answer.Node.Name] = true
+		}
+	}
+	client, err := m.dialPeer(described.Source)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.CompareHistory(ctx, request)
+	if status.Code(err) == codes.Unimplemented {
+		// A store of an earlier version cannot compare, and quarantines every epoch that it starts.
+		witnesses["store:"+described.Source] = true
+	} else if err != nil {
+		return nil, apierror.New(reasonUnavailable, "compare shard=%d on store %q: %v", described.Shard, described.Source, err)
+	}
+	for _, missing := range response.GetMissingPositions() {
+		witnesses[missing.Witness] = true
+		described.AwaitsVault = described.AwaitsVault || fromVault && vaultCopies[missing.Witness]
+	}
+	described.ContradictedBy = slices.Sorted(maps.Keys(witnesses))
+	return described, nil
+}
+
+// awaitsTrust reports whether the group is lost, will stay so, and has a replica in every quorum if the named stores,
+// or without names all stores, are trusted. Those replicas then hold every committed entry unless a disk is older.
+func (s survey) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
+	newest := s.findSurvivor(group).GetReplicas()[group]
+	if newest == nil || !s.isLost(group, placed, false) {
+		return false
+	}
+	hasUnreachableFloor := s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })
+	if s.hasAnswered(slices.Concat(newest.Voters, newest.OutgoingVoters)) && !hasUnreachableFloor {
+		return false
+	}
+	return !getConfiguration(newest).HasQuorum(func(storeID uint64) bool {
+		answer := s.findStore(storeID)
+		replica, isNamed := answer.GetReplicas()[group], len(names) == 0 || slices.Contains(names, answer.GetNode().GetName())
+		return !hasState(replica, placed) || !isNamed && !canVoteFor(replica, newest)
+	})
+}
+
+func (s survey) isVaultUnknown() bool {
+	return slices.ContainsFunc(s, (*nodepb.InspectGroupsResponse).GetExpectsVault) &&
+		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return len(answer.VaultPositions) > 0 })
+}
