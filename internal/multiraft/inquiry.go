@@ -33,6 +33,8 @@ type inquiry struct {
 
 	highestTerm    uint64
 	newestPosition raftlog.Position
+	// tail is set once the inquiry is complete.
+	tail *tailCopy
 }
 
 func newInquiry(storeID uint64, own *nodepb.ReplicaReport) *inquiry {
@@ -91,9 +93,11 @@ func (q *inquiry) listVoters() []uint64 {
 	return sortUnique(voters)
 }
 
-// listAwaitedStores returns the other voters that have not replied in this round.
+// listAwaitedStores returns the other voters that have not replied in this round, or may have entries to copy.
 func (q *inquiry) listAwaitedStores() []uint64 {
-	return slices.DeleteFunc(q.listVoters(), func(storeID uint64) bool { return storeID == q.storeID || q.replied[storeID] })
+	return slices.DeleteFunc(q.listVoters(), func(storeID uint64) bool {
+		return storeID == q.storeID || q.replied[storeID] || q.tail != nil && q.tail.isUnable[storeID]
+	})
 }
 
 // listRecipients returns the stores to ask. It includes those that have replied, because a later

@@ -88,10 +88,10 @@ type question struct {
 func (h *Host) runVerifier() {
 	nextLogTime := time.Now().Add(waitLogInterval)
 	h.repeatTask(heartbeatTicks*h.tickInterval, h.verifierSignal, func() {
-		questions := map[uint64][]question{}
+		questions, isWaiting := map[uint64][]question{}, false
 		for _, r := range h.getReplicaMap() {
 			if !r.IsVerified() {
-				r.addQuestions(questions)
+				isWaiting = r.addQuestions(questions) || isWaiting
 			}
 		}
 		for storeID, peerQuestions := range questions {
@@ -99,7 +99,7 @@ func (h *Host) runVerifier() {
 				h.startTask(func() { h.askPeer(p, storeID, peerQuestions) })
 			}
 		}
-		if now := time.Now(); len(questions) == 0 {
+		if now := time.Now(); !isWaiting {
 			nextLogTime = now.Add(waitLogInterval)
 		} else if now.After(nextLogTime) {
 			nextLogTime = now.Add(waitLogInterval)
@@ -120,8 +120,9 @@ func (h *Host) logAwaitedStores() {
 		"groups", groups, "awaited_stores", fmt.Sprintf("%016x", sortUnique(storeIDs)))
 }
 
-// addQuestions concludes a complete inquiry, and otherwise lists what to ask each peer.
-func (r *Replica) addQuestions(questions map[uint64][]question) {
+// addQuestions concludes a complete inquiry, and otherwise lists what to ask each peer. It reports whether
+// the inquiry continues.
+func (r *Replica) addQuestions(questions map[uint64][]question) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	q := r.inquiry
@@ -134,6 +135,7 @@ func (r *Replica) addQuestions(questions map[uint64][]question) {
 		for _, storeID := range q.listRecipients() {
 			questions[storeID] = append(questions[storeID], question{replica: r, inquiry: q, round: q.round})
 		}
+	case !q.canResume() && r.continueTailCopy(q):
 	case !r.host.incarnations.use(q.incarnation):
 	case q.canResume():
 		r.inquiry = nil
@@ -141,6 +143,7 @@ func (r *Replica) addQuestions(questions map[uint64][]question) {
 	default:
 		r.storeVerification()
 	}
+	return r.inquiry != nil
 }
 
 // askPeer makes one attempt; runVerifier repeats it.
