@@ -11,24 +11,24 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// ReadDamage is the error of a read that has found a sealed segment damaged or missing.
-type ReadDamage struct {
+// SegmentDamageError is the error of a read that has found a sealed segment damaged or missing.
+type SegmentDamageError struct {
 	// Entries is what the segment held, or nil for part of an image.
 	Entries *Gap
 	err     error
 }
 
-func (d *ReadDamage) Error() string { return d.err.Error() }
+func (d *SegmentDamageError) Error() string { return d.err.Error() }
 
-func (d *ReadDamage) Unwrap() error { return d.err }
+func (d *SegmentDamageError) Unwrap() error { return d.err }
 
-// damageReports holds each segment's ReadDamage, by its ID, until RecordReadDamage has examined it.
+// damageReports holds each segment's SegmentDamageError, by its ID, until RecordReadDamage has examined it.
 type damageReports struct {
 	mutex    sync.Mutex
-	segments map[uint64]*ReadDamage
+	segments map[uint64]*SegmentDamageError
 }
 
-func (r *damageReports) clone() map[uint64]*ReadDamage {
+func (r *damageReports) clone() map[uint64]*SegmentDamageError {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return maps.Clone(r.segments)
@@ -44,9 +44,9 @@ func (s *Shard) reportReadError(segmentID uint64, err error) error {
 		return err
 	}
 	after, last := descriptor.GetHeader().GetAfter(), descriptor.GetLast()
-	damage := &ReadDamage{err: fmt.Errorf("shard=%d has lost part of the image at sequence=%d time=%s: %w", s.number, last.GetSequence(), formatTime(last.GetCommitTime()), err)}
+	damage := &SegmentDamageError{err: fmt.Errorf("shard=%d has lost part of the image at sequence=%d time=%s: %w", s.number, last.GetSequence(), formatTime(last.GetCommitTime()), err)}
 	if descriptor.GetImageId() == 0 {
-		damage = &ReadDamage{Entries: &Gap{After: after, Last: last}, err: fmt.Errorf("shard=%d has a gap: first_sequence=%d last_sequence=%d start=%s end=%s: %w",
+		damage = &SegmentDamageError{Entries: &Gap{After: after, Last: last}, err: fmt.Errorf("shard=%d has a gap: first_sequence=%d last_sequence=%d start=%s end=%s: %w",
 			s.number, after.GetSequence()+1, last.GetSequence(), formatTime(after.GetCommitTime()), formatTime(last.GetCommitTime()), err)}
 	}
 	s.readDamage.mutex.Lock()
@@ -56,8 +56,8 @@ func (s *Shard) reportReadError(segmentID uint64, err error) error {
 }
 
 // ListReadDamage returns what reads have found and RecordReadDamage has not signed yet.
-func (s *Shard) ListReadDamage() []*ReadDamage {
-	return slices.SortedFunc(maps.Values(s.readDamage.clone()), func(left, right *ReadDamage) int { return cmp.Compare(left.Error(), right.Error()) })
+func (s *Shard) ListReadDamage() []*SegmentDamageError {
+	return slices.SortedFunc(maps.Values(s.readDamage.clone()), func(left, right *SegmentDamageError) int { return cmp.Compare(left.Error(), right.Error()) })
 }
 
 // RecordReadDamage verifies the segments of ListReadDamage like Verify, and signs the loss of those that fail. A read
@@ -87,6 +87,6 @@ func (s *Shard) RecordReadDamage(ctx context.Context) error {
 	}
 	s.readDamage.mutex.Lock()
 	defer s.readDamage.mutex.Unlock()
-	maps.DeleteFunc(s.readDamage.segments, func(id uint64, _ *ReadDamage) bool { return reported[id] != nil })
+	maps.DeleteFunc(s.readDamage.segments, func(id uint64, _ *SegmentDamageError) bool { return reported[id] != nil })
 	return nil
 }

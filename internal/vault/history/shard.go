@@ -84,7 +84,7 @@ func (a *Archive) newShard(number uint32, lastRecorded time.Time) *Shard {
 		readers: map[uint64]*segment.Reader{},
 
 		appendRequests: make(chan struct{}, 1),
-		readDamage:     damageReports{segments: map[uint64]*ReadDamage{}},
+		readDamage:     damageReports{segments: map[uint64]*SegmentDamageError{}},
 	}
 }
 
