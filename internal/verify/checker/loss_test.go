@@ -57,11 +57,22 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 	})
 }
 
-func TestWrongStartClockPermitsNoWrongExpiry(t *testing.T) {
-	runScripts(t, map[string]scriptCase{"an expired token is valid": {func(s *script) {
-		s.addFault(50, 5000, history.Fault{StartClockOffset: -10 * time.Minute})
-		s.add(2000, 2001, history.CheckExpiry, history.Request{ExpireTime: convertMilliseconds(1000)}).Result.State = history.StateActive
-	}, []string{Expiry}}})
+func TestOneZonesClockPermitsNoWrongExpiry(t *testing.T) {
+	acceptExpiredToken := func(faults ...history.Fault) func(*script) {
+		return func(s *script) {
+			for _, fault := range faults {
+				s.addFault(50, 5000, fault)
+			}
+			s.add(2000, 2001, history.CheckExpiry, history.Request{ExpireTime: convertMilliseconds(1000)}).Result.State = history.StateActive
+		}
+	}
+	start, step := history.Fault{StartClockOffset: -10 * time.Minute}, history.Fault{ClockOffset: -time.Minute, IsOneZone: true}
+	runScripts(t, map[string]scriptCase{
+		"a wrong start":           {acceptExpiredToken(start), []string{Expiry}},
+		"a step":                  {acceptExpiredToken(step), []string{Expiry}},
+		"both":                    {build: acceptExpiredToken(start, step)},
+		"a step of several zones": {build: acceptExpiredToken(history.Fault{ClockOffset: -time.Minute})},
+	})
 }
 
 func TestRollingUpgradeFailsNoCheck(t *testing.T) {

@@ -135,13 +135,25 @@ func canInvalidate(change, issue *history.Event) bool {
 // checkExpiry requires that a token is valid before its expiry and expired after it, within the clocks' error.
 func checkExpiry(x *index, result *Result) {
 	for _, check := range x.selectEvents(history.CheckExpiry, history.OK) {
-		switch tolerance := clockSkewBound + x.sumClockSteps(check); {
+		switch tolerance := clockSkewBound + x.computeMajorityClockError(check); {
 		case check.End.Add(tolerance) < check.Request.ExpireTime && !x.hasLostWrites(check):
 			result.expect(check.Result.State == history.StateActive, "a token was reported invalid before its expiry", check)
 		case check.Start.Add(-tolerance) > check.Request.ExpireTime:
 			result.expect(check.Result.State == history.StateExpired, "a token was not reported expired after its expiry", check)
 		}
 	}
+}
+
+// computeMajorityClockError returns how far injected faults may have moved the time of most zones during an event.
+func (x *index) computeMajorityClockError(event *history.Event) time.Duration {
+	faults := filterEvents(x.byKind[history.InjectFault], func(fault *history.Event) bool {
+		isClockFault := fault.Fault.ClockOffset != 0 || fault.Fault.StartClockOffset != 0
+		return isClockFault && fault.Start <= event.End && event.Start <= fault.End.Add(staleReadBound)
+	})
+	if len(faults) <= 1 && !slices.ContainsFunc(x.byKind[history.InjectFault], func(fault *history.Event) bool { return fault.Fault.ClockOffset != 0 && !fault.Fault.IsOneZone }) {
+		return 0
+	}
+	return x.sumClockSteps(event)
 }
 
 // checkMinorityRefusal requires that a gateway without a quorum decides no write and answers no check or

@@ -145,7 +145,7 @@ func (i *Injector) stepClock(ctx context.Context, zone string, injected *injecti
 	if i.hasChance(50) {
 		names = i.listNodes(devcluster.RoleStore, zone)
 	}
-	if injected.ClockOffset = pick(i, clockSteps); i.hasChance(50) {
+	if injected.ClockOffset, injected.IsOneZone = pick(i, clockSteps), true; i.hasChance(50) {
 		injected.ClockOffset = -injected.ClockOffset
 	}
 	injected.Target = fmt.Sprint(strings.Join(names, ","), " by ", injected.ClockOffset)

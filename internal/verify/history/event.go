@@ -207,6 +207,8 @@ type Fault struct {
 	Minority []string `json:"minority,omitzero"`
 	// ClockOffset is the size of a clock step.
 	ClockOffset time.Duration `json:"clock_offset,omitzero"`
+	// IsOneZone marks a step that is confined to one zone. It permits no wrong answer about an expiry, unless another clock is wrong too.
+	IsOneZone bool `json:"is_one_zone,omitzero"`
 	// StartClockOffset is the error of the clock with which a node started. It permits no wrong answer about an expiry.
 	StartClockOffset time.Duration `json:"start_clock_offset,omitzero"`
 	// Loss is set by an operator's command that overrides a lost quorum. The writes of this interval may be lost. It ends
