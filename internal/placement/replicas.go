@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ type reconfiguration struct {
 
 // planReconfiguration returns the next step for a group's leader, or nil if it must wait or is done. A new
 // store joins as a learner. Once all new stores have caught up, one joint change replaces the old voters,
-// so the group has ReplicaCount voters in distinct zones on both sides of every change.
+// so the voters are in distinct zones on both sides of every change.
 func planReconfiguration(status multiraft.Status, placed []uint64) *reconfiguration {
 	configuration := status.Configuration
 	joining := subtractIDs(placed, configuration.Voters)
@@ -46,6 +47,17 @@ func planReconfiguration(status multiraft.Status, placed []uint64) *reconfigurat
 	return step
 }
 
+// planDemotion returns the step that drops the voters whose data directories have left the topology, or nil. Such a
+// voter never votes again, but a rebooted one would wait for its report for as long as its successor takes to copy.
+// A store that is merely down stays a voter, so that any two zones suffice.
+func planDemotion(configuration multiraft.Configuration, view *clusterView) *reconfiguration {
+	voters := slices.DeleteFunc(slices.Clone(configuration.Voters), func(storeID uint64) bool { return view.stores[storeID].node == nil })
+	if configuration.IsJoint() || len(voters) == len(configuration.Voters) || len(voters) < minVoterCount {
+		return nil
+	}
+	return &reconfiguration{voters: voters, learners: configuration.Learners}
+}
+
 func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) error {
 	led := m.listLedReplicas()
 	learnerGroupCount := 0
@@ -56,7 +68,7 @@ func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) erro
 	}
 	var errs []error
 	for _, status := range led {
-		step := planReconfiguration(status, view.groups[status.Group].StoreIds)
+		step := cmp.Or(planDemotion(status.Configuration, view), planReconfiguration(status, view.groups[status.Group].StoreIds))
 		if step == nil {
 			continue
 		}
