@@ -2,14 +2,17 @@ package tests
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devcluster"
 	"github.com/tessaly/registry/internal/provision"
@@ -134,4 +137,43 @@ func expectTrue(condition bool, format string, arguments ...any) error {
 		return nil
 	}
 	return fmt.Errorf(format, arguments...)
+}
+
+// Store b1 returns with an older disk and the matching mark, like a machine that is restored with its memory. No
+// verification can notice that, and b1 and c1 replace what a1 has committed.
+func TestReplicaWithADivergentHistoryRefuses(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.createAccountWithToken(ledgerAccount)
+	c.pinLeader(ledgerAccount, "a1")
+	c.waitUntilVerified("b1", "c1")
+	require.NoError(t, c.KillNodes("b1"))
+	require.NoError(t, c.SaveData("b1"))
+	marks, err := filepath.Glob(filepath.Join(provision.Directory(c.Directory()).NodeDirectory("b1"), "runtime", "*.mark"))
+	require.NoError(t, err)
+	mark, err := os.ReadFile(marks[0])
+	require.NoError(t, err)
+	c.startNodes("b1")
+	c.waitUntilVerified("b1")
+	require.NoError(t, c.KillNodes("c1"))
+	for range 60 {
+		c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	}
+	lostTerm := c.getReplica("a1", ledgerAccount).GetTerm()
+	require.NoError(t, c.KillNodes("a1", "b1"))
+	require.NoError(t, c.RestoreData("b1"))
+	require.NoError(t, os.WriteFile(marks[0], mark, 0o600))
+	c.startNodes("b1", "c1")
+	c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	// With a higher term than the group's, a1 would win an election instead.
+	for index := 0; c.getReplica("b1", ledgerAccount).GetTerm() <= lostTerm; index++ {
+		c.pinLeader(ledgerAccount, []string{"b1", "c1"}[index%2])
+	}
+
+	c.startNodes("a1")
+	c.waitUntil(func() error {
+		status, err := c.GetNodeStatus(c.ctx, "a1")
+		return errors.Join(err, expectTrue(strings.Contains(fmt.Sprint(status.GetProblems()), "shards [0]: the replica's history differs"), "problems=%v", status.GetProblems()))
+	})
+	require.False(t, c.getReplica("a1", ledgerAccount).GetVerified())
+	c.requireValid(c.commitWrite(client.IssueToken{Account: ledgerAccount}).Token)
 }

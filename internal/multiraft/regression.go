@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -47,6 +49,26 @@ func checkHeartbeat(heartbeat *raftpb.Message, state raftlog.HardState, contains
 		Type: raftpb.MsgAppResp.Enum(), From: heartbeat.To, To: heartbeat.From, Term: heartbeat.Term,
 		Index: &committed.Index, Reject: new(true), RejectHint: &state.Commit,
 	}
+}
+
+// contradictsApplied reports whether a leader's append or heartbeat names another entry at an index that the follower
+// has applied. Raft compares nothing below its commit index: it would acknowledge entries that it does not have.
+// getTerm may fail only for a truncated index.
+func contradictsApplied(message *raftpb.Message, applied raftlog.Position, getTerm func(index uint64) (uint64, error)) bool {
+	contradicts := func(index, term uint64) bool {
+		if index > applied.Index || term == 0 {
+			return false
+		}
+		if own, err := getTerm(index); err == nil {
+			return own != term
+		}
+		return term > applied.Term
+	}
+	if message.GetType() == raftpb.MsgHeartbeat {
+		return contradicts(message.GetCommit(), message.GetLogTerm())
+	}
+	return contradicts(message.GetIndex(), message.GetLogTerm()) ||
+		slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return contradicts(entry.GetIndex(), entry.GetTerm()) })
 }
 
 // hasLostEntries reports whether response tells this leader that a follower's log ends before an

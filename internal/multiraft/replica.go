@@ -54,6 +54,8 @@ type Replica struct {
 	record *nodepb.ReplicaRecord
 	// isRetired is set by Retire.
 	isRetired bool
+	// isDiverged is set by markDiverged.
+	isDiverged bool
 	// inquiry is set while the replica collects evidence about its disk.
 	inquiry *inquiry
 
@@ -153,6 +155,23 @@ func (r *Replica) stop() {
 	r.leadership = Leadership{Term: r.leadership.Term}
 	r.view.Store(nil)
 	r.cancel()
+}
+
+// MarkDiverged stops a replica whose committed history differs from its group's. Its log and state stay, because they
+// may be the only copy of acknowledged writes. A state machine may call it.
+func (r *Replica) MarkDiverged(evidence error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.markDiverged(evidence)
+}
+
+// markDiverged requires r.mutex. The end of ctx calls stop.
+func (r *Replica) markDiverged(evidence error) {
+	if !r.isDiverged {
+		r.isDiverged = true
+		r.logger.Error("the replica's history differs from its group's, so it stops", "error", evidence)
+		r.cancel()
+	}
 }
 
 // Group returns the group ID.

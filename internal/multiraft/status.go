@@ -11,8 +11,8 @@ import (
 const (
 	// activeTicks is how long a response makes a follower count as active.
 	activeTicks = 2 * electionTicks
-	// maxCaughtUpLag is the number of committed entries that a caught-up follower may lack.
-	maxCaughtUpLag = 1024
+	// MaxCaughtUpLag is the number of committed entries that a caught-up follower may lack.
+	MaxCaughtUpLag = 1024
 )
 
 // Status describes a replica.
@@ -31,6 +31,8 @@ type Status struct {
 	// Recovering means that the log is still older than one which other voters reported during
 	// verification. The replica does not campaign, and votes only for a log that new.
 	Recovering bool
+	// Diverged means that the replica has stopped because its committed history differs from the group's.
+	Diverged bool
 	// Followers is set on the leader, in store ID order.
 	Followers []FollowerStatus
 }
@@ -92,6 +94,7 @@ func (r *Replica) Status() Status {
 		CommitIndex:   max(r.hardState.Commit, r.applied.Index),
 		AppliedIndex:  r.applied.Index,
 		Verified:      r.node != nil,
+		Diverged:      r.isDiverged,
 		Recovering:    last.IsOlderThan(r.getVoteFloor()),
 	}
 	if r.inquiry != nil {
@@ -121,7 +124,7 @@ func (r *Replica) listFollowers() []FollowerStatus {
 			IsLearner:         progress.IsLearner,
 			MatchIndex:        progress.Match,
 			Active:            isActive,
-			CaughtUp:          isActive && progress.State == tracker.StateReplicate && progress.Match+maxCaughtUpLag >= r.hardState.Commit,
+			CaughtUp:          isActive && progress.State == tracker.StateReplicate && progress.Match+MaxCaughtUpLag >= r.hardState.Commit,
 			CanLead:           health == nil || health.canLead && !health.isSlowerThan(r.host.health.Load()),
 			ReceivingSnapshot: progress.State == tracker.StateSnapshot,
 			SinceResponse:     time.Duration(silentTicks) * r.host.tickInterval,

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,7 +24,7 @@ func (r *Replica) receiveMessage(message *raftpb.Message) {
 	if r.inquiry != nil {
 		r.inquiry.addContact(message.GetFrom())
 	}
-	if r.node != nil && r.admitMessage(message) {
+	if r.node != nil && !r.detectDivergence(message) && r.admitMessage(message) {
 		r.stepMessage(message)
 	}
 }
@@ -31,6 +33,18 @@ func (r *Replica) flushLocking() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.flush()
+}
+
+// detectDivergence reports whether the replica's history differs from its group's, and then stops it.
+func (r *Replica) detectDivergence(message *raftpb.Message) bool {
+	if kind := message.GetType(); kind != raftpb.MsgApp && kind != raftpb.MsgHeartbeat || message.GetTerm() < r.hardState.Term {
+		return r.isDiverged
+	}
+	// Until the log has been reset to a snapshot, it may have other entries than the state.
+	if applied := (raftlog.Position{Index: r.applied.Index, Term: r.applied.Term}); contradictsApplied(message, applied, r.log.Term) && r.log.Contains(applied) {
+		r.markDiverged(fmt.Errorf("leader=%016x term=%d has another entry at or below applied_index=%d", message.GetFrom(), message.GetTerm(), applied.Index))
+	}
+	return r.isDiverged
 }
 
 // admitMessage applies the host's rules to a peer's message, and reports whether Raft may see it.

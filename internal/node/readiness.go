@@ -88,7 +88,7 @@ func (n *node) listStoreProblems() []string {
 
 // listReplicaProblems examines the groups whose placement includes this store.
 func (n *node) listReplicaProblems() []string {
-	var recovering, unverified, leaderless, joining []int
+	var recovering, diverged, unverified, behind, leaderless, joining []int
 	var awaited []uint64
 	for group, placed := range placement.ListGroups(n.topology.Get()) {
 		if !slices.Contains(placed.StoreIds, n.self.StoreId) {
@@ -104,10 +104,14 @@ func (n *node) listReplicaProblems() []string {
 			continue
 		}
 		switch status := replica.Status(); {
+		case status.Diverged || n.store.IsOffChain(uint32(group)):
+			diverged = append(diverged, group)
 		case !status.Verified:
 			unverified, awaited = append(unverified, group), append(awaited, status.AwaitedStores...)
 		case !status.Configuration.HasVoter(n.self.StoreId):
 			joining = append(joining, group)
+		case status.Recovering:
+			behind = append(behind, group)
 		case status.LeaderID == 0:
 			leaderless = append(leaderless, group)
 		}
@@ -115,6 +119,12 @@ func (n *node) listReplicaProblems() []string {
 	var problems []string
 	if len(recovering) > 0 {
 		problems = append(problems, fmt.Sprintf("%s: being recovered; see 'tessaly recovery status'", describeGroups(recovering)))
+	}
+	if len(diverged) > 0 {
+		problems = append(problems, describeGroups(diverged)+": the replica's history differs from the other voters', which have lost acknowledged writes; see 'Divergent replica' in the runbook")
+	}
+	if len(behind) > 0 {
+		problems = append(problems, describeGroups(behind)+": the log lacks entries that another voter has reported")
 	}
 	if len(unverified) > 0 {
 		names := slices.Compact(placement.NameStores(n.topology, awaited))

@@ -43,9 +43,14 @@ type replica struct {
 	// proposals includes every proposal of committed that this process has applied and the log retains.
 	proposals proposalIndex
 
+	// isOffChain is set from a proposal that does not continue the replica's history until one does.
+	isOffChain atomic.Bool
+
 	// Only the group's goroutine uses the remaining fields. ledTerm is zero unless the store leads.
 	ledTerm      uint64
 	electionTime time.Duration
+	// acceptedTerm is the term of the last proposal that this process has accepted, or zero.
+	acceptedTerm uint64
 	// stopLeader ends the goroutine of the led term and waits for it. It is nil if there is none.
 	stopLeader func()
 }
@@ -67,9 +72,9 @@ func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica,
 	return r, nil
 }
 
-// canServe reports whether the replica has state that is known not to be an older copy or of an earlier epoch.
+// canServe reports whether the replica has state that is known not to be an older copy, of an earlier epoch or divergent.
 func (r *replica) canServe() bool {
-	return r.applier.applied.get().GetIndex() >= max(r.store.options.Topology.GetShardEpoch(r.shard), 1) && r.raft.IsVerified()
+	return r.applier.applied.get().GetIndex() >= max(r.store.options.Topology.GetShardEpoch(r.shard), 1) && r.raft.IsVerified() && !r.isOffChain.Load()
 }
 
 // AppliedState implements multiraft.StateMachine.
@@ -112,11 +117,15 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 	entries, position, err := followProposal(previous.GetPosition(), raftEntry.Term, raftEntry.Data)
 	switch {
 	case err == nil:
-		next.Position = position
+		next.Position, r.acceptedTerm = position, raftEntry.Term
+		r.isOffChain.Store(false)
 		r.proposals.addRange(proposalRange{raftEntry.Index, previous.GetPosition().GetSequence() + 1, position.GetSequence() + 1})
 	case errors.Is(err, errTermMismatch), errors.Is(err, logentry.ErrChainMismatch) && running == nil:
 		r.logger.Warn("skipped proposal", "index", raftEntry.Index, "error", err)
 		r.store.metrics.skippedProposals.Inc()
+		if errors.Is(err, logentry.ErrChainMismatch) {
+			r.observeChainMismatch(raftEntry, err)
+		}
 		next.SkippedIndexes = append(slices.Clone(next.GetSkippedIndexes()), raftEntry.Index)
 	default:
 		// A running leader whose own proposal breaks the chain has wrong in-flight state, and must stop.
@@ -127,6 +136,22 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 		running.publisher.Commit(entries, position)
 	}
 	return entries, nil
+}
+
+// observeChainMismatch handles a committed proposal that does not continue the replica's history. Within a term the
+// cause may be a faulty leader, which stops, and whose successor continues the history. But a term's first proposal
+// follows its leader's applied state, so then that state differs from this replica's.
+func (r *replica) observeChainMismatch(raftEntry multiraft.Entry, err error) {
+	r.isOffChain.Store(true)
+	if r.acceptedTerm != 0 && r.acceptedTerm != raftEntry.Term {
+		r.raft.MarkDiverged(fmt.Errorf("index=%d term=%d: %w", raftEntry.Index, raftEntry.Term, err))
+	}
+}
+
+// IsOffChain reports whether the latest proposal of a shard's group did not continue the history of this store's replica.
+func (s *Store) IsOffChain(group uint32) bool {
+	found := s.getReplica(group - GetGroup(0))
+	return found != nil && found.isOffChain.Load()
 }
 
 // Publish implements multiraft.Publisher. The log and the state database remain behind until Apply, as they
