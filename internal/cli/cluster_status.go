@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -74,10 +75,11 @@ node answered. The cluster is healthy if every shard has a leader and no node ha
 		RunE: func(command *cobra.Command, _ []string) error {
 			var last *tessalyv1.ClusterStatus
 			err := app.pollClusterStatus(command.Context(), func(status *tessalyv1.ClusterStatus) string {
+				previous := cmp.Or(last, status)
 				if last = status; !wait {
 					return ""
 				}
-				return newClusterStatusOutput(status).describeFirstProblem()
+				return cmp.Or(newClusterStatusOutput(status).describeFirstProblem(), describeLaggingVoter(previous, status))
 			})
 			if err != nil {
 				return err
@@ -86,8 +88,29 @@ node answered. The cluster is healthy if every shard has a leader and no node ha
 			return app.printResult(result, result.printText)
 		},
 	}
-	command.Flags().BoolVar(&wait, "wait", false, "wait until the cluster is healthy")
+	command.Flags().BoolVar(&wait, "wait", false, "wait until the cluster is healthy and every voter has caught up, so that a zone can be stopped")
 	return command
+}
+
+// describeLaggingVoter returns "" if every placed store is a verified voter that has applied what its group had committed
+// at the previous status. Under load, the nodes' answers within one status cannot be compared exactly.
+func describeLaggingVoter(previous, current *tessalyv1.ClusterStatus) string {
+	commitIndexes := map[uint32]uint64{}
+	for _, node := range previous.Nodes {
+		for _, replica := range node.Store.GetReplicas() {
+			commitIndexes[replica.Group] = max(commitIndexes[replica.Group], replica.CommitIndex)
+		}
+	}
+	for index, group := range append([]*tessalyv1.GroupStatus{current.Metadata}, current.Shards...) {
+		for _, name := range slices.Concat(group.GetPlacement(), group.GetVoters()) {
+			if !slices.Contains(group.GetVoters(), name) || !slices.ContainsFunc(findNodeStatus(current, name).GetStore().GetReplicas(), func(replica *tessalyv1.ReplicaStatus) bool {
+				return int(replica.Group) == index && replica.Verified && replica.AppliedIndex >= commitIndexes[replica.Group]
+			}) {
+				return fmt.Sprintf("node %s: the store is still catching up", name)
+			}
+		}
+	}
+	return ""
 }
 
 // pollClusterStatus fetches the status until describeRemainingWork returns "", and prints each new description as progress.

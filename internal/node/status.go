@@ -13,6 +13,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/placement"
 	"github.com/tessaly/registry/internal/transport"
@@ -131,6 +132,7 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 	if current != nil {
 		groups := n.summarizeGroups(placement.ListGroups(current), result.Nodes)
 		result.Metadata, result.Shards = groups[placement.MetadataGroup], groups[placement.MetadataGroup+1:]
+		reportLaggingVoters(result.Nodes)
 	}
 	return result
 }
@@ -148,8 +150,27 @@ func (n *node) fetchNodeStatus(ctx context.Context, name string) (*tessalyv1.Nod
 	return nodepb.NewNodeStatusServiceClient(connection).GetNodeStatus(ctx, &tessalyv1.GetNodeStatusRequest{})
 }
 
-// summarizeGroups describes each group by its replica in the highest term, preferably the leader.
-func (n *node) summarizeGroups(placements []*nodepb.GroupPlacement, nodes []*tessalyv1.NodeStatus) []*tessalyv1.GroupStatus {
+// reportLaggingVoters adds a problem to each store that could not take a failed voter's part at once. A follower
+// cannot tell that itself, because a leader tells it of no commit beyond its own log.
+func reportLaggingVoters(nodes []*tessalyv1.NodeStatus) {
+	newest := findNewestReplicas(nodes)
+	for _, reported := range nodes {
+		var lagging []int
+		for _, replica := range reported.GetStore().GetReplicas() {
+			leader := newest[replica.Group]
+			if leader.Leading && slices.Contains(leader.Voters, reported.Name) &&
+				(replica.LastIndex+1 < leader.FirstIndex || replica.LastIndex+multiraft.MaxCaughtUpLag < leader.CommitIndex) {
+				lagging = append(lagging, int(replica.Group))
+			}
+		}
+		if len(lagging) > 0 {
+			reported.Problems = append(reported.Problems, describeGroups(lagging)+": the store is still catching up")
+		}
+	}
+}
+
+// findNewestReplicas returns each group's replica in the highest term, preferably the leader.
+func findNewestReplicas(nodes []*tessalyv1.NodeStatus) map[uint32]*tessalyv1.ReplicaStatus {
 	newest := map[uint32]*tessalyv1.ReplicaStatus{}
 	for _, reported := range nodes {
 		for _, replica := range reported.GetStore().GetReplicas() {
@@ -158,6 +179,12 @@ func (n *node) summarizeGroups(placements []*nodepb.GroupPlacement, nodes []*tes
 			}
 		}
 	}
+	return newest
+}
+
+// summarizeGroups describes each group by its newest replica.
+func (n *node) summarizeGroups(placements []*nodepb.GroupPlacement, nodes []*tessalyv1.NodeStatus) []*tessalyv1.GroupStatus {
+	newest := findNewestReplicas(nodes)
 	groups := make([]*tessalyv1.GroupStatus, len(placements))
 	for group, placed := range placements {
 		replica := newest[uint32(group)]
