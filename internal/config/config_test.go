@@ -43,7 +43,7 @@ func TestLoadNodeAppliesDefaultsAndResolvesPaths(t *testing.T) {
 		CertificateFile: filepath.Join(directory, "node.crt"), KeyFile: "/keys/node.key", CAFile: filepath.Join(directory, "..", "ca.crt"),
 	}, node.TLS)
 	require.Zero(t, node.Lease.Duration)
-	require.Equal(t, 250*time.Millisecond, node.Lease.Margin.Duration)
+	require.Equal(t, 110*time.Millisecond, node.Lease.Margin.Duration)
 	require.Equal(t, node.Listen, node.AdvertisedAddresses())
 	require.True(t, node.HasRole(config.RoleGateway) && node.HasRole(config.RoleStore))
 	require.Zero(t, node.Gateway)

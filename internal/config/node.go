@@ -140,7 +140,7 @@ func DefaultNode() Node {
 	return Node{
 		Roles: []string{RoleGateway, RoleStore}, HeapHeadroom: 256 * MiB, MaxConnections: 100_000,
 		Raft:  Raft{ElectionTimeout: Duration{200 * time.Millisecond}, RetainedLogSize: 512 * MiB, SegmentSize: 64 * MiB, SnapshotRate: 64 * MiB},
-		Lease: Lease{Duration: Duration{750 * time.Millisecond}, Margin: Duration{250 * time.Millisecond}, MaxHolders: 16},
+		Lease: Lease{Duration: Duration{140 * time.Millisecond}, Margin: Duration{110 * time.Millisecond}, MaxHolders: 64},
 		Store: Store{
 			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MinimumFreeSpace: GiB,
 			FlushInterval: Duration{30 * time.Second}, MaxTokenLifetime: Duration{90 * 24 * time.Hour},

@@ -11,15 +11,12 @@ import (
 const (
 	// acknowledgementTimeout is the age of an unacknowledged entry at which renewals stop.
 	acknowledgementTimeout = 100 * time.Millisecond
-	// A holder whose renewals were stopped is readmitted after a backoff that doubles within these
-	// bounds, and that starts again at the minimum after backoffResetInterval without a suspension.
-	minimumBackoff       = 200 * time.Millisecond
-	maximumBackoff       = 30 * time.Second
-	backoffResetInterval = 10 * time.Second
 	// idleTimeout is the time without a lease request after which a holder leaves the roster.
-	idleTimeout = 2 * time.Second
+	idleTimeout = time.Second
+	// forgetTimeout is how long the acknowledgements of a holder outside the roster are kept.
+	forgetTimeout = 10 * time.Second
 	// renewalTimeout is the time without a lease request after which a holder counts as unresponsive.
-	renewalTimeout = 3 * RenewalInterval
+	renewalTimeout = 3 * maxRenewalInterval
 )
 
 // Never is the deadline of an event that is not scheduled.
@@ -78,10 +75,8 @@ type holderState struct {
 	acknowledged uint64
 	leaseEnd     time.Duration
 	// activeUntil is when the holder stops being a candidate for the roster.
-	activeUntil    time.Duration
-	suspendedUntil time.Duration
-	backoff        time.Duration
-	returned       bool
+	activeUntil time.Duration
+	returned    bool
 }
 
 // NewLeader starts a term. The caller won the election at or before electionTime and has since applied
@@ -103,7 +98,7 @@ func NewLeader(config LeaderConfig, electionTime time.Duration, inherited uint64
 	return leader
 }
 
-// Commit records that the entries through sequence are committed and are being streamed.
+// Commit records that the entries through sequence are committed.
 func (l *Leader) Commit(now time.Duration, sequence uint64) {
 	if sequence < l.committed {
 		panic(fmt.Sprintf("commit sequence=%d is below committed=%d", sequence, l.committed))
@@ -120,7 +115,7 @@ func (l *Leader) advanceDueSequence(now time.Duration) {
 	}
 }
 
-// Acknowledge records that a holder has received the stream through sequence.
+// Acknowledge records that a holder has received this term's stream through sequence, which need not be committed yet.
 func (l *Leader) Acknowledge(now time.Duration, id HolderID, sequence uint64) {
 	holder := l.findOrAddHolder(now, id)
 	holder.acknowledged = max(holder.acknowledged, sequence)
@@ -171,32 +166,13 @@ func (l *Leader) Grant(now, arrivalTime time.Duration, request GrantRequest) Gra
 		return grant
 	}
 	holder.activeUntil = now + idleTimeout
-	if l.admitHolder(now, holder) && l.isOnRoster(request.Holder) {
+	l.advanceDueSequence(now)
+	if holder.acknowledged >= l.dueSequence && l.isOnRoster(request.Holder) {
 		// Rule 5: the holder counts from its earlier send time, and without the margin.
 		holder.leaseEnd = max(holder.leaseEnd, arrivalTime+l.config.leaseBound())
 		grant.LeaseDuration = l.config.LeaseDuration
 	}
 	return grant
-}
-
-// admitHolder reports whether the holder acknowledges quickly enough to be given a lease, and suspends
-// a lease holder that does not.
-func (l *Leader) admitHolder(now time.Duration, holder *holderState) bool {
-	if now < holder.suspendedUntil {
-		return false
-	}
-	l.advanceDueSequence(now)
-	if holder.acknowledged >= l.dueSequence {
-		return true
-	}
-	if now < holder.leaseEnd {
-		if now-holder.suspendedUntil > backoffResetInterval {
-			holder.backoff = 0
-		}
-		holder.backoff = min(max(2*holder.backoff, minimumBackoff), maximumBackoff)
-		holder.suspendedUntil = now + holder.backoff
-	}
-	return false
 }
 
 // isOnRoster reports whether the next leader will assume this holder's lease, whether or not the
@@ -230,7 +206,7 @@ func (l *Leader) ProposeRoster(now time.Duration) (Roster, bool) {
 			next.Holders = append(next.Holders, id)
 		case isActive:
 			candidates = append(candidates, id)
-		case !isMember && now-max(holder.activeUntil, holder.suspendedUntil) > backoffResetInterval:
+		case !isMember && now-holder.activeUntil > forgetTimeout:
 			delete(l.holders, id)
 		}
 	}

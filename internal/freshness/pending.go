@@ -1,6 +1,6 @@
 package freshness
 
-// Key is a hash of a row's identity. A collision only makes a query wait longer. Zero is no key.
+// Key is a hash of a row's identity. A collision only costs a call of Query.IsAffectedBy. Zero is no key.
 type Key uint64
 
 // Table is the state that queries read. It contains released changes only, apart from its snapshot.
@@ -17,21 +17,38 @@ type SequencedChange[Change any] struct {
 	Change   Change
 }
 
-type keyedChange[Change any] struct {
-	SequencedChange[Change]
-	key Key
+// changesByKey lists changes that the table lacks.
+type changesByKey[Change any] map[Key][]SequencedChange[Change]
+
+// findBlockingSequence returns the sequence of a change in (after, through] that could alter the query's last result,
+// or zero if there is none.
+func (c changesByKey[Change]) findBlockingSequence(query Query[Change], keys Dependencies, after, through uint64) uint64 {
+	if len(c) == 0 {
+		return 0
+	}
+	for _, key := range keys {
+		if key == 0 {
+			continue
+		}
+		for _, candidate := range c[key] {
+			if candidate.Sequence > after && candidate.Sequence <= through && query.IsAffectedBy(candidate.Change) {
+				return candidate.Sequence
+			}
+		}
+	}
+	return 0
 }
 
 // pendingChanges holds the changes that are received but not released.
 type pendingChanges[Change any] struct {
 	table Table[Change]
-	queue []keyedChange[Change]
-	// sequences lists each pending key's unreleased changes in ascending order.
-	sequences map[Key][]uint64
+	// queue has the key of each change, in sequence order.
+	queue []Key
+	byKey changesByKey[Change]
 }
 
 func newPendingChanges[Change any](table Table[Change]) pendingChanges[Change] {
-	return pendingChanges[Change]{table: table, sequences: make(map[Key][]uint64)}
+	return pendingChanges[Change]{table: table, byKey: make(changesByKey[Change])}
 }
 
 // add appends a change. The caller has already called release(released).
@@ -41,39 +58,21 @@ func (p *pendingChanges[Change]) add(change SequencedChange[Change], released ui
 		return
 	}
 	key := p.table.KeyOf(change.Change)
-	p.queue = append(p.queue, keyedChange[Change]{change, key})
-	p.sequences[key] = append(p.sequences[key], change.Sequence)
+	p.queue, p.byKey[key] = append(p.queue, key), append(p.byKey[key], change)
 }
 
 func (p *pendingChanges[Change]) release(released uint64) {
-	count := 0
-	for ; count < len(p.queue) && p.queue[count].Sequence <= released; count++ {
-		p.table.Apply(p.queue[count].Change)
-		key := p.queue[count].key
-		if remaining := p.sequences[key][1:]; len(remaining) > 0 {
-			p.sequences[key] = remaining
+	for ; len(p.queue) > 0; p.queue = p.queue[1:] {
+		key := p.queue[0]
+		changes := p.byKey[key]
+		if changes[0].Sequence > released {
+			return
+		}
+		p.table.Apply(changes[0].Change)
+		if len(changes) > 1 {
+			p.byKey[key] = changes[1:]
 		} else {
-			delete(p.sequences, key)
+			delete(p.byKey, key)
 		}
 	}
-	clear(p.queue[:count])
-	p.queue = p.queue[count:]
-}
-
-// findBlockingSequence returns a sequence at or below floor whose release the keys must wait for, or
-// zero if there is none.
-func (p *pendingChanges[Change]) findBlockingSequence(keys Dependencies, floor uint64) uint64 {
-	if len(p.queue) == 0 {
-		return 0
-	}
-	var blocking uint64
-	for _, key := range keys {
-		if key == 0 {
-			continue
-		}
-		if sequences := p.sequences[key]; len(sequences) > 0 && sequences[0] <= floor {
-			blocking = max(blocking, sequences[0])
-		}
-	}
-	return blocking
 }

@@ -10,7 +10,23 @@ import "time"
 // reloads the shard takes a new one.
 type HolderID uint64
 
-// GrantRequest asks the leader for a Grant. Number increases with each request of a holder.
+// Position names a committed entry.
+type Position struct {
+	Sequence uint64
+	// Hash tells two histories apart. It is zero if it is unknown.
+	Hash uint64
+}
+
+// Update is a part of the validity stream: the changes in (After, Through] of the leader's log, committed or not.
+type Update[Change any] struct {
+	After, Through uint64
+	// Released is at most Through.
+	Released Position
+	// Changes is in sequence order.
+	Changes []SequencedChange[Change]
+}
+
+// GrantRequest asks the leader for a Grant. Number increases with each request and probe of a holder.
 type GrantRequest struct {
 	Holder         HolderID
 	Number         uint64
@@ -25,4 +41,37 @@ type Grant struct {
 	// LeaseDuration, unless zero, is how long after sending the request the holder may rely on the
 	// leader to release only what the holder has acknowledged.
 	LeaseDuration time.Duration
+}
+
+// Probe asks each voter for the changes in its log that the holder may lack.
+type Probe struct {
+	Holder HolderID
+	Number uint64
+	// Base is the position of the holder's table. A voter replies only if its log continues it.
+	Base Position
+	// The holder also has the log of Term's leader through Received.
+	Term, Received uint64
+}
+
+// SelectStart returns the sequence after which a voter must report its log, whose last entry has lastTerm.
+func (p Probe) SelectStart(lastTerm uint64) uint64 {
+	// Rule 13: only a log that ends in the holder's term is certain to match what the holder has received.
+	if lastTerm == p.Term {
+		return p.Received
+	}
+	return p.Base.Sequence
+}
+
+// ProbeReply describes one voter's log, committed or not, at some time after the probe was sent.
+type ProbeReply[Change any] struct {
+	Holder HolderID
+	Number uint64
+	Voter  uint64
+	// IsRefused is set, and no later field is, if the voter cannot vouch for its log above the probe's base.
+	IsRefused bool
+	// Voters and OutgoingVoters are sorted. They are the configuration at the base, which the log does not change.
+	Voters, OutgoingVoters []uint64
+	LastTerm, LastSequence uint64
+	// Changes has those after Probe.SelectStart, in sequence order.
+	Changes []SequencedChange[Change]
 }

@@ -16,98 +16,156 @@ const (
 type Dependencies [4]Key
 
 // Query is a read that must not return stale state. Its methods must not block or call the Holder.
-type Query interface {
+type Query[Change any] interface {
 	// Read reads the table and keeps the result, replacing any earlier one.
 	Read() Dependencies
-	// Answer says that the last result is current. Everything released before the query's arrival is
-	// at or below floor.
+	// IsAffectedBy may return false only if the last result stays the same after the change, and after any other
+	// changes for which it returns false.
+	IsAffectedBy(change Change) bool
+	// Answer says that the last result is current. For a query of SubmitBarrier, floor is a committed sequence that
+	// covers everything released before its arrival.
 	Answer(floor uint64)
 	// Refuse says that freshness could not be proven.
 	Refuse()
 }
 
-type waiter struct {
-	query Query
+type waiterKind uint8
+
+const (
+	// awaitsAnyProof is answered under a lease, by a grant or by a quorum of probe replies.
+	awaitsAnyProof waiterKind = iota
+	awaitsGrant
+	awaitsRelease
+)
+
+type waiter[Change any] struct {
+	query Query[Change]
+	kind  waiterKind
 	floor uint64
-	// firstRequest is the number of the first grant request that is sent after the query's arrival.
+	// firstRequest is the number of the first grant request or probe that is sent after the query's arrival.
 	firstRequest uint64
 	// blockedOn is a sequence that must be released before the query is read again.
 	blockedOn uint64
 	deadline  time.Duration
 }
 
+func (w *waiter[Change]) lowerFloor(floor uint64) {
+	if floor < w.floor {
+		w.floor, w.blockedOn = floor, 0
+	}
+}
+
 // TryLease reads the query and reports whether the lease proves the result current. It calls neither
 // Answer nor Refuse. now is read after the query's arrival; sendTime is the caller's, or zero.
-func (h *Holder[Change]) TryLease(now Instant, sendTime int64, query Query) bool {
-	attempt := waiter{query: query, floor: h.computeLeaseFloor(now, sendTime)}
+func (h *Holder[Change]) TryLease(now Instant, sendTime int64, query Query[Change]) bool {
+	attempt := waiter[Change]{query: query, floor: h.computeLeaseFloor(now, sendTime)}
 	return h.tryRead(&attempt)
 }
 
 // Submit calls the query's Answer or Refuse exactly once, now or from a later call. arrival is any reading
 // taken after the query arrived.
 //
-// A query that waits for a release under a lease asks for a grant only at the next Tick, since the release
-// usually comes first. If a dead lease holder stalls it, the grant lowers the floor below the pending change.
-func (h *Holder[Change]) Submit(arrival Instant, sendTime int64, query Query) {
-	if candidate := h.newWaiter(arrival, sendTime, query); h.enqueue(arrival, candidate) && h.isUncovered(candidate) {
-		h.isRequestNeeded = true
+// A query that waits for a release asks for a grant only at the next Tick, since the release usually comes
+// first. If a dead lease holder stalls it, the grant lowers the floor below the pending change.
+func (h *Holder[Change]) Submit(arrival Instant, sendTime int64, query Query[Change]) {
+	if candidate := h.newWaiter(arrival, sendTime, query, awaitsAnyProof); h.enqueue(arrival, &candidate) {
+		h.requestProof(&candidate)
 	}
 }
 
-// newWaiter counts every request that was sent strictly after the arrival, even if it is already answered.
-// A stopped clock gives equal readings, which prove no order.
-func (h *Holder[Change]) newWaiter(arrival Instant, sendTime int64, query Query) waiter {
-	created := waiter{query: query, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: h.lastRequest.number + 1}
-	if h.lastGrantSendTime > arrival.Monotonic {
-		created.floor = min(created.floor, h.lastGrantSequence)
-	}
-	for index := len(h.outstanding) - 1; index >= 0 && h.outstanding[index].sendTime.Monotonic > arrival.Monotonic; index-- {
-		created.firstRequest = h.outstanding[index].number
-	}
-	return created
+// PrefetchProof makes the requests due that a query which has arrived, but will be submitted later, is going to need.
+func (h *Holder[Change]) PrefetchProof(arrival Instant, sendTime int64) {
+	candidate := h.newWaiter(arrival, sendTime, nil, awaitsAnyProof)
+	h.requestProof(&candidate)
 }
 
-// isUncovered reports whether only a new request can give the waiter a floor.
-func (h *Holder[Change]) isUncovered(candidate waiter) bool {
-	return candidate.floor == noFloor && candidate.firstRequest > h.lastRequest.number
+// SubmitBarrier is Submit for a query that needs its floor, to read another copy of the state.
+func (h *Holder[Change]) SubmitBarrier(arrival Instant, query Query[Change]) {
+	if candidate := h.newWaiter(arrival, 0, query, awaitsGrant); h.enqueue(arrival, &candidate) {
+		h.requestProof(&candidate)
+	}
 }
 
 // AwaitRelease is like Submit, but answers once sequence is released. A result that was read elsewhere
 // at that sequence may then be revealed (rule 3).
-func (h *Holder[Change]) AwaitRelease(now Instant, sequence uint64, query Query) {
-	h.enqueue(now, waiter{query: query, firstRequest: noFloor, blockedOn: sequence})
+func (h *Holder[Change]) AwaitRelease(now Instant, sequence uint64, query Query[Change]) {
+	h.enqueue(now, &waiter[Change]{query: query, kind: awaitsRelease, firstRequest: noFloor, blockedOn: sequence})
+}
+
+// newWaiter counts every request that was sent strictly after the arrival, even if it is already answered.
+// A stopped clock gives equal readings, which prove no order.
+func (h *Holder[Change]) newWaiter(arrival Instant, sendTime int64, query Query[Change], kind waiterKind) waiter[Change] {
+	created := waiter[Change]{query: query, kind: kind, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: h.lastNumber + 1}
+	if h.grants.sequenceSendTime > arrival.Monotonic {
+		created.lowerFloor(h.grants.sequence)
+	}
+	countRequest := func(request sentRequest) bool {
+		isLater := request.sendTime.Monotonic > arrival.Monotonic
+		if isLater {
+			created.firstRequest = min(created.firstRequest, request.number)
+		}
+		return isLater
+	}
+	for index := len(h.grants.outstanding) - 1; index >= 0 && countRequest(h.grants.outstanding[index]); {
+		index--
+	}
+	for index := len(h.probes.outstanding) - 1; index >= 0 && countRequest(h.probes.outstanding[index].sentRequest); {
+		index--
+	}
+	if round := h.probes.completed; round != nil {
+		countRequest(round.sentRequest)
+	}
+	return created
+}
+
+// requestProof makes a request due unless the waiter has a floor, or one that can give it a floor is under way.
+func (h *Holder[Change]) requestProof(candidate *waiter[Change]) {
+	if candidate.floor != noFloor {
+		return
+	}
+	if candidate.kind == awaitsAnyProof && candidate.firstRequest > h.probes.lastNumber {
+		h.probes.isDue = true
+	}
+	if (candidate.kind == awaitsGrant || h.probes.isFailing) && candidate.firstRequest > h.grants.last.number {
+		h.grants.isDue = true
+	}
 }
 
 // enqueue answers, refuses or queues a query, and reports whether it was queued.
-func (h *Holder[Change]) enqueue(now Instant, candidate waiter) bool {
+func (h *Holder[Change]) enqueue(now Instant, candidate *waiter[Change]) bool {
+	round := h.probes.completed
 	switch {
-	case !h.isClosed && h.tryRead(&candidate):
+	case !h.isClosed && (h.tryRead(candidate) || round != nil && round.number >= candidate.firstRequest && h.tryReadAfterProbe(candidate, round)):
 		candidate.query.Answer(candidate.floor)
 		return false
-	case h.isClosed || h.IsCutOff(now) || len(h.waiters) >= maxWaiters:
+	case h.isClosed || h.isUnreachable(now, candidate.kind) || len(h.waiters) >= maxWaiters:
 		candidate.query.Refuse()
 		return false
 	}
 	candidate.deadline = now.Monotonic + QueryTimeout
-	h.waiters = append(h.waiters, candidate)
+	h.waiters = append(h.waiters, *candidate)
 	return true
 }
 
+// isSnapshotReleased implements rule 6: the snapshot is pending as a whole.
+func (h *Holder[Change]) isSnapshotReleased() bool { return h.released >= h.snapshotSequence }
+
 // tryRead reads the query if its floor allows an answer, and reports whether the result is current.
-func (h *Holder[Change]) tryRead(candidate *waiter) bool {
-	// Rule 1: the floor is fixed before the table is read. Rule 6: the snapshot is pending as a whole.
-	if candidate.floor > h.received || h.released < max(candidate.blockedOn, h.snapshotSequence) {
+func (h *Holder[Change]) tryRead(candidate *waiter[Change]) bool {
+	// Rule 1: the floor is fixed before the table is read.
+	if candidate.floor > h.received || h.released < candidate.blockedOn || !h.isSnapshotReleased() {
 		return false
 	}
-	// Rule 2: the result is that at the floor only if none of the keys changes between the two.
-	candidate.blockedOn = h.changes.findBlockingSequence(candidate.query.Read(), candidate.floor)
+	// Rule 2: the result is that at the floor only if no change between the two could alter it.
+	candidate.blockedOn = h.changes.byKey.findBlockingSequence(candidate.query, candidate.query.Read(), 0, candidate.floor)
 	return candidate.blockedOn == 0
 }
 
-func (h *Holder[Change]) answerWaiters() {
+// answerWaiters answers and removes the waiters for which tryRead returns true.
+func (h *Holder[Change]) answerWaiters(tryRead func(*waiter[Change]) bool) {
 	remaining := h.waiters[:0]
 	for index := range h.waiters {
-		if candidate := &h.waiters[index]; h.tryRead(candidate) {
+		if candidate := &h.waiters[index]; tryRead(candidate) {
 			candidate.query.Answer(candidate.floor)
 		} else {
 			remaining = append(remaining, *candidate)
@@ -117,23 +175,9 @@ func (h *Holder[Change]) answerWaiters() {
 	h.waiters = remaining
 }
 
-// Tick refuses the queries that have timed out, or all of them if the holder is cut off, and asks for a
-// grant for those that still wait.
-func (h *Holder[Change]) Tick(now Instant) {
-	if h.IsCutOff(now) {
-		h.refuseWaiters(Never)
-	} else {
-		h.refuseWaiters(now.Monotonic)
-	}
-	h.isRequestNeeded = h.isRequestNeeded || slices.ContainsFunc(h.waiters, func(candidate waiter) bool {
-		return candidate.firstRequest == h.lastRequest.number+1
-	})
-}
-
-// refuseWaiters refuses the queries whose deadline is at or before limit.
-func (h *Holder[Change]) refuseWaiters(limit time.Duration) {
-	h.waiters = slices.DeleteFunc(h.waiters, func(candidate waiter) bool {
-		if candidate.deadline > limit {
+func (h *Holder[Change]) refuseWaiters(isRefused func(waiter[Change]) bool) {
+	h.waiters = slices.DeleteFunc(h.waiters, func(candidate waiter[Change]) bool {
+		if !isRefused(candidate) {
 			return false
 		}
 		candidate.query.Refuse()

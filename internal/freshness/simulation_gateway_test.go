@@ -45,7 +45,8 @@ func (g *simulatedGateway) start() {
 	sequence := last - min(last, pickOne[uint64](g.world, 0, 0, 1, 30))
 	g.table, _ = g.world.history.buildState(sequence)
 	g.incarnation++
-	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table, sequence)
+	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table,
+		freshness.Position{Sequence: sequence, Hash: g.world.history.entries[sequence].hash})
 	g.leader = nil
 }
 
@@ -92,7 +93,9 @@ func (g *simulatedGateway) injectFault() {
 	case 1:
 		w.cutZone(g, duration)
 	case 2:
+		// A second restart reuses the numbers of requests whose replies are still under way.
 		g.start()
+		w.schedule(pickOne(w, 0, w.drawDuration(300*time.Millisecond)), func() { g.execute(g.start) })
 	case 3:
 		// A graceful stop. Checks keep arriving at the closed holder until the restart.
 		closed := g.holder
@@ -120,37 +123,63 @@ func (g *simulatedGateway) pause(duration time.Duration) {
 }
 
 func (g *simulatedGateway) tick() {
-	if current := g.world.currentLeader(); g.leader != current && current.protocol != nil &&
-		g.world.now >= g.isolatedUntil && g.world.random.IntN(2) == 0 {
-		g.leader = current
+	w := g.world
+	switch current := w.currentLeader(); {
+	case g.leader != current && current.protocol != nil && w.now >= g.isolatedUntil && w.random.IntN(2) == 0:
+		g.subscribe(current)
+	case w.hasFaults() && w.random.Float64() < w.reconnectRate:
+		// A stream reconnects, possibly to a deposed leader.
+		g.subscribe(w.leaders[max(len(w.leaders)-1-w.random.IntN(2), 0)])
+	case w.random.IntN(4) == 0:
+		g.requestRetransmission()
 	}
-	// Subscribing again at intervals stands for the reconnection that follows a loss on a real stream.
-	if g.world.random.IntN(4) == 0 {
-		g.subscribe()
-	}
-	g.requestGrant()
 	g.holder.Tick(g.readClocks())
+	g.sendRequests()
 }
 
-func (g *simulatedGateway) subscribe() {
+func (g *simulatedGateway) subscribe(leader *simulatedLeader) {
+	if g.holder.Subscribe(leader.term) {
+		g.leader = leader
+		g.requestRetransmission()
+		g.sendRequests()
+	}
+}
+
+// requestRetransmission stands for both a subscription and TCP's recovery from a loss.
+func (g *simulatedGateway) requestRetransmission() {
 	id, received := g.holder.ID(), g.holder.Received()
 	g.send(func(leader *simulatedLeader) { leader.subscribe(g, id, received) })
 }
 
-func (g *simulatedGateway) requestGrant() {
-	if now := g.readClocks(); g.holder.NeedsRequest(now) {
+func (g *simulatedGateway) sendRequests() {
+	w, now := g.world, g.readClocks()
+	if g.holder.NeedsRequest() {
 		request := g.holder.CreateRequest(now, true)
-		witnessTerm := pickOne(g.world, 0, len(g.world.leaders))
+		witnessTerm := pickOne(w, 0, w.currentLeader().term)
 		g.send(func(leader *simulatedLeader) { leader.handleGrantRequest(g, request, witnessTerm) })
+	}
+	if !g.holder.NeedsProbe() {
+		return
+	}
+	probe, stall := g.holder.CreateProbe(now), w.drawDelay()
+	for _, voterID := range voterIDs {
+		// A cut leaves the gateway with at most the lagging voter.
+		if w.now >= g.isolatedUntil || int(voterID) == w.laggingVoter {
+			w.transmit(g, g.isolatedWith, func() {
+				reply := w.answerProbe(voterID, probe)
+				w.schedule(stall, func() { g.deliver(g.isolatedWith, func() { g.holder.ReceiveProbeReply(reply) }) })
+			})
+		}
 	}
 }
 
 func (g *simulatedGateway) receiveUpdate(from *simulatedLeader, update freshness.Update[change]) {
+	if from != g.leader {
+		return
+	}
 	previous := g.holder.Received()
 	if !g.holder.Receive(update) {
-		if from == g.leader {
-			g.subscribe()
-		}
+		g.requestRetransmission()
 	} else if id, received := g.holder.ID(), g.holder.Received(); received > previous {
 		g.send(func(leader *simulatedLeader) { leader.acknowledge(id, received) })
 	}
@@ -164,6 +193,7 @@ type query struct {
 }
 
 func (q query) Read() freshness.Dependencies { return q.read() }
+func (query) IsAffectedBy(change) bool       { return true }
 func (q query) Answer(floor uint64)          { q.answer(floor) }
 func (q query) Refuse()                      { q.world.refusals++ }
 
@@ -204,13 +234,13 @@ func (g *simulatedGateway) startCheck() {
 		}
 		// Authenticating the caller can delay the submission.
 		arrival := g.readClocks()
-		g.holder.PrefetchGrant(arrival, sendTime)
-		g.requestGrant()
+		g.holder.PrefetchProof(arrival, sendTime)
+		g.sendRequests()
 		w.schedule(pickOne(w, 0, w.drawDelay()), func() {
 			g.execute(func() {
 				state = g.table
 				g.holder.Submit(arrival, sendTime, check)
-				g.requestGrant()
+				g.sendRequests()
 			})
 		})
 	})
@@ -235,7 +265,7 @@ func (g *simulatedGateway) startRecordRead() {
 		})
 	}
 	g.execute(func() {
-		g.holder.Submit(g.readClocks(), 0, query{w, readNothing, readReplica})
-		g.requestGrant()
+		g.holder.SubmitBarrier(g.readClocks(), query{w, readNothing, readReplica})
+		g.sendRequests()
 	})
 }

@@ -2,6 +2,7 @@ package freshness_test
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tessaly/registry/internal/freshness"
 )
@@ -30,6 +31,7 @@ func (t *table) readToken(token int) []change {
 }
 
 type logEntry struct {
+	hash    uint64
 	changes []change
 	roster  *freshness.Roster
 }
@@ -61,10 +63,13 @@ func (h *history) buildState(sequence uint64) (state *table, roster freshness.Ro
 	return state, roster
 }
 
-// findInterval returns the sequences at which all the rows had the given versions.
+// findInterval returns the sequences at which all the rows had the given versions. It is empty if one never committed.
 func (h *history) findInterval(rows []change) (first, last uint64) {
 	last = math.MaxUint64
 	for _, row := range rows {
+		if row.version > h.lastSequence() || row.version > 0 && !slices.Contains(h.entries[row.version].changes, row) {
+			return 1, 0
+		}
 		first = max(first, row.version)
 		for sequence := row.version + 1; sequence <= min(last, h.lastSequence()); sequence++ {
 			if changes := h.entries[sequence].changes; len(changes) > 0 && changes[0].row == row.row {
@@ -73,4 +78,14 @@ func (h *history) findInterval(rows []change) (first, last uint64) {
 		}
 	}
 	return first, last
+}
+
+// listChanges returns those of a log's entries after the given sequence.
+func listChanges(log []logEntry, after uint64) (changes []freshness.SequencedChange[change]) {
+	for sequence := after + 1; sequence < uint64(len(log)); sequence++ {
+		for _, listed := range log[sequence].changes {
+			changes = append(changes, freshness.SequencedChange[change]{Sequence: sequence, Change: listed})
+		}
+	}
+	return changes
 }

@@ -10,12 +10,14 @@ import (
 // simulatedLeader is a store during one term. It plays the store's part around freshness.Leader.
 type simulatedLeader struct {
 	world  *world
+	term   uint64
 	config freshness.LeaderConfig
 	// protocol is nil until the inherited log is applied, and again after the leader has stepped down.
 	protocol *freshness.Leader
-	// uncommitted holds the proposals that have not reached a quorum.
-	uncommitted  []logEntry
-	stalledUntil time.Duration
+	// log has the inherited entries and the proposals, of which the first committedCount have reached a quorum.
+	log            []logEntry
+	committedCount int
+	stalledUntil   time.Duration
 	// applied lags behind the committed log.
 	applied uint64
 	// unacknowledged lists the writes that wait for their release.
@@ -33,14 +35,18 @@ func (w *world) currentLeader() *simulatedLeader { return w.leaders[len(w.leader
 func (w *world) electLeader() {
 	if len(w.leaders) > 0 {
 		deposed := w.currentLeader()
-		survivorCount := pickOne(w, 0, len(deposed.uncommitted), w.random.IntN(len(deposed.uncommitted)+1))
-		w.history.entries = append(w.history.entries, deposed.uncommitted[:survivorCount]...)
+		uncommitted := deposed.log[deposed.committedCount:]
+		survivorCount := pickOne(w, 0, len(uncommitted), w.random.IntN(len(uncommitted)+1))
+		w.history.entries = append(w.history.entries, uncommitted[:survivorCount]...)
 		w.schedule(w.drawFaultDuration(), func() { deposed.protocol = nil })
 	}
 	elected := &simulatedLeader{
-		world:   w,
-		applied: w.history.lastSequence(),
-		sent:    make(map[*simulatedGateway]uint64),
+		world:          w,
+		term:           uint64(len(w.leaders) + 1),
+		log:            slices.Clone(w.history.entries),
+		committedCount: len(w.history.entries),
+		applied:        w.history.lastSequence(),
+		sent:           make(map[*simulatedGateway]uint64),
 		config: freshness.LeaderConfig{
 			LeaseDuration: pickOne(w, w.leaseDurations...),
 			Margin:        250 * time.Millisecond,
@@ -48,6 +54,7 @@ func (w *world) electLeader() {
 		},
 	}
 	w.leaders = append(w.leaders, elected)
+	w.replicateToMajority(elected, elected.committedCount)
 	electionTime := w.now
 	w.schedule(w.drawDelay(), func() {
 		if elected != w.currentLeader() {
@@ -68,6 +75,9 @@ func (l *simulatedLeader) tick() bool {
 		l.interruptRosterChange()
 	}
 	l.publish()
+	for _, gateway := range l.world.gateways {
+		l.sendUpdate(gateway)
+	}
 	return true
 }
 
@@ -80,7 +90,13 @@ func (l *simulatedLeader) interruptRosterChange() {
 	}
 	stall := w.drawFaultDuration()
 	l.stalledUntil = w.now + stall
-	w.schedule(stall, func() { w.cutZone(pickOne(w, w.gateways...), w.drawFaultDuration()) })
+	// The likeliest victim is a gateway that the change removes, and that returns during the stall.
+	gateway := pickOne(w, w.gateways...)
+	if index := slices.IndexFunc(w.gateways, func(g *simulatedGateway) bool { return w.now < g.isolatedUntil }); index >= 0 {
+		gateway = w.gateways[index]
+		gateway.isolatedUntil = w.now
+	}
+	w.schedule(stall, func() { w.cutZone(gateway, w.drawFaultDuration()) })
 }
 
 // cutZone leaves a gateway with the current leader, while the majority elects another.
@@ -93,15 +109,19 @@ func (l *simulatedLeader) proposeWrite() {
 	if l.protocol == nil {
 		return
 	}
-	sequence := l.world.history.lastSequence() + uint64(len(l.uncommitted)) + 1
+	sequence := uint64(len(l.log))
 	l.unacknowledged = append(l.unacknowledged, pendingWrite{sequence, l.world.history.revealed})
 	l.propose(logEntry{changes: []change{{row: l.world.random.IntN(len(table{})), version: sequence}}})
 }
 
-// propose commits the oldest proposal after a delay, and applies it after another.
+// propose streams the entry at once, commits the oldest proposal after a delay, and applies it after another.
 func (l *simulatedLeader) propose(entry logEntry) {
 	w := l.world
-	l.uncommitted = append(l.uncommitted, entry)
+	entry.hash = w.random.Uint64()
+	l.log = append(l.log, entry)
+	entryCount, voter := len(l.log), &w.voters[w.random.IntN(len(w.voters))]
+	w.schedule(w.drawDelay(), func() { voter.replicate(l, entryCount) })
+	l.publish()
 	w.schedule(w.drawDelay(), l.commitOldest)
 }
 
@@ -114,7 +134,9 @@ func (l *simulatedLeader) commitOldest() {
 		w.schedule(l.stalledUntil-w.now+1, l.commitOldest)
 		return
 	}
-	w.history.entries, l.uncommitted = append(w.history.entries, l.uncommitted[0]), l.uncommitted[1:]
+	w.history.entries = append(w.history.entries, l.log[l.committedCount])
+	l.committedCount++
+	w.replicateToMajority(l, l.committedCount)
 	w.schedule(w.drawDelay(), func() {
 		if l.protocol == nil {
 			return
@@ -138,18 +160,20 @@ func (l *simulatedLeader) publish() {
 		l.world.acknowledgedWrites++
 	}
 	for _, gateway := range l.world.gateways {
-		if sent, isSubscribed := l.sent[gateway]; isSubscribed && (sent < l.applied || l.released > previous) {
+		if l.sent[gateway] < uint64(len(l.log)-1) || l.released > previous {
 			l.sendUpdate(gateway)
 		}
 	}
 }
 
 func (l *simulatedLeader) sendUpdate(gateway *simulatedGateway) {
-	update := freshness.Update[change]{After: l.sent[gateway], Through: max(l.applied, l.sent[gateway]), Released: l.released}
-	for sequence := update.After + 1; sequence <= update.Through; sequence++ {
-		for _, sent := range l.world.history.entries[sequence].changes {
-			update.Changes = append(update.Changes, freshness.SequencedChange[change]{Sequence: sequence, Change: sent})
-		}
+	sent, isSubscribed := l.sent[gateway]
+	if !isSubscribed || sent >= uint64(len(l.log)) {
+		return
+	}
+	update := freshness.Update[change]{
+		After: sent, Through: uint64(len(l.log) - 1), Changes: listChanges(l.log, sent),
+		Released: freshness.Position{Sequence: l.released, Hash: l.log[l.released].hash},
 	}
 	l.sent[gateway] = update.Through
 	gateway.deliver(l, func() { gateway.receiveUpdate(l, update) })
@@ -169,7 +193,7 @@ func (l *simulatedLeader) acknowledge(id freshness.HolderID, received uint64) {
 // handleGrantRequest runs a quorum round, which succeeds only if no later leader exists when the peers
 // answer it. The answers may then be delayed past an election. A witness's term, which is the number of
 // leaders when the request was created, replaces the round however late it arrives.
-func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest, witnessTerm int) {
+func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest, witnessTerm uint64) {
 	w := l.world
 	arrivalTime := w.now
 	sendGrant := func() {
@@ -178,7 +202,7 @@ func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request 
 			gateway.deliver(l, func() { gateway.holder.ReceiveGrant(grant, wallOrigin+int64(arrivalTime)) })
 		}
 	}
-	if term := slices.Index(w.leaders, l) + 1; witnessTerm != 0 && witnessTerm <= term {
+	if witnessTerm != 0 && witnessTerm <= l.term {
 		sendGrant()
 		return
 	}

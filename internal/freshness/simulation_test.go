@@ -13,14 +13,14 @@ import (
 )
 
 // The simulation drives the real Leader and Holder through a seeded schedule of delays, losses, elections,
-// restarts and clock faults. Raft is abstract: one committed log, and leaders that learn late that they
-// are deposed. Every reply is checked for linearizability. A fault-free phase then checks recovery.
+// restarts and clock faults. Raft is abstract: one committed log, voters with a prefix of some leader's log, and
+// leaders that learn late that they are deposed. Every reply is checked for linearizability. A fault-free phase then checks recovery.
 //
 // TESSALY_SEED replays one seed. TESSALY_SEED_COUNT changes how many are run.
 const (
 	faultPhase = 30 * time.Second
-	// recoveryPhase exceeds the longest fault, lease and readmission backoff.
-	recoveryPhase = 45 * time.Second
+	// recoveryPhase exceeds the longest fault and lease.
+	recoveryPhase = 25 * time.Second
 	gatewayCount  = 3
 	tokenCount    = 3
 	accountCount  = 2
@@ -100,22 +100,25 @@ type world struct {
 	violation  error
 
 	// The seed selects these, so that different runs stress different rules.
-	lossRate, delayRate float64
+	lossRate, delayRate, reconnectRate float64
 	// callersHaveClocks is false if send times prove nothing. A gateway's clocks then never both stop.
 	callersHaveClocks bool
 	leaseDurations    []time.Duration
 
-	history  history
-	leaders  []*simulatedLeader
-	gateways []*simulatedGateway
+	history      history
+	voters       [3]simulatedVoter
+	laggingVoter int
+	leaders      []*simulatedLeader
+	gateways     []*simulatedGateway
 }
 
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), history: newHistory()}
 	w.lossRate, w.delayRate = pickOne(w, 0, 0.01, 0.1), pickOne(w, 0, 0.01, 0.1)
+	w.reconnectRate = pickOne(w, 0, 0, 0.02)
 	w.callersHaveClocks = pickOne(w, true, false)
 	w.leaseDurations = pickOne(w,
-		[]time.Duration{750 * time.Millisecond},
+		[]time.Duration{140 * time.Millisecond},
 		[]time.Duration{750 * time.Millisecond},
 		[]time.Duration{3 * time.Second},
 		[]time.Duration{0},
@@ -181,6 +184,8 @@ func (w *world) start() {
 		})
 	}
 	repeatDuringFaults(pickOne(w, 700*time.Millisecond, 3*time.Second, 10*time.Second), w.electLeader)
+	repeatDuringFaults(time.Second, func() { w.laggingVoter = w.random.IntN(len(w.voters)) })
+	repeatDuringFaults(pickOne(w, 100*time.Millisecond, time.Hour, time.Hour), func() { w.leaders[max(len(w.leaders)-2, 0)].proposeWrite() })
 	repeatDuringFaults(pickOne(w, 500*time.Millisecond, 3*time.Second), func() { pickOne(w, w.gateways...).injectFault() })
 	repeatDuringFaults(pickOne(w, 10*time.Millisecond, 100*time.Millisecond), func() { w.currentLeader().proposeWrite() })
 	repeatDuringFaults(5*time.Millisecond, func() { pickOne(w, w.gateways...).startCheck() })
@@ -217,7 +222,7 @@ func (w *world) checkRecovery() {
 // finishOperation checks a reply that describes the sequences [first, last], and that was requested when
 // replies had revealed the sequence revealedAtStart.
 func (w *world) finishOperation(name string, revealedAtStart, first, last uint64) {
-	if last < revealedAtStart && w.violation == nil {
+	if last < max(first, revealedAtStart) && w.violation == nil {
 		w.violation = fmt.Errorf("not linearizable: %s at time=%v describes sequences %d to %d, but sequence=%d was revealed before it started",
 			name, w.now, first, last, revealedAtStart)
 	}

@@ -33,7 +33,7 @@ func buildRefusingGateway(refuse func(*nodepb.WriteRequest) error) *Gateway {
 	g := &Gateway{options: Options{Clock: new(clock.Clock), LocalStore: refusingStore{refuse: refuse}}, admission: newAdmission()}
 	g.options.MajorityTime = clock.NewMajority(g.options.Clock)
 	g.metrics = newMetrics(g)
-	target := newShard(0)
+	target := newShard(0, new(prober))
 	g.shards.Store(&[]*shard{target})
 	target.observeLeadership(newSession(g, 1, "a"), &nodepb.Leadership{Leading: true})
 	return g

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -74,24 +75,39 @@ func (c *check) submit(onResult func(*check)) {
 func (c *check) Read() freshness.Dependencies {
 	var record index.Record
 	dependencies := c.shard.index.Lookup(&c.id, &record)
-	now := c.shard.boundTimeLocked(c.arrivalTime)
-	result, reason := registry.DecideBetween(&record.Facts, now.Earliest, now.Latest)
-
 	start := len(c.names)
 	c.names = append(c.names, record.AccountName...)
-	account := unsafe.String(unsafe.SliceData(c.names[start:]), len(record.AccountName))
+	c.decide(&record, unsafe.String(unsafe.SliceData(c.names[start:]), len(record.AccountName)), c.response)
+	c.revocationsPerMinute = record.RevocationsPerMinute
+	return dependencies
+}
+
+// decide fills response from a record whose account name is account.
+func (c *check) decide(record *index.Record, account string, response *tessalyv1.CheckResponse) {
+	now := c.shard.boundTimeLocked(c.arrivalTime)
+	result, reason := registry.DecideBetween(&record.Facts, now.Earliest, now.Latest)
 	if record.Facts.Exists && c.access != nil && !c.access.Allows(registry.PermissionCheck, account) {
 		result, reason = tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
 	}
-	c.setResult(result, reason)
+	*response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
 	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
-		response := c.response
 		response.Account, response.AccountUid = account, record.AccountUID
 		response.Scopes = registry.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes)
 		response.Audiences, response.ExpireTimeUnixSeconds = record.Audiences, int64(record.Facts.Expiry)
-		c.revocationsPerMinute = record.RevocationsPerMinute
 	}
-	return dependencies
+}
+
+// IsAffectedBy implements freshness.Query. An update replaces the whole account row, so the response after several
+// changes is that after one of them.
+func (c *check) IsAffectedBy(change *index.Change) bool {
+	var record index.Record
+	if c.shard.index.Lookup(&c.id, &record); !change.Project(&record) {
+		return true
+	}
+	var projected tessalyv1.CheckResponse
+	c.decide(&record, string(record.AccountName), &projected)
+	return projected.GetResult() != c.response.GetResult() || projected.GetInvalidReason() != c.response.GetInvalidReason() ||
+		!slices.Equal(projected.GetScopes(), c.response.GetScopes())
 }
 
 // Answer implements freshness.Query.
@@ -151,13 +167,13 @@ func (c *check) run(ctx context.Context, tokenString string) (*check, error) {
 	return finished, nil
 }
 
-// prefetchGrants requests the grants for tokens whose checks start only once their caller is authenticated,
+// prefetchProofs requests the proofs of freshness for tokens whose checks start only once their caller is authenticated,
 // so that they share the caller's barrier instead of following it.
-func (g *Gateway) prefetchGrants(arrival freshness.Instant, sendTime int64, tokenStrings ...string) {
+func (g *Gateway) prefetchProofs(arrival freshness.Instant, sendTime int64, tokenStrings ...string) {
 	for _, tokenString := range tokenStrings {
 		if id, err := token.Parse(tokenString); err == nil {
 			if target, err := g.findShard(id.Slot()); err == nil {
-				target.prefetchGrant(arrival, sendTime)
+				target.prefetchProof(arrival, sendTime)
 			}
 		}
 	}
@@ -182,7 +198,7 @@ func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString st
 	arrival := g.readClocks()
 	access, isDecided, err := caller.tryAuthorizeChecks(arrival, sendTime)
 	if !isDecided {
-		g.prefetchGrants(arrival, sendTime, tokenString)
+		g.prefetchProofs(arrival, sendTime, tokenString)
 		access, err = caller.authorizeChecks(ctx, sendTime)
 	}
 	var finished *check

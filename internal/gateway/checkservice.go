@@ -219,7 +219,7 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 	if isDecided {
 		return s.startChecks(batch, access, err)
 	}
-	s.gateway.prefetchGrants(batch.arrival, sendTime, request.GetTokens()...)
+	s.gateway.prefetchProofs(batch.arrival, sendTime, request.GetTokens()...)
 	charged, err := s.chargeMessage(request)
 	if err != nil {
 		return err

@@ -82,6 +82,7 @@ type Gateway struct {
 	commitTimes        shardCommitTimes
 	pauses             pauseDetector
 
+	prober        prober
 	snapshotSlots *semaphore.Weighted
 	admission     admission
 	allowances    allowances
@@ -95,6 +96,7 @@ func New(options Options) *Gateway {
 		options:       options,
 		health:        health.NewServer(),
 		stopped:       make(chan struct{}),
+		prober:        prober{signal: make(chan struct{}, 1)},
 		snapshotSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		admission:     newAdmission(),
 	}
@@ -130,7 +132,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	shards := make([]*shard, current.GetShardCount())
 	for number := range shards {
-		shards[number] = newShard(uint32(number))
+		shards[number] = newShard(uint32(number), &g.prober)
 	}
 	g.shards.Store(&shards)
 
@@ -139,6 +141,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	defer cancelSessions()
 	var loaders, sessions sync.WaitGroup
 	loaders.Go(func() { g.admission.cpu.Run(ctx) })
+	loaders.Go(func() { g.runProber(ctx) })
 	for _, loaded := range shards {
 		loaders.Go(func() { g.keepLoaded(ctx, loaded) })
 	}

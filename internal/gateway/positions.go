@@ -6,8 +6,8 @@ import (
 	"github.com/tessaly/registry/internal/logentry"
 )
 
-// ListReceivedPositions returns the newest committed position of each loaded shard. Its hash is a prefix of the
-// entry's, and may be empty.
+// ListReceivedPositions returns the newest position of each loaded shard, which a writer may have seen acknowledged
+// even if the gateway does not know that it committed. Its hash is a prefix of the entry's, and may be empty.
 func (g *Gateway) ListReceivedPositions() map[uint32]*logentry.Position {
 	positions := map[uint32]*logentry.Position{}
 	for _, listed := range g.getShards() {

@@ -8,6 +8,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
@@ -28,9 +29,10 @@ const (
 // sequenceQuery is a freshness.Query that reads no key. It yields its floor, or is closed if refused.
 type sequenceQuery chan uint64
 
-func (sequenceQuery) Read() freshness.Dependencies { return freshness.Dependencies{} }
-func (q sequenceQuery) Answer(floor uint64)        { q <- floor }
-func (q sequenceQuery) Refuse()                    { close(q) }
+func (sequenceQuery) Read() freshness.Dependencies    { return freshness.Dependencies{} }
+func (sequenceQuery) IsAffectedBy(*index.Change) bool { return false }
+func (q sequenceQuery) Answer(floor uint64)           { q <- floor }
+func (q sequenceQuery) Refuse()                       { close(q) }
 
 func (q sequenceQuery) wait(ctx context.Context) (uint64, error) {
 	select {
@@ -81,7 +83,7 @@ func (r *admittedRead) readShard(ctx context.Context, target *shard, request *no
 	request.Shard, request.Principal = target.number, r.principal
 	if !request.GetStale() {
 		barrier := make(sequenceQuery, 1)
-		target.submit(g.readClocks(), 0, barrier)
+		target.submitBarrier(g.readClocks(), barrier)
 		var err error
 		if request.MinimumSequence, err = barrier.wait(ctx); err != nil {
 			return nil, err

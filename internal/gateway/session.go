@@ -11,15 +11,16 @@ import (
 
 	"github.com/tessaly/registry/internal/callstream"
 	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
 
 const (
-	// silenceTimeout is three of the store's longest intervals between messages.
+	// silenceTimeout is several of the store's intervals between pings.
 	silenceTimeout    = 300 * time.Millisecond
 	reconnectInterval = 50 * time.Millisecond
+	// maxUnsentProbes bounds the probes that wait for a store that does not read.
+	maxUnsentProbes = 1024
 )
 
 // session is the gateway's Follow stream to one store. It carries the messages of all the shards that
@@ -33,16 +34,19 @@ type session struct {
 	lastMessageTime atomic.Int64
 	writes          *callstream.Client[*nodepb.WriteReply]
 
-	sendSignal   chan struct{}
-	mutex        sync.Mutex
-	scheduled    map[*shard]struct{}
-	leaseReturns []*nodepb.LeaseReturn
+	// sender is that of the current stream, or nil.
+	sender     atomic.Pointer[sessionSender]
+	sendSignal chan struct{}
+	mutex      sync.Mutex
+	scheduled  map[*shard]struct{}
+	// unsent has the lease returns, probes and ping number of the next message.
+	unsent *nodepb.FollowRequest
 	// isReceiving is true while a message is handled. The receiver then sends for the scheduled shards.
 	isReceiving bool
 }
 
 func newSession(gateway *Gateway, storeID uint64, zone string) *session {
-	return &session{gateway: gateway, storeID: storeID, zone: zone, writes: newWriteClient(gateway.options.Dialer, storeID), sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{})}
+	return &session{gateway: gateway, storeID: storeID, zone: zone, writes: newWriteClient(gateway.options.Dialer, storeID), sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{}), unsent: new(nodepb.FollowRequest)}
 }
 
 // schedule makes the sender ask the shard for its messages.
@@ -59,24 +63,38 @@ func (s *session) setReceiving(isReceiving bool) (hasScheduled bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isReceiving = isReceiving
-	return len(s.scheduled) > 0
+	return len(s.scheduled) > 0 || s.unsent.GetPingNumber() != 0
 }
 
-// takeScheduled moves the scheduled shards to shards, and returns the unsent lease returns.
-func (s *session) takeScheduled(shards map[*shard]struct{}) (leaseReturns []*nodepb.LeaseReturn) {
+// takeScheduled moves the scheduled shards to shards, and returns the start of the next message.
+func (s *session) takeScheduled(shards map[*shard]struct{}) (message *nodepb.FollowRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.Copy(shards, s.scheduled)
 	clear(s.scheduled)
-	leaseReturns, s.leaseReturns = s.leaseReturns, nil
-	return leaseReturns
+	message, s.unsent = s.unsent, new(nodepb.FollowRequest)
+	return message
 }
 
 func (s *session) returnLease(leaseReturn *nodepb.LeaseReturn) {
 	s.mutex.Lock()
-	s.leaseReturns = append(s.leaseReturns, leaseReturn)
+	s.unsent.LeaseReturns = append(s.unsent.LeaseReturns, leaseReturn)
 	s.mutex.Unlock()
 	sendSignal(s.sendSignal)
+}
+
+// sendProbes never blocks. It drops the probes if the store cannot be reached.
+func (s *session) sendProbes(probes []*nodepb.LogProbe) {
+	sender := s.sender.Load()
+	if sender == nil {
+		return
+	}
+	s.mutex.Lock()
+	if len(s.unsent.GetProbes()) < maxUnsentProbes {
+		s.unsent.Probes = append(s.unsent.Probes, probes...)
+	}
+	s.mutex.Unlock()
+	_ = sender.sendWithoutBlocking() // A failed send ends the stream, which the receiver reports.
 }
 
 // isResponsive reports whether the store has sent a message recently.
@@ -127,7 +145,9 @@ func (s *session) follow(ctx context.Context) error {
 	}
 	sender, sendResult := newSessionSender(s, stream), make(chan error, 1)
 	go func() { sendResult <- sender.run(ctx) }()
+	s.sender.Store(sender)
 	err = s.receiveMessages(stream, sender)
+	s.sender.Store(nil)
 	cancel()
 	return errors.Join(err, <-sendResult)
 }
@@ -152,6 +172,11 @@ func (s *session) receiveMessages(stream nodepb.ShardService_FollowClient, sende
 func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 	now := s.gateway.readClocks()
 	s.lastMessageTime.Store(int64(now.Monotonic))
+	if number := message.GetPingNumber(); number != 0 {
+		s.mutex.Lock()
+		s.unsent.PingNumber = number
+		s.mutex.Unlock()
+	}
 	messageTime, _ := s.gateway.correctTime(now)
 	// After a pause that stopped this node's clocks, its time is early until the next probes.
 	if message.GetWallTime() > messageTime.Latest+2*int64(clock.MaxSkew) {
@@ -166,10 +191,14 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 		dispatchByShard(s.gateway, message.GetUpdates(), func(target *shard, update *nodepb.ShardUpdate) error {
 			// This precedes the acknowledgement, so a later write through this gateway gets a later time.
 			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), messageTime.Earliest)
-			return target.receiveUpdate(update, messageTime)
+			return target.receiveUpdate(s, update, messageTime)
 		}),
 		dispatchByShard(s.gateway, message.GetGrants(), func(target *shard, grant *nodepb.Grant) error {
 			target.receiveGrant(grant, messageTime)
+			return nil
+		}),
+		dispatchByShard(s.gateway, message.GetProbeReplies(), func(target *shard, reply *nodepb.ProbeReply) error {
+			target.receiveProbeReply(s, reply, messageTime)
 			return nil
 		}),
 	)
@@ -182,17 +211,8 @@ func dispatchByShard[Item interface{ GetShard() uint32 }](gateway *Gateway, item
 			return fmt.Errorf("store sent shard=%d, expected less than %d", item.GetShard(), len(shards))
 		}
 		if err := handle(shards[item.GetShard()], item); err != nil {
-			return err
+			return fmt.Errorf("shard=%d: %w", item.GetShard(), err)
 		}
 	}
 	return nil
-}
-
-func decodeGrant(message *nodepb.Grant) freshness.Grant {
-	return freshness.Grant{
-		Holder:        freshness.HolderID(message.GetHolderId()),
-		Number:        message.GetRequestNumber(),
-		Sequence:      message.GetSequence(),
-		LeaseDuration: time.Duration(message.GetLeaseDuration()),
-	}
 }

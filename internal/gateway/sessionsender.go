@@ -12,12 +12,12 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
-// grantRequestSpacing is the shortest time between two messages with grant requests to one store.
-// Requests overlap, so a check on the barrier path waits for one round of them, not two.
-const grantRequestSpacing = 500 * time.Microsecond
+// requestSpacing is the shortest time between two messages with grant requests to one store, and between two rounds
+// of probes. Requests overlap, so a query waits for one round of them, not two.
+const requestSpacing = 500 * time.Microsecond
 
 // sessionSender is the sending half of one Follow call. It sends acknowledgements at once, and grant
-// requests at most every grantRequestSpacing.
+// requests at most every requestSpacing.
 type sessionSender struct {
 	session      *session
 	stream       nodepb.ShardService_FollowClient
@@ -74,7 +74,7 @@ func (s *sessionSender) sendMessage() error {
 	now := s.session.gateway.readClocks()
 	message := s.collectMessage(now)
 	if len(message.GetGrantRequests()) > 0 {
-		s.nextRequestTime = now.Monotonic + grantRequestSpacing
+		s.nextRequestTime = now.Monotonic + requestSpacing
 	}
 	if len(s.shards) > 0 {
 		s.spacingTimer.Reset(s.nextRequestTime - now.Monotonic)
@@ -90,7 +90,7 @@ func (s *sessionSender) sendMessage() error {
 }
 
 func (s *sessionSender) collectMessage(now freshness.Instant) *nodepb.FollowRequest {
-	message := &nodepb.FollowRequest{LeaseReturns: s.session.takeScheduled(s.shards)}
+	message := s.session.takeScheduled(s.shards)
 	gateway := s.session.gateway
 	_, clockAgrees := gateway.correctTime(now)
 	mayRequest, leaseRequested := now.Monotonic >= s.nextRequestTime, clockAgrees && !gateway.options.DisableLeases

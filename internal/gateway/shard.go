@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/freshness"
@@ -12,7 +13,10 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-type holder = freshness.Holder[*index.Change]
+type (
+	holder = freshness.Holder[*index.Change]
+	query  = freshness.Query[*index.Change]
+)
 
 // shard is the gateway's copy of one shard's validity state, and its route to the shard's leader.
 type shard struct {
@@ -22,6 +26,7 @@ type shard struct {
 	// leader is nil while none is known. It changes only under mutex.
 	leader  atomic.Pointer[leadership]
 	backlog *shardBacklog
+	prober  *prober
 
 	mutex sync.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
@@ -29,11 +34,11 @@ type shard struct {
 	// index and holder are nil while no snapshot is loaded.
 	index  *index.Index
 	holder *holder
-	// receivedHash is the short hash of the holder's last entry, or zero if its leader sent none.
+	// receivedHash is the short hash of the holder's received sequence, or zero if its leader sent none.
 	receivedHash uint64
 	// hasDiverged is set from the discovery of another history at the leader until the next snapshot is installed.
 	hasDiverged atomic.Bool
-	// messageTime is the time at the leader's last message. It keeps a check that waited, or
+	// messageTime is the time at the last message. It keeps a check that waited, or
 	// that arrived while the machine was frozen, from using the time of its arrival.
 	messageTime clock.Interval
 	// leaderFound is closed, and replaced, whenever leader is set.
@@ -57,8 +62,8 @@ func (l *leadership) abandonCalls() {
 	l.route = newRoute(l.session)
 }
 
-func newShard(number uint32) *shard {
-	return &shard{number: number, backlog: newShardBacklog(), reloadSignal: make(chan struct{}, 1), leaderFound: make(chan struct{})}
+func newShard(number uint32, prober *prober) *shard {
+	return &shard{number: number, prober: prober, backlog: newShardBacklog(), reloadSignal: make(chan struct{}, 1), leaderFound: make(chan struct{})}
 }
 
 // observeLeadership consumes a store's announcement. A wrong guess costs time only: a deposed leader
@@ -94,8 +99,7 @@ func (s *shard) observeEpoch(epoch uint64) {
 		return
 	}
 	if s.epoch = epoch; s.holder != nil {
-		s.unloadLocked()
-		sendSignal(s.reloadSignal)
+		s.reloadLocked(false)
 	}
 	if current := s.leader.Load(); current != nil && current.term < epoch {
 		current.abandonCalls()
@@ -113,124 +117,40 @@ func (s *shard) forgetLeader(source *session) {
 	}
 }
 
-// receiveUpdate consumes a part of the validity stream.
-func (s *shard) receiveUpdate(message *nodepb.ShardUpdate, messageTime clock.Interval) error {
-	update, err := decodeUpdate(message)
-
+// updateHolder runs update under the shard's lock, and schedules the requests that it has made due. It returns false
+// if no snapshot is loaded.
+func (s *shard) updateHolder(update func()) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.holder == nil {
-		return err
+	current := s.holder
+	if current == nil {
+		return false
 	}
-	s.messageTime = messageTime
-	received := s.holder.Received()
-	switch {
-	case err != nil, message.GetSnapshotRequired() && update.After >= received:
-		s.hasDiverged.Store(message.GetDiverged())
-		s.unloadLocked()
-		sendSignal(s.reloadSignal)
-	case message.GetSnapshotRequired(), !s.holder.Receive(update):
-		s.resubscribeLocked()
-	case s.holder.Received() > received:
-		s.receivedHash = message.GetThroughHash()
+	neededRequest, neededProbe := current.NeedsRequest(), current.NeedsProbe()
+	update()
+	if !neededRequest && current.NeedsRequest() {
 		s.scheduleMessage()
 	}
-	return err
+	if !neededProbe && current.NeedsProbe() {
+		s.prober.schedule(s)
+	}
+	return true
 }
 
-func decodeUpdate(message *nodepb.ShardUpdate) (freshness.Update[*index.Change], error) {
-	update := freshness.Update[*index.Change]{
-		After:    message.GetAfterSequence(),
-		Through:  message.GetThroughSequence(),
-		Released: message.GetReleasedSequence(),
-	}
-	var entries nodepb.ValidityChanges
-	if err := entries.UnmarshalVTUnsafe(message.GetChanges()); err != nil {
-		return update, fmt.Errorf("decode validity changes: shard=%d after_sequence=%d: %w", message.GetShard(), update.After, err)
-	}
-	for _, entry := range entries.GetChanges() {
-		changes := make([]index.Change, len(entry.GetMutations()))
-		for position, mutation := range entry.GetMutations() {
-			if err := changes[position].DecodeMutation(mutation); err != nil {
-				return update, fmt.Errorf("shard=%d sequence=%d: %w", message.GetShard(), entry.GetSequence(), err)
+// tick drives the holder's timeouts and renewals, and reports readiness.
+func (s *shard) tick(now freshness.Instant) (isReady bool) {
+	s.updateHolder(func() {
+		s.holder.Tick(now)
+		isReady = s.holder.IsReady(now)
+		if leader := s.leader.Load(); leader != nil && s.holder.IsCutOff(now) {
+			leader.abandonCalls()
+			// A deposed leader would have stepped down by now, so the terms have restarted in another history.
+			if leader.term < s.holder.Term() && leader.session.isResponsive() {
+				s.reloadLocked(true)
 			}
-			update.Changes = append(update.Changes,
-				freshness.SequencedChange[*index.Change]{Sequence: entry.GetSequence(), Change: &changes[position]})
 		}
-	}
-	return update, nil
-}
-
-func (s *shard) receiveGrant(message *nodepb.Grant, messageTime clock.Interval) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.holder != nil {
-		s.messageTime = messageTime
-		s.holder.ReceiveGrant(decodeGrant(message), message.GetLeaderTime())
-	}
-}
-
-// appendMessages adds what the shard has to tell its leader, if that is the target session's store. It
-// returns true if it held back a grant request because mayRequest is false.
-func (s *shard) appendMessages(message *nodepb.FollowRequest, target *session, now freshness.Instant, mayRequest, leaseRequested bool) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	leader := s.leader.Load()
-	if s.holder == nil || leader == nil || leader.session != target {
-		return false
-	}
-	holderID, received := uint64(s.holder.ID()), s.holder.Received()
-	isNewSubscription := !leader.isSubscribed
-	if isNewSubscription {
-		message.Subscriptions = append(message.Subscriptions,
-			&nodepb.Subscription{Shard: s.number, HolderId: holderID, ReceivedSequence: received, ReceivedHash: s.receivedHash})
-	} else if received > leader.acknowledged {
-		message.Acknowledgements = append(message.Acknowledgements,
-			&nodepb.Acknowledgement{Shard: s.number, HolderId: holderID, ReceivedSequence: received})
-	}
-	leader.isSubscribed, leader.acknowledged = true, received
-
-	needsRequest := s.holder.NeedsRequest(now)
-	if isNewSubscription || needsRequest && mayRequest {
-		request := s.holder.CreateRequest(now, leaseRequested)
-		message.GrantRequests = append(message.GrantRequests, &nodepb.GrantRequest{
-			Shard: s.number, HolderId: holderID, RequestNumber: request.Number, LeaseRequested: request.LeaseRequested,
-		})
-		return false
-	}
-	return needsRequest
-}
-
-// scheduleMessage makes the leader's session call appendMessages soon.
-func (s *shard) scheduleMessage() {
-	if leader := s.leader.Load(); leader != nil {
-		leader.session.schedule(s)
-	}
-}
-
-func (s *shard) resubscribeLocked() {
-	if leader := s.leader.Load(); leader != nil {
-		leader.isSubscribed = false
-		leader.session.schedule(s)
-	}
-}
-
-// tick refuses the queries that have timed out, schedules the renewal and reports readiness.
-func (s *shard) tick(now freshness.Instant) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.holder == nil {
-		return false
-	}
-	s.holder.Tick(now)
-	if s.holder.NeedsRequest(now) {
-		s.holder.MarkRequestDue(now)
-		s.scheduleMessage()
-	}
-	if leader := s.leader.Load(); leader != nil && s.holder.IsCutOff(now) {
-		leader.abandonCalls()
-	}
-	return s.holder.IsReady(now)
+	})
+	return isReady
 }
 
 // findLeader returns the route to the leader, if one is known, and a channel that is closed when the next
@@ -242,6 +162,13 @@ func (s *shard) findLeader(now freshness.Instant) (found *route, leaderFound <-c
 		found = leader.route
 	}
 	return found, s.leaderFound, s.holder != nil && s.holder.IsCutOff(now)
+}
+
+// observeTime keeps a later bound for a while, so that the replies of one probe cannot hide each other's.
+func (s *shard) observeTime(messageTime clock.Interval) {
+	if messageTime.Latest >= s.messageTime.Latest || time.Duration(messageTime.Earliest-s.messageTime.Earliest).Abs() > clock.MaxSkew {
+		s.messageTime = messageTime
+	}
 }
 
 // boundTime is boundTimeLocked under the shard's lock.
@@ -257,61 +184,45 @@ func (s *shard) boundTimeLocked(arrival clock.Interval) clock.Interval {
 }
 
 // tryLease is freshness.Holder.TryLease under the shard's lock.
-func (s *shard) tryLease(now freshness.Instant, sendTime int64, query freshness.Query) bool {
+func (s *shard) tryLease(now freshness.Instant, sendTime int64, attempt query) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.holder != nil && s.holder.TryLease(now, sendTime, query)
+	return s.holder != nil && s.holder.TryLease(now, sendTime, attempt)
 }
 
 // readUnproven reads the query from the index, if one is loaded, however stale that is.
-func (s *shard) readUnproven(query freshness.Query) {
+func (s *shard) readUnproven(attempt query) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.index != nil {
-		query.Read()
+		attempt.Read()
 	}
 }
 
 // submit is freshness.Holder.Submit under the shard's lock.
-func (s *shard) submit(now freshness.Instant, sendTime int64, query freshness.Query) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.holder == nil {
-		query.Refuse()
-		return
-	}
-	wasNeeded := s.holder.NeedsRequest(now)
-	s.holder.Submit(now, sendTime, query)
-	s.scheduleNewRequest(now, wasNeeded)
-}
-
-// prefetchGrant is freshness.Holder.PrefetchGrant under the shard's lock.
-func (s *shard) prefetchGrant(arrival freshness.Instant, sendTime int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.holder != nil {
-		wasNeeded := s.holder.NeedsRequest(arrival)
-		s.holder.PrefetchGrant(arrival, sendTime)
-		s.scheduleNewRequest(arrival, wasNeeded)
+func (s *shard) submit(arrival freshness.Instant, sendTime int64, submitted query) {
+	if !s.updateHolder(func() { s.holder.Submit(arrival, sendTime, submitted) }) {
+		submitted.Refuse()
 	}
 }
 
-// scheduleNewRequest wakes the session only for the first query that needs the next request.
-func (s *shard) scheduleNewRequest(now freshness.Instant, wasNeeded bool) {
-	if !wasNeeded && s.holder.NeedsRequest(now) {
-		s.scheduleMessage()
+// submitBarrier is freshness.Holder.SubmitBarrier under the shard's lock.
+func (s *shard) submitBarrier(arrival freshness.Instant, submitted query) {
+	if !s.updateHolder(func() { s.holder.SubmitBarrier(arrival, submitted) }) {
+		submitted.Refuse()
 	}
+}
+
+// prefetchProof is freshness.Holder.PrefetchProof under the shard's lock.
+func (s *shard) prefetchProof(arrival freshness.Instant, sendTime int64) {
+	s.updateHolder(func() { s.holder.PrefetchProof(arrival, sendTime) })
 }
 
 // awaitRelease is freshness.Holder.AwaitRelease under the shard's lock.
-func (s *shard) awaitRelease(now freshness.Instant, sequence uint64, query freshness.Query) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.holder == nil {
-		query.Refuse()
-		return
+func (s *shard) awaitRelease(now freshness.Instant, sequence uint64, submitted query) {
+	if !s.updateHolder(func() { s.holder.AwaitRelease(now, sequence, submitted) }) {
+		submitted.Refuse()
 	}
-	s.holder.AwaitRelease(now, sequence, query)
 }
 
 // install starts serving from an index that holds the state at position.
@@ -321,11 +232,22 @@ func (s *shard) install(loaded *index.Index, id freshness.HolderID, position *lo
 	if loaded.GetEpoch() != s.epoch {
 		return fmt.Errorf("snapshot has epoch=%d, expected %d", loaded.GetEpoch(), s.epoch)
 	}
-	s.index, s.holder = loaded, freshness.NewHolder[*index.Change](id, loaded, position.GetSequence())
-	s.receivedHash = logentry.ShortenHash(position.GetHash())
+	s.index = loaded
+	s.holder = freshness.NewHolder[*index.Change](id, loaded, freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())})
+	s.receivedHash = s.holder.Base().Hash
 	s.hasDiverged.Store(false)
-	s.resubscribeLocked()
+	if leader := s.leader.Load(); leader != nil {
+		leader.isSubscribed = false
+		leader.session.schedule(s)
+	}
 	return nil
+}
+
+// reloadLocked replaces the index with a new snapshot.
+func (s *shard) reloadLocked(hasDiverged bool) {
+	s.hasDiverged.Store(hasDiverged)
+	s.unloadLocked()
+	sendSignal(s.reloadSignal)
 }
 
 func (s *shard) unload() {

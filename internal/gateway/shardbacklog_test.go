@@ -24,7 +24,7 @@ func fillBacklog(t *testing.T, g *Gateway, target *shard, share backlogShare) (a
 
 func TestStalledShardsLeaveMemoryForTheOthers(t *testing.T) {
 	g, share := new(Gateway), backlogShare{byteCount: requestOverhead, isSingle: true}
-	stalled, healthy := newShard(0), newShard(1)
+	stalled, healthy := newShard(0, new(prober)), newShard(1, new(prober))
 	stalledCount := fillBacklog(t, g, stalled, share)
 	require.Equal(t, int(budget.ComputeConnectionLimit(writeBudgetBytes))/requestOverhead/2, stalledCount)
 	require.NoError(t, g.enterBacklog(stalled, backlogShare{}), "a revocation")
@@ -38,7 +38,7 @@ func TestStalledShardsLeaveMemoryForTheOthers(t *testing.T) {
 
 func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
 	const burstInterval, answerCount = 250 * time.Millisecond, 100
-	g, slow, single := new(Gateway), newShard(0), backlogShare{byteCount: 1, isSingle: true}
+	g, slow, single := new(Gateway), newShard(0, new(prober)), backlogShare{byteCount: 1, isSingle: true}
 	for range 4 * answerCount {
 		require.NoError(t, g.enterBacklog(slow, single))
 	}
@@ -56,7 +56,7 @@ func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
 	}
 	require.Equal(t, answerCount, fillBacklog(t, g, slow, single), "two bursts may wait, and one does")
 	require.NoError(t, g.enterBacklog(slow, backlogShare{byteCount: 1}), "a part of a batch")
-	require.NoError(t, g.enterBacklog(newShard(1), single))
+	require.NoError(t, g.enterBacklog(newShard(1, new(prober)), single))
 
 	runInterval(time.Millisecond)
 	for range 10 * answerCount {
@@ -69,7 +69,7 @@ func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
 func simulateWrites(computeAnswerTime func(now time.Duration) time.Duration) (refusedCount int, maxLatency time.Duration) {
 	const duration, settleTime = 30 * time.Second, 20 * time.Second
 	type write struct{ sendTime, answerTime time.Duration }
-	g, target, single := new(Gateway), newShard(0), backlogShare{byteCount: 1, isSingle: true}
+	g, target, single := new(Gateway), newShard(0, new(prober)), backlogShare{byteCount: 1, isSingle: true}
 	var waiting []write
 	for now := time.Duration(0); now < duration; now += time.Millisecond / 2 {
 		if now == settleTime {

@@ -104,6 +104,7 @@ func (r *Replica) runTask(task applyTask) error {
 		r.signalConfigurationWaiters()
 	}
 	r.applied = applied
+	r.unapplied.discardThrough(applied.Index)
 	if r.node != nil {
 		r.deliverResponses(task.responses)
 		r.stageOutput()
@@ -152,10 +153,15 @@ func decodeConfigurationChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, error
 func convertEntries(stored []*raftpb.Entry) []Entry {
 	entries := make([]Entry, len(stored))
 	for i, entry := range stored {
-		entries[i] = Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
-		if entry.GetType() == raftpb.EntryNormal {
-			entries[i].Data = entry.GetData()
-		}
+		entries[i] = convertEntry(entry)
 	}
 	return entries
+}
+
+func convertEntry(stored *raftpb.Entry) Entry {
+	entry := Entry{Index: stored.GetIndex(), Term: stored.GetTerm()}
+	if stored.GetType() == raftpb.EntryNormal {
+		entry.Data = stored.GetData()
+	}
+	return entry
 }

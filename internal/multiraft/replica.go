@@ -84,6 +84,7 @@ type Replica struct {
 	snapshot    snapshotState
 	election    electionState
 	publication publicationState
+	unapplied   unappliedEntries
 }
 
 func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Replica {

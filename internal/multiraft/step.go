@@ -128,7 +128,7 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 		r.hardState = raftlog.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		r.lastIndex = ready.Snapshot.GetMetadata().GetIndex()
+		r.lastIndex, r.unapplied = ready.Snapshot.GetMetadata().GetIndex(), unappliedEntries{}
 		r.configuration = convertConfState(ready.Snapshot.GetMetadata().GetConfState())
 		r.publishView()
 	}
@@ -144,6 +144,7 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 		r.changeLeadership(next)
 	}
 	r.trackEntries(ready.Entries)
+	r.unapplied.append(ready.Entries)
 }
 
 func (r *Replica) changeLeadership(next Leadership) {

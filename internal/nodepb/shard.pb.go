@@ -1123,9 +1123,12 @@ type FollowRequest struct {
 	GrantRequests    []*GrantRequest        `protobuf:"bytes,4,rep,name=grant_requests,json=grantRequests,proto3" json:"grant_requests,omitempty"`
 	// The witness is the store in the gateway's process, if there is one. Its term counts like its reply
 	// in the leader's quorum round, which the leader omits if the two of them are a quorum.
-	WitnessStoreId uint64 `protobuf:"fixed64,5,opt,name=witness_store_id,json=witnessStoreId,proto3" json:"witness_store_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	WitnessStoreId uint64      `protobuf:"fixed64,5,opt,name=witness_store_id,json=witnessStoreId,proto3" json:"witness_store_id,omitempty"`
+	Probes         []*LogProbe `protobuf:"bytes,6,rep,name=probes,proto3" json:"probes,omitempty"`
+	// The last FollowResponse.ping_number, sent at once.
+	PingNumber    uint64 `protobuf:"varint,7,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -1193,6 +1196,215 @@ func (x *FollowRequest) GetWitnessStoreId() uint64 {
 	return 0
 }
 
+func (x *FollowRequest) GetProbes() []*LogProbe {
+	if x != nil {
+		return x.Probes
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetPingNumber() uint64 {
+	if x != nil {
+		return x.PingNumber
+	}
+	return 0
+}
+
+// LogProbe is a freshness.Probe.
+type LogProbe struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Shard            uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	HolderId         uint64                 `protobuf:"fixed64,2,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
+	Number           uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	BaseSequence     uint64                 `protobuf:"varint,4,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
+	BaseHash         uint64                 `protobuf:"fixed64,5,opt,name=base_hash,json=baseHash,proto3" json:"base_hash,omitempty"`
+	Term             uint64                 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	ReceivedSequence uint64                 `protobuf:"varint,7,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LogProbe) Reset() {
+	*x = LogProbe{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogProbe) ProtoMessage() {}
+
+func (x *LogProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
+func (*LogProbe) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LogProbe) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LogProbe) GetHolderId() uint64 {
+	if x != nil {
+		return x.HolderId
+	}
+	return 0
+}
+
+func (x *LogProbe) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LogProbe) GetBaseSequence() uint64 {
+	if x != nil {
+		return x.BaseSequence
+	}
+	return 0
+}
+
+func (x *LogProbe) GetBaseHash() uint64 {
+	if x != nil {
+		return x.BaseHash
+	}
+	return 0
+}
+
+func (x *LogProbe) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogProbe) GetReceivedSequence() uint64 {
+	if x != nil {
+		return x.ReceivedSequence
+	}
+	return 0
+}
+
+// ProbeReply is a freshness.ProbeReply. One without voters is a refusal.
+type ProbeReply struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	HolderId       uint64                 `protobuf:"fixed64,2,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
+	Number         uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Voters         []uint64               `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	OutgoingVoters []uint64               `protobuf:"fixed64,5,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	LastTerm       uint64                 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastSequence   uint64                 `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// An encoded ValidityChanges.
+	Changes       []byte `protobuf:"bytes,8,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeReply) Reset() {
+	*x = ProbeReply{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeReply) ProtoMessage() {}
+
+func (x *ProbeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
+func (*ProbeReply) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProbeReply) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetHolderId() uint64 {
+	if x != nil {
+		return x.HolderId
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ProbeReply) GetOutgoingVoters() []uint64 {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return nil
+}
+
+func (x *ProbeReply) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // Subscription starts the shard's updates after received_sequence, which it also acknowledges. It
 // replaces the stream's earlier subscription to the shard, and ends with the leader's term.
 type Subscription struct {
@@ -1202,14 +1414,16 @@ type Subscription struct {
 	ReceivedSequence uint64                 `protobuf:"varint,3,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
 	// The logentry.ShortenHash of that entry, or zero if it is unknown. The leader sends no update or grant, and
 	// counts no acknowledgement, until it has found the same entry in its own history.
-	ReceivedHash  uint64 `protobuf:"fixed64,4,opt,name=received_hash,json=receivedHash,proto3" json:"received_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReceivedHash uint64 `protobuf:"fixed64,4,opt,name=received_hash,json=receivedHash,proto3" json:"received_hash,omitempty"`
+	// The gateway can discard entries that never commit, so it receives each one when it is proposed.
+	AcceptsUncommitted bool `protobuf:"varint,5,opt,name=accepts_uncommitted,json=acceptsUncommitted,proto3" json:"accepts_uncommitted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1435,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1448,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -1265,6 +1479,13 @@ func (x *Subscription) GetReceivedHash() uint64 {
 	return 0
 }
 
+func (x *Subscription) GetAcceptsUncommitted() bool {
+	if x != nil {
+		return x.AcceptsUncommitted
+	}
+	return false
+}
+
 type Acknowledgement struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Shard            uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1276,7 +1497,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1509,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1522,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -1339,7 +1560,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1572,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1585,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -1413,7 +1634,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1646,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1659,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -1462,14 +1683,17 @@ type FollowResponse struct {
 	Updates     []*ShardUpdate         `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
 	Grants      []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The earliest time that the zones' clocks allow, in Unix nanoseconds.
-	WallTime      int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	WallTime     int64         `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	ProbeReplies []*ProbeReply `protobuf:"bytes,5,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
+	// Unless it is zero, the gateway returns it. The store compares the gateways' delays.
+	PingNumber    uint64 `protobuf:"varint,6,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1705,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1718,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -1525,6 +1749,20 @@ func (x *FollowResponse) GetWallTime() int64 {
 	return 0
 }
 
+func (x *FollowResponse) GetProbeReplies() []*ProbeReply {
+	if x != nil {
+		return x.ProbeReplies
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetPingNumber() uint64 {
+	if x != nil {
+		return x.PingNumber
+	}
+	return 0
+}
+
 // Leadership is sent for each led shard when the stream opens, when the store has applied the
 // inherited log of a new term, and when it stops leading.
 type Leadership struct {
@@ -1538,7 +1776,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1788,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1801,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -1587,7 +1825,7 @@ func (x *Leadership) GetLeading() bool {
 	return false
 }
 
-// ShardUpdate carries the validity changes of the committed entries in (after_sequence,
+// ShardUpdate carries the validity changes of the leader's entries in (after_sequence,
 // through_sequence]. The interval is empty in an update that only advances released_sequence.
 type ShardUpdate struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1602,17 +1840,19 @@ type ShardUpdate struct {
 	// The store no longer has the entry that follows after_sequence, or has another history. The subscription
 	// has ended, and the gateway must load a snapshot.
 	SnapshotRequired bool `protobuf:"varint,7,opt,name=snapshot_required,json=snapshotRequired,proto3" json:"snapshot_required,omitempty"`
-	// The logentry.ShortenHash of through_sequence, if the interval is not empty.
-	ThroughHash uint64 `protobuf:"fixed64,8,opt,name=through_hash,json=throughHash,proto3" json:"through_hash,omitempty"`
+	// The logentry.ShortenHash of released_sequence.
+	ReleasedHash uint64 `protobuf:"fixed64,8,opt,name=released_hash,json=releasedHash,proto3" json:"released_hash,omitempty"`
 	// Set with snapshot_required if the gateway's history is not the store's.
-	Diverged      bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The logentry.ShortenHash of through_sequence, if the interval is not empty.
+	ThroughHash   uint64 `protobuf:"fixed64,10,opt,name=through_hash,json=throughHash,proto3" json:"through_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1864,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1877,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -1689,9 +1929,9 @@ func (x *ShardUpdate) GetSnapshotRequired() bool {
 	return false
 }
 
-func (x *ShardUpdate) GetThroughHash() uint64 {
+func (x *ShardUpdate) GetReleasedHash() uint64 {
 	if x != nil {
-		return x.ThroughHash
+		return x.ReleasedHash
 	}
 	return 0
 }
@@ -1701,6 +1941,13 @@ func (x *ShardUpdate) GetDiverged() bool {
 		return x.Diverged
 	}
 	return false
+}
+
+func (x *ShardUpdate) GetThroughHash() uint64 {
+	if x != nil {
+		return x.ThroughHash
+	}
+	return 0
 }
 
 // ValidityChanges lists only the entries that have validity changes.
@@ -1713,7 +1960,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1972,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1985,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -1758,7 +2005,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +2017,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +2030,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -1816,7 +2063,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2075,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2088,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -1974,18 +2221,40 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"x\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
-	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\"\xd5\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\"\xa9\x03\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
 	"\x10acknowledgements\x18\x03 \x03(\v2 .tessaly.node.v1.AcknowledgementR\x10acknowledgements\x12D\n" +
 	"\x0egrant_requests\x18\x04 \x03(\v2\x1d.tessaly.node.v1.GrantRequestR\rgrantRequests\x12(\n" +
-	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\"\x93\x01\n" +
+	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\x121\n" +
+	"\x06probes\x18\x06 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\x12\x1f\n" +
+	"\vping_number\x18\a \x01(\x04R\n" +
+	"pingNumber\"\xd8\x01\n" +
+	"\bLogProbe\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12#\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\x12\x1b\n" +
+	"\tbase_hash\x18\x05 \x01(\x06R\bbaseHash\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
+	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"\xf4\x01\n" +
+	"\n" +
+	"ProbeReply\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12'\n" +
+	"\x0foutgoing_voters\x18\x05 \x03(\x06R\x0eoutgoingVoters\x12\x1b\n" +
+	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12#\n" +
+	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\x12\x18\n" +
+	"\achanges\x18\b \x01(\fR\achanges\"\xc4\x01\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
 	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\x12#\n" +
-	"\rreceived_hash\x18\x04 \x01(\x06R\freceivedHash\"q\n" +
+	"\rreceived_hash\x18\x04 \x01(\x06R\freceivedHash\x12/\n" +
+	"\x13accepts_uncommitted\x18\x05 \x01(\bR\x12acceptsUncommitted\"q\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
@@ -1998,17 +2267,20 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\fwitness_term\x18\x05 \x01(\x04R\vwitnessTerm\"@\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xd4\x01\n" +
+	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xb7\x02\n" +
 	"\x0eFollowResponse\x12=\n" +
 	"\vleaderships\x18\x01 \x03(\v2\x1b.tessaly.node.v1.LeadershipR\vleaderships\x126\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1c.tessaly.node.v1.ShardUpdateR\aupdates\x12.\n" +
 	"\x06grants\x18\x03 \x03(\v2\x16.tessaly.node.v1.GrantR\x06grants\x12\x1b\n" +
-	"\twall_time\x18\x04 \x01(\x03R\bwallTime\"P\n" +
+	"\twall_time\x18\x04 \x01(\x03R\bwallTime\x12@\n" +
+	"\rprobe_replies\x18\x05 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\fprobeReplies\x12\x1f\n" +
+	"\vping_number\x18\x06 \x01(\x04R\n" +
+	"pingNumber\"P\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\"\xc9\x02\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\"\xee\x02\n" +
 	"\vShardUpdate\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
@@ -2017,9 +2289,11 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"commitTime\x12\x18\n" +
 	"\achanges\x18\x05 \x01(\fR\achanges\x12+\n" +
 	"\x11released_sequence\x18\x06 \x01(\x04R\x10releasedSequence\x12+\n" +
-	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\x12!\n" +
-	"\fthrough_hash\x18\b \x01(\x06R\vthroughHash\x12\x1a\n" +
-	"\bdiverged\x18\t \x01(\bR\bdiverged\"L\n" +
+	"\x11snapshot_required\x18\a \x01(\bR\x10snapshotRequired\x12#\n" +
+	"\rreleased_hash\x18\b \x01(\x06R\freleasedHash\x12\x1a\n" +
+	"\bdiverged\x18\t \x01(\bR\bdiverged\x12!\n" +
+	"\fthrough_hash\x18\n" +
+	" \x01(\x06R\vthroughHash\"L\n" +
 	"\x0fValidityChanges\x129\n" +
 	"\achanges\x18\x01 \x03(\v2\x1f.tessaly.node.v1.ValidityChangeR\achanges\"i\n" +
 	"\x0eValidityChange\x12\x1a\n" +
@@ -2053,7 +2327,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
@@ -2072,70 +2346,74 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*SnapshotRequest)(nil),           // 14: tessaly.node.v1.SnapshotRequest
 	(*SnapshotChunk)(nil),             // 15: tessaly.node.v1.SnapshotChunk
 	(*FollowRequest)(nil),             // 16: tessaly.node.v1.FollowRequest
-	(*Subscription)(nil),              // 17: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),           // 18: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),              // 19: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),               // 20: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),            // 21: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                // 22: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),               // 23: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),           // 24: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),            // 25: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 26: tessaly.node.v1.Grant
-	(*v1.Operation)(nil),              // 27: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 28: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 29: tessaly.v1.Error
-	(*v1.Account)(nil),                // 30: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 31: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 32: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 33: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 34: tessaly.logentry.v1.Mutation
+	(*LogProbe)(nil),                  // 17: tessaly.node.v1.LogProbe
+	(*ProbeReply)(nil),                // 18: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),              // 19: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),           // 20: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),              // 21: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),               // 22: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),            // 23: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                // 24: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),               // 25: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),           // 26: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),            // 27: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                     // 28: tessaly.node.v1.Grant
+	(*v1.Operation)(nil),              // 29: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 30: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 31: tessaly.v1.Error
+	(*v1.Account)(nil),                // 32: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 33: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 34: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 35: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 36: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	27, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	29, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	28, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	30, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	28, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	30, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	29, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	30, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	31, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	31, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	32, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	33, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	0,  // 14: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	29, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	32, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	33, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	20, // 18: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	17, // 19: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	18, // 20: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	19, // 21: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	22, // 22: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	23, // 23: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	26, // 24: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	25, // 25: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	34, // 26: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	1,  // 27: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 28: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 29: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 30: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	14, // 31: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	16, // 32: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	3,  // 33: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 34: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 35: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	13, // 36: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	15, // 37: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	21, // 38: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	33, // [33:39] is the sub-list for method output_type
-	27, // [27:33] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	31, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	34, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	35, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	22, // 18: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	19, // 19: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	20, // 20: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	21, // 21: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	17, // 22: tessaly.node.v1.FollowRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	24, // 23: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	25, // 24: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	28, // 25: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	18, // 26: tessaly.node.v1.FollowResponse.probe_replies:type_name -> tessaly.node.v1.ProbeReply
+	27, // 27: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	36, // 28: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	1,  // 29: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 30: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 31: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 32: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	14, // 33: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	16, // 34: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	3,  // 35: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 36: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 37: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	13, // 38: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	15, // 39: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	23, // 40: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	35, // [35:41] is the sub-list for method output_type
+	29, // [29:35] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -2155,7 +2433,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,7 +49,8 @@ type ShardServiceClient interface {
 	ChargeRevocations(ctx context.Context, in *ChargeRevocationsRequest, opts ...grpc.CallOption) (*ChargeRevocationsResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
-	// Follow carries the validity stream, releases and grants of every shard that the store leads.
+	// Follow carries the validity stream, releases and grants of every shard that the store leads, and
+	// the probes of every shard of which it has a replica.
 	Follow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FollowRequest, FollowResponse], error)
 }
 
@@ -158,7 +159,8 @@ type ShardServiceServer interface {
 	ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
-	// Follow carries the validity stream, releases and grants of every shard that the store leads.
+	// Follow carries the validity stream, releases and grants of every shard that the store leads, and
+	// the probes of every shard of which it has a replica.
 	Follow(grpc.BidiStreamingServer[FollowRequest, FollowResponse]) error
 	mustEmbedUnimplementedShardServiceServer()
 }

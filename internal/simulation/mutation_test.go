@@ -33,7 +33,23 @@ func replace(file, original, replacement string) []sandbox.Patch {
 var mutants = []mutant{
 	{
 		"caller's send time ignored", "freeze", checker.Revocation,
-		replace("freshness/holder.go", " && sendTime < h.lease.end.Wall", ""),
+		replace("freshness/grant.go", " && sendTime < h.grants.lease.end.Wall", ""),
+	},
+	{
+		"rule 12, a proposal is streamed as released", "failovers,store-partition", checker.Linearizability,
+		replace("store/follow/subscription.go", "min(publisher.released, s.sent)", "s.sent"),
+	},
+	{
+		"rule 13, a voter omits its uncommitted entries", "failovers,store-partition,stall,one-way", checker.Revocation,
+		replace("store/follow/logtail.go", "entry.changes.appendChanges(reply.Changes, start, maxReplyBytes)", "reply.Changes"),
+	},
+	{
+		"rule 13, a voter omits its committed entries", "failovers,stall,one-way,partial-partition", checker.Revocation,
+		replace("store/follow/logtail.go", "t.committed.appendChanges(nil, start, maxReplyBytes)", "nil"),
+	},
+	{
+		"rule 13, one reply suffices", "partition,failovers", checker.Revocation,
+		replace("freshness/probe.go", "count > len(voters)/2", "count > 0"),
 	},
 }
 

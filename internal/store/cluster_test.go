@@ -186,7 +186,7 @@ func (n *testNode) buildOptions() Options {
 		ClusterID:     testClusterID,
 		Topology:      cache,
 		IdentifyCaller: func(ctx context.Context) (pki.Identity, error) {
-			return pki.Identity{Role: pki.RoleVaultNode, Copy: metadata.ValueFromIncomingContext(ctx, copyHeader)[0]}, nil
+			return pki.Identity{Role: pki.RoleVaultNode, Copy: strings.Join(metadata.ValueFromIncomingContext(ctx, copyHeader), "")}, nil
 		},
 		OpenMetadataStateMachine: func(*multiraft.Replica) (multiraft.StateMachine, error) { return nil, errors.ErrUnsupported },
 		Raft: multiraft.Options{

@@ -221,6 +221,9 @@ func TestSubscriptionBeforeLogRequiresSnapshot(t *testing.T) {
 	second := cluster.listOtherNodes(first)[0]
 	second.read(buildGetAccount("account/0", first.createAccounts("account", 5)))
 	cluster.writeUntilTruncated(second, 1)
+	// A running replica has the recent changes in memory as well.
+	second.stop()
+	second.start()
 	cluster.transferLeadership(first, second)
 
 	gateway := subscribe(t, second, 0)

@@ -71,8 +71,10 @@ type leader struct {
 
 // draft is a proposal under construction.
 type draft struct {
-	position  *logentry.Position
-	entries   [][]byte
+	position *logentry.Position
+	entries  [][]byte
+	// decoded has the same entries.
+	decoded   []*logentry.Entry
 	byteCount int
 	jobs      []*job
 	// takenCount includes the jobs that failed.
@@ -106,6 +108,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		ElectionTime: electionTime,
 		Inherited:    l.position,
 		Roster:       roster,
+		LogTail:      r.logTail,
 		NewLogReader: r.newLogReader,
 	})
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
@@ -281,6 +284,7 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 		return registry.Outcome{}, err
 	}
 	proposal.position, proposal.entries, proposal.byteCount = position, append(proposal.entries, encoded), proposal.byteCount+len(encoded)
+	proposal.decoded = append(proposal.decoded, entry)
 	l.overlay.Add(entry, storepb.EstimateMemoryBytes(entry))
 	return outcome, nil
 }
@@ -326,6 +330,7 @@ func (l *leader) propose(proposal *draft) bool {
 		l.overlay.DiscardAfter(l.position.GetSequence())
 		return false
 	}
+	l.publisher.Stream(proposal.decoded, proposal.position)
 	l.position = proposal.position
 	return true
 }

@@ -86,6 +86,8 @@ var shardGauges = []gauge[ShardStatus]{
 
 var storeGauges = []gauge[storeSample]{
 	newStoreGauge("gateways", "Open Follow streams.", func(s storeSample) float64 { return float64(s.GatewayCount) }),
+	newStoreGauge("gateways_on_probation", "Gateways that get no lease, because they have recently failed or been slow.",
+		func(s storeSample) float64 { return float64(len(s.GatewaysOnProbation)) }),
 	newStoreGauge("admitted_bytes", "Writes that wait for evaluation or release.", func(s storeSample) float64 { return float64(s.admittedBytes) }),
 	newStoreGauge("backlog_budget_bytes", "Log that may be kept for the vault.", func(s storeSample) float64 { return float64(s.backlogBudgetBytes) }),
 	newStoreGauge("restore_rate_bytes", "Bytes per second that the pacer allows restores.", func(s storeSample) float64 { return s.pacing.restore.GetRate() }),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/store/follow"
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
@@ -30,6 +31,8 @@ type replica struct {
 	// published is the state after the latest Publish, or nil. It counts only while it is ahead of committed.
 	published atomic.Pointer[storepb.AppliedState]
 	applier   *applier
+	// logTail follows committed.
+	logTail *follow.LogTail
 	// leader is set while this store leads the shard and has applied the inherited log.
 	leader atomic.Pointer[leader]
 	// servingTime is the monotonic time at which the led term's first entry committed, or its leader could last take
@@ -68,6 +71,8 @@ func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica,
 	}
 	r.proposals.reset(state.GetIndex() + 1)
 	r.committed.Store(state)
+	r.logTail = follow.NewLogTail(followProposal)
+	r.logTail.Reset(state.GetIndex(), state.GetPosition())
 	r.applier = startApplier(store, shard, state)
 	return r, nil
 }
@@ -94,6 +99,11 @@ func (r *replica) Apply(raftEntries []multiraft.Entry, raftState multiraft.Appli
 			return fmt.Errorf("apply: shard=%d index=%d: %w", r.shard, raftEntry.Index, err)
 		}
 		entries = append(entries, accepted...)
+		if position := r.committed.Load().GetPosition(); raftEntry.Configuration != nil {
+			r.logTail.Reset(raftEntry.Index, position)
+		} else {
+			r.logTail.Commit(raftEntry.Index, raftEntry.Term, accepted, position)
+		}
 	}
 	state, err := r.buildAppliedState(raftState, r.committed.Load().GetPosition())
 	if err != nil {

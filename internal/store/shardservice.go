@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -93,5 +94,9 @@ func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, str
 }
 
 func (s *shardService) Follow(stream nodepb.ShardService_FollowServer) error {
-	return s.store.hub.Serve(s.store.running.Done(), stream)
+	caller, err := s.store.options.IdentifyCaller(stream.Context())
+	if err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	return s.store.hub.Serve(s.store.running.Done(), caller.Name, stream)
 }

@@ -142,6 +142,7 @@ func (s *snapshotSink) Commit() error {
 	r.snapshotIndex.Store(s.state.GetIndex())
 	r.proposals.reset(s.state.GetIndex() + 1)
 	r.committed.Store(s.state)
+	r.logTail.Reset(s.state.GetIndex(), s.state.GetPosition())
 	r.installedSnapshotCount.Add(1)
 	return nil
 }

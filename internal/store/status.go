@@ -6,6 +6,8 @@ type Status struct {
 	Shards []ShardStatus
 	// GatewayCount is the number of open Follow streams.
 	GatewayCount int
+	// GatewaysOnProbation names the nodes whose gateway gets no lease from this store.
+	GatewaysOnProbation []string
 }
 
 // ShardStatus describes one replica.
@@ -35,7 +37,7 @@ type ShardStatus struct {
 
 // Status returns the current state. It performs no I/O.
 func (s *Store) Status() Status {
-	result := Status{GatewayCount: s.hub.CountStreams()}
+	result := Status{GatewayCount: s.hub.CountStreams(), GatewaysOnProbation: s.hub.ListGatewaysOnProbation()}
 	for _, replica := range s.listReplicas() {
 		result.Shards = append(result.Shards, replica.getStatus())
 	}

@@ -125,6 +125,7 @@ func Open(options Options) (*Store, error) {
 		MajorityTime:      options.MajorityTime,
 		Logger:            options.Logger,
 		ConfirmLeadership: s.confirmLeadership,
+		ReadLog:           s.readLog,
 	})
 	if options.Metrics != nil {
 		options.Metrics.MustRegister(statusCollector{s})
@@ -198,6 +199,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.stop(errStopped) })()
 	var group sync.WaitGroup
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
+	group.Go(func() { s.hub.Run(s.running) })
 	group.Go(func() { s.rounds.run(s.running, s.host) })
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
@@ -298,6 +300,16 @@ func (s *Store) findReplica(shard uint32) (*replica, error) {
 		return nil, status.Errorf(codes.Unavailable, "shard=%d has no initialized and verified replica on this store", shard)
 	}
 	return found, nil
+}
+
+// readLog is follow.Options.ReadLog.
+func (s *Store) readLog(shard uint32) (multiraft.UnappliedLog, *follow.LogTail) {
+	if found := s.getReplica(shard); found != nil {
+		if log, isComplete := found.raft.ReadUnappliedLog(); isComplete && s.isTermCurrent(shard, log.AppliedTerm) {
+			return log, found.logTail
+		}
+	}
+	return multiraft.UnappliedLog{}, nil
 }
 
 // findLeader returns the shard's running leader, or an UNAVAILABLE error.

@@ -1,19 +1,19 @@
 // Package follow is the store's side of ShardService.Follow. It streams the validity changes of the
-// shards that the store leads to every gateway, and drives one freshness.Leader per shard with the
-// gateways' acknowledgements and grant requests. It works on committed entries only, so it never waits
-// for the state database.
+// shards that the store leads to every gateway, drives one freshness.Leader per shard with the
+// gateways' acknowledgements and grant requests, and answers their probes. It never waits for the state database.
 //
 // Lock order: Hub.mutex or stream.sendMutex, then stream.mutex or Publisher.mutex, then dispatcher.mutex.
+// LogTail.mutex and probations.mutex are leaves.
 package follow
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -26,12 +26,15 @@ type Options struct {
 	Logger       *slog.Logger
 	// ConfirmLeadership has the contract of multiraft.Host.ConfirmLeadership.
 	ConfirmLeadership func(claims []multiraft.Claim, report func([]multiraft.Confirmation)) error
+	// ReadLog returns a reading of the shard's Raft log and its LogTail, or nil if the store cannot vouch for that log.
+	ReadLog func(shard uint32) (multiraft.UnappliedLog, *LogTail)
 }
 
 // Hub connects a store's publishers with its gateways' streams. It is safe for concurrent use.
 type Hub struct {
 	options    Options
 	dispatcher dispatcher
+	probations probations
 
 	mutex      sync.Mutex
 	publishers map[uint32]*Publisher
@@ -40,7 +43,36 @@ type Hub struct {
 
 // NewHub returns a hub that leads no shard.
 func NewHub(options Options) *Hub {
-	return &Hub{options: options, publishers: make(map[uint32]*Publisher), streams: make(map[*stream]struct{})}
+	return &Hub{
+		options: options, probations: probations{gateways: make(map[string]*gatewayRecord)},
+		publishers: make(map[uint32]*Publisher), streams: make(map[*stream]struct{}),
+	}
+}
+
+// Run pings the gateways until ctx ends.
+func (h *Hub) Run(ctx context.Context) {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		h.dispatcher.dispatchAfter(func() {
+			number := h.probations.startRound(h.options.Clock.Monotonic())
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			for stream := range h.streams {
+				stream.queuePing(number)
+			}
+		})
+	}
+}
+
+// ListGatewaysOnProbation returns the names of the nodes whose gateway gets no lease from this store.
+func (h *Hub) ListGatewaysOnProbation() []string {
+	return h.probations.listNames(h.options.Clock.Monotonic())
 }
 
 // NewPublisher starts a term. The shard's previous Publisher must have been stopped.
@@ -50,7 +82,7 @@ func (h *Hub) NewPublisher(term Term) *Publisher {
 		term:            term,
 		leader:          freshness.NewLeader(h.options.Lease, term.ElectionTime, term.Inherited.GetSequence(), term.Roster),
 		committed:       term.Inherited.GetSequence(),
-		committedHash:   logentry.ShortenHash(term.Inherited.GetHash()),
+		tail:            term.LogTail.cloneCommitted(term.Inherited),
 		subscriptions:   make(map[*subscription]struct{}),
 		releaseDeadline: freshness.Never,
 	}

@@ -47,13 +47,13 @@ func (c *fakeCall) Recv() (*nodepb.FollowRequest, error) {
 // subscribe opens a call and returns once the hub has processed its subscriptions.
 func subscribe(t *testing.T, hub *Hub, subscriptions ...*nodepb.Subscription) *fakeCall {
 	call := &fakeCall{ctx: t.Context(), requests: make(chan *nodepb.FollowRequest), responses: make(chan *nodepb.FollowResponse)}
-	go func() { _ = hub.Serve(nil, call) }()
+	go func() { _ = hub.Serve(nil, "a1", call) }()
 	call.requests <- &nodepb.FollowRequest{Subscriptions: subscriptions}
 	call.requests <- &nodepb.FollowRequest{}
 	return call
 }
 
-// receiveUpdate skips heartbeats.
+// receiveUpdate skips the responses without one.
 func (c *fakeCall) receiveUpdate(t *testing.T) *nodepb.ShardUpdate {
 	for timeout := time.After(time.Minute); ; {
 		select {
@@ -73,6 +73,8 @@ func newHub() *Hub {
 }
 
 func startPublisher(t *testing.T, hub *Hub, term Term) *Publisher {
+	term.LogTail = NewLogTail(nil)
+	term.LogTail.Reset(0, term.Inherited)
 	publisher := hub.NewPublisher(term)
 	publisher.Announce()
 	t.Cleanup(publisher.Stop)
@@ -149,7 +151,7 @@ func TestWitnessCountsOnlyWithoutALaterTerm(t *testing.T) {
 }
 
 func TestWaiterIsMatchedByHash(t *testing.T) {
-	publisher := newHub().NewPublisher(Term{})
+	publisher := newHub().NewPublisher(Term{LogTail: NewLogTail(nil)})
 	var results []error
 	watch := func(sequence uint64, hash string) {
 		publisher.Watch(&logentry.Position{Sequence: sequence, Hash: []byte(hash)}, func(err error) { results = append(results, err) })

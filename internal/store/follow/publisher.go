@@ -23,6 +23,8 @@ type Term struct {
 	// Inherited and Roster are the state after every entry of earlier terms.
 	Inherited *logentry.Position
 	Roster    freshness.Roster
+	// LogTail is the replica's.
+	LogTail *LogTail
 	// NewLogReader returns a reader of the shard's committed entries from firstSequence on.
 	NewLogReader func(firstSequence uint64) LogReader
 }
@@ -37,12 +39,12 @@ type Publisher struct {
 	hub  *Hub
 	term Term
 
-	mutex         sync.Mutex
-	leader        *freshness.Leader
-	isStopped     bool
-	committed     uint64
-	committedHash uint64
-	released      uint64
+	mutex     sync.Mutex
+	leader    *freshness.Leader
+	isStopped bool
+	committed uint64
+	released  uint64
+	// tail ends with the last proposal that has entered the log.
 	tail          tail
 	subscriptions map[*subscription]struct{}
 	// waiters is in sequence order, and its first committedWaiterCount elements have committed.
@@ -86,7 +88,25 @@ func (p *Publisher) failWaitersFrom(index int, cause error) {
 	p.committedWaiterCount = min(p.committedWaiterCount, index)
 }
 
-// Commit publishes the next committed entries of this term, which end at position.
+// Stream sends the gateways the next entries, which have entered the log and end at position. Their acknowledgements then
+// travel at the same time as the followers'.
+func (p *Publisher) Stream(entries []*logentry.Entry, position *logentry.Position) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isStopped {
+		p.extendTail(entries, position)
+	}
+}
+
+// extendTail ignores entries that it has, since their commit can overtake the call of Stream.
+func (p *Publisher) extendTail(entries []*logentry.Entry, position *logentry.Position) {
+	if position.GetSequence() > p.tail.last.Sequence {
+		p.tail.append(entries, position.GetHash())
+		p.notifySubscribers()
+	}
+}
+
+// Commit records the next committed entries of this term, which end at position.
 func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Position) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -94,9 +114,9 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 		return
 	}
 	now := p.hub.options.Clock.Monotonic()
-	p.committed, p.committedHash = position.GetSequence(), logentry.ShortenHash(position.GetHash())
+	p.committed = position.GetSequence()
 	p.leader.Commit(now, p.committed)
-	p.tail.append(entries, position.GetHash())
+	p.extendTail(entries, position)
 	for _, entry := range entries {
 		if isRosterEntry(entry) {
 			p.leader.CommitRoster()
@@ -109,7 +129,11 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 			p.failWaitersFrom(index, ErrNotReleased)
 		}
 	}
-	p.notifySubscribers()
+	for subscriber := range p.subscriptions {
+		if !subscriber.acceptsUncommitted {
+			subscriber.notify()
+		}
+	}
 	p.release(now)
 }
 

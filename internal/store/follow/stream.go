@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// heartbeatInterval is half of the longest silence on a stream.
-	heartbeatInterval = 40 * time.Millisecond
+	// maxQueuedReplies bounds the probe replies that wait for a slow gateway. It repeats a dropped probe.
+	maxQueuedReplies = 1024
 	// maxResponseBytes bounds the validity changes of one response, apart from its last entry.
 	maxResponseBytes = 1 << 20
 )
@@ -28,46 +28,55 @@ const (
 // stream is one gateway's Follow call. One goroutine receives. Only the handler's goroutine makes a send that
 // might block, so a gateway that does not read delays nobody else.
 type stream struct {
-	hub  *Hub
-	call nodepb.ShardService_FollowServer
-	wake chan struct{}
+	hub *Hub
+	// gatewayName is the node name of the caller.
+	gatewayName string
+	call        nodepb.ShardService_FollowServer
+	wake        chan struct{}
 	// isScheduled is true while the stream is in the dispatcher's queue.
 	isScheduled atomic.Bool
 
-	// sendMutex is held from building a response until it is sent, and guards isSilent and isClosed.
+	// sendMutex is held from building a response until it is sent, and guards isClosed.
 	sendMutex sync.Mutex
-	// isSilent is true if nothing has been sent since the last heartbeat tick.
-	isSilent, isClosed bool
+	isClosed  bool
 
 	mutex sync.Mutex
 	// leaderships holds the newest unsent message of each shard.
-	leaderships map[uint32]*nodepb.Leadership
+	leaderships  map[uint32]*nodepb.Leadership
+	probeReplies []*nodepb.ProbeReply
+	replyBytes   int
+	// pingNumber is the unsent ping, or zero.
+	pingNumber uint64
 	// subscriptions is written by the receiver only, which may therefore read it without the mutex.
 	subscriptions map[uint32]*subscription
 }
 
-// arrivalTime is when a grant request was received, by both clocks.
-type arrivalTime struct {
-	monotonic time.Duration
-	unixNano  int64
+// requestArrival is when a grant request was received, by both clocks.
+type requestArrival struct {
+	isLeaseAllowed bool
+	monotonic      time.Duration
+	unixNano       int64
 }
 
 // Serve handles one Follow call until it fails, the gateway ends it or stop is closed.
-func (h *Hub) Serve(stop <-chan struct{}, call nodepb.ShardService_FollowServer) error {
+func (h *Hub) Serve(stop <-chan struct{}, gatewayName string, call nodepb.ShardService_FollowServer) error {
 	stream := &stream{
 		hub:           h,
 		call:          call,
 		wake:          make(chan struct{}, 1),
-		isSilent:      true,
+		gatewayName:   gatewayName,
 		leaderships:   make(map[uint32]*nodepb.Leadership),
 		subscriptions: make(map[uint32]*subscription),
 	}
 	defer stream.close()
 	h.addStream(stream)
 	defer h.removeStream(stream)
+	h.probations.addStream(gatewayName, h.options.Clock.Monotonic())
 	receiveResult := make(chan error, 1)
 	go func() { receiveResult <- stream.receiveRequests() }()
-	if err := stream.sendResponses(stop, receiveResult); !errors.Is(err, io.EOF) {
+	err := stream.sendResponses(stop, receiveResult)
+	h.probations.removeStream(gatewayName, h.options.Clock.Monotonic(), errors.Is(err, io.EOF))
+	if !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
@@ -80,7 +89,7 @@ func (s *stream) sendWithoutBlocking() {
 	if s.sendMutex.TryLock() {
 		defer s.sendMutex.Unlock()
 		if !s.isClosed && transport.IsWritable(s.call.Context()) {
-			_ = s.sendResponse(false) // A failed send ends the call, which the receiver reports.
+			_ = s.sendResponse() // A failed send ends the call, which the receiver reports.
 			return
 		}
 	}
@@ -97,22 +106,44 @@ func (s *stream) queueLeadership(leadership *nodepb.Leadership) {
 	s.scheduleResponse()
 }
 
+func (s *stream) queuePing(number uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pingNumber = number
+	s.scheduleResponse()
+}
+
+// answerProbes reads each log after the probes have arrived (rule 13).
+func (s *stream) answerProbes(probes []*nodepb.LogProbe) {
+	replies := make([]nodepb.ProbeReply, len(probes))
+	for index, probe := range probes {
+		reply := &replies[index]
+		reply.Shard, reply.HolderId, reply.Number = probe.GetShard(), probe.GetHolderId(), probe.GetNumber()
+		log, logTail := s.hub.options.ReadLog(probe.GetShard())
+		if logTail == nil || !logTail.AnswerProbe(freshness.Probe{
+			Base: freshness.Position{Sequence: probe.GetBaseSequence(), Hash: probe.GetBaseHash()}, Term: probe.GetTerm(), Received: probe.GetReceivedSequence(),
+		}, log, reply) {
+			reply.Voters, reply.Changes = nil, nil
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := 0; index < len(replies) && len(s.probeReplies) < maxQueuedReplies && s.replyBytes < maxResponseBytes; index++ {
+		s.probeReplies, s.replyBytes = append(s.probeReplies, &replies[index]), s.replyBytes+len(replies[index].GetChanges())
+	}
+	s.scheduleResponse()
+}
+
 func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error) error {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	for isTick := true; ; {
+	for {
 		s.sendMutex.Lock()
-		err := s.sendResponse(isTick && s.isSilent)
-		s.isSilent = s.isSilent || isTick
+		err := s.sendResponse()
 		s.sendMutex.Unlock()
 		if err != nil {
 			return err
 		}
 		select {
 		case <-s.wake:
-			isTick = false
-		case <-ticker.C:
-			isTick = true
 		case <-stop:
 			return status.Error(codes.Unavailable, "store is shutting down")
 		case err := <-receiveResult:
@@ -121,13 +152,13 @@ func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error)
 	}
 }
 
-// sendResponse sends whatever is pending, and an empty response only as a heartbeat. It requires s.sendMutex.
-func (s *stream) sendResponse(isHeartbeat bool) error {
+// sendResponse sends whatever is pending. It requires s.sendMutex.
+func (s *stream) sendResponse() error {
 	response := s.buildResponse()
-	if !isHeartbeat && len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants()) == 0 {
+	if response.GetPingNumber() == 0 && len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants())+len(response.GetProbeReplies()) == 0 {
 		return nil
 	}
-	response.WallTime, s.isSilent = s.hub.options.MajorityTime.Read().Earliest, false
+	response.WallTime = s.hub.options.MajorityTime.Read().Earliest
 	return s.call.Send(response)
 }
 
@@ -146,6 +177,8 @@ func (s *stream) buildResponse() *nodepb.FollowResponse {
 		response.Leaderships = slices.Collect(maps.Values(s.leaderships))
 		clear(s.leaderships)
 	}
+	response.ProbeReplies, response.PingNumber = s.probeReplies, s.pingNumber
+	s.probeReplies, s.replyBytes, s.pingNumber = nil, 0, 0
 	for _, subscriber := range s.subscriptions {
 		if subscriber.isDirty.Swap(false) {
 			dirty = append(dirty, subscriber)
@@ -196,6 +229,12 @@ func (s *stream) handleRequest(request *nodepb.FollowRequest) {
 	if len(request.GetGrantRequests()) > 0 {
 		s.requestGrants(request.GetGrantRequests(), request.GetWitnessStoreId())
 	}
+	if len(request.GetProbes()) > 0 {
+		s.answerProbes(request.GetProbes())
+	}
+	if request.GetPingNumber() != 0 {
+		s.hub.probations.recordAnswer(s.gatewayName, request.GetPingNumber(), s.hub.options.Clock.Monotonic())
+	}
 }
 
 func (s *stream) replaceSubscription(request *nodepb.Subscription) {
@@ -229,7 +268,8 @@ func (s *stream) requestGrants(requests []*nodepb.GrantRequest, witnessID uint64
 		request    *nodepb.GrantRequest
 	}
 	options := &s.hub.options
-	arrival := arrivalTime{options.Clock.Monotonic(), options.MajorityTime.Read().Earliest}
+	arrival := requestArrival{monotonic: options.Clock.Monotonic(), unixNano: options.MajorityTime.Read().Earliest}
+	arrival.isLeaseAllowed = !s.hub.probations.isOnProbation(s.gatewayName, arrival.monotonic)
 	pending, claims := make([]pendingGrant, 0, len(requests)), make([]multiraft.Claim, 0, len(requests))
 	for _, request := range requests {
 		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {

@@ -13,18 +13,21 @@ const emptyLogReadDelay = 10 * time.Millisecond
 
 // subscription is one stream's position in one term of one shard.
 type subscription struct {
-	publisher *Publisher
-	stream    *stream
-	holder    freshness.HolderID
+	publisher          *Publisher
+	stream             *stream
+	holder             freshness.HolderID
+	acceptsUncommitted bool
 	// isDirty is set when appendMessages may have something to send.
 	isDirty atomic.Bool
 
 	// The publisher's mutex guards the remaining fields.
 	sent         uint64
-	sentReleased uint64
+	sentReleased freshness.Position
 	// unverifiedHash is the gateway's hash of sent until this store's history is known to have the same, and then zero.
 	unverifiedHash uint64
-	hasDiverged    bool
+	// hasOtherHash is set if that comparison has failed, and hasDiverged once a confirmation shows that this store is not
+	// merely a deposed leader.
+	hasOtherHash, hasDiverged bool
 	// unsentGrant is the newest grant. It covers every query that an earlier one would.
 	unsentGrant *nodepb.Grant
 	// backlog holds entries that were read from the log because the tail starts after them.
@@ -37,7 +40,7 @@ type subscription struct {
 // subscribe starts updates after the gateway's last entry, which it acknowledges once it is verified.
 func (p *Publisher) subscribe(stream *stream, request *nodepb.Subscription) *subscription {
 	subscriber := &subscription{
-		publisher: p, stream: stream, holder: freshness.HolderID(request.GetHolderId()),
+		publisher: p, stream: stream, holder: freshness.HolderID(request.GetHolderId()), acceptsUncommitted: request.GetAcceptsUncommitted(),
 		sent: request.GetReceivedSequence(), unverifiedHash: request.GetReceivedHash(),
 	}
 	p.updateLeader(func(now time.Duration) {
@@ -52,15 +55,15 @@ func (p *Publisher) subscribe(stream *stream, request *nodepb.Subscription) *sub
 // other. It requires the publisher's mutex.
 func (s *subscription) verifyHistory(now time.Duration) {
 	if s.unverifiedHash != 0 {
-		hash := s.publisher.committedHash
-		if s.sent != s.publisher.committed {
+		hash, isFound := s.publisher.tail.findHash(s.sent)
+		if !isFound {
 			unsent := s.findUnsentChunk()
 			if unsent == nil {
 				return
 			}
 			hash = unsent.getHash(s.sent)
 		}
-		if s.hasDiverged = hash != s.unverifiedHash; s.hasDiverged {
+		if s.hasOtherHash = hash != s.unverifiedHash; s.hasOtherHash {
 			return
 		}
 	}
@@ -77,13 +80,13 @@ func (s *subscription) acknowledge(sequence uint64) {
 }
 
 // grant answers a request whose leadership confirmation has succeeded, unless the term has ended.
-func (s *subscription) grant(request *nodepb.GrantRequest, arrival arrivalTime) {
+func (s *subscription) grant(request *nodepb.GrantRequest, arrival requestArrival) {
 	p := s.publisher
 	p.updateLeader(func(now time.Duration) {
 		// A confirmed leader has every entry that was committed before the request.
 		s.hasDiverged = s.hasDiverged || s.sent > p.getProposedSequence()
 		grant := p.leader.Grant(now, arrival.monotonic, freshness.GrantRequest{
-			Holder: s.holder, Number: request.GetRequestNumber(), LeaseRequested: request.GetLeaseRequested(),
+			Holder: s.holder, Number: request.GetRequestNumber(), LeaseRequested: request.GetLeaseRequested() && arrival.isLeaseAllowed,
 		})
 		if grant.Number > s.unsentGrant.GetRequestNumber() {
 			s.unsentGrant = &nodepb.Grant{
@@ -116,12 +119,12 @@ func (s *subscription) appendMessages(response *nodepb.FollowResponse, maxBytes 
 	if _, isActive := p.subscriptions[s]; !isActive {
 		return 0
 	}
-	if s.unverifiedHash != 0 && !s.hasDiverged {
+	if s.unverifiedHash != 0 && !s.hasOtherHash {
 		now := p.hub.options.Clock.Monotonic()
 		s.verifyHistory(now)
 		p.release(now)
 	}
-	if s.isLogMissing || s.hasDiverged {
+	if s.hasDiverged = s.hasDiverged || s.hasOtherHash && s.unsentGrant != nil; s.isLogMissing || s.hasDiverged {
 		response.Updates = append(response.Updates, &nodepb.ShardUpdate{
 			Shard: p.term.Shard, AfterSequence: s.sent, ThroughSequence: s.sent, SnapshotRequired: true, Diverged: s.hasDiverged,
 		})
@@ -145,19 +148,34 @@ func (s *subscription) appendMessages(response *nodepb.FollowResponse, maxBytes 
 func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 	publisher := s.publisher
 	update := &nodepb.ShardUpdate{Shard: publisher.term.Shard, AfterSequence: s.sent, ThroughSequence: s.sent}
-	if unsent := s.findUnsentChunk(); unsent != nil {
-		unsent.fillUpdate(update, maxBytes)
+	unsent := s.findUnsentChunk()
+	if unsent != nil {
+		unsent.fillUpdate(update, s.getLastSequence(), maxBytes)
 	}
 	s.sent = update.GetThroughSequence()
-	update.ReleasedSequence = min(publisher.released, s.sent)
+	// A release is reported only with its hash, which the tail has unless the gateway or a lease holder is far behind.
+	previous, released := s.sentReleased, min(publisher.released, s.sent)
+	if hash, isFound := publisher.tail.findHash(released); isFound {
+		s.sentReleased = freshness.Position{Sequence: released, Hash: hash}
+	} else if unsent.contains(released) {
+		s.sentReleased = freshness.Position{Sequence: released, Hash: unsent.getHash(released)}
+	}
+	update.ReleasedSequence, update.ReleasedHash = s.sentReleased.Sequence, s.sentReleased.Hash
 	switch {
-	case s.sent == update.GetAfterSequence() && update.GetReleasedSequence() == s.sentReleased:
+	case s.sent == update.GetAfterSequence() && s.sentReleased.Sequence == previous.Sequence:
 		return nil
-	case s.sent < publisher.committed:
+	case s.sent < s.getLastSequence():
 		s.notify()
 	}
-	s.sentReleased = update.GetReleasedSequence()
 	return update
+}
+
+// getLastSequence returns the last entry that the gateway may receive.
+func (s *subscription) getLastSequence() uint64 {
+	if s.acceptsUncommitted {
+		return s.publisher.tail.last.Sequence
+	}
+	return s.publisher.committed
 }
 
 // findUnsentChunk returns the chunk with the entry after s.sent, or nil. If that entry is only in the log, it
@@ -170,7 +188,7 @@ func (s *subscription) findUnsentChunk() *chunk {
 		return s.backlog
 	}
 	s.backlog = nil
-	if s.sent >= s.publisher.committed {
+	if s.sent >= s.getLastSequence() {
 		s.readLog = nil
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"unsafe"
 
+	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -16,7 +17,7 @@ const (
 	targetChunkBytes = 64 << 10
 )
 
-// chunk holds the validity changes of consecutive committed entries, encoded once for all streams. Its
+// chunk holds the validity changes of consecutive entries, encoded once for all streams. Its
 // slices contain no pointers, so the garbage collector does not scan them.
 type chunk struct {
 	firstSequence uint64
@@ -84,26 +85,60 @@ func (c *chunk) getHash(sequence uint64) uint64 {
 }
 
 // fillUpdate sets the changes that follow update.AfterSequence, the first of which the chunk contains. They
-// exceed maxBytes by less than one entry.
-func (c *chunk) fillUpdate(update *nodepb.ShardUpdate, maxBytes int) {
-	firstIndex, startOffset := int(update.GetAfterSequence()+1-c.firstSequence), 0
-	if firstIndex > 0 {
-		startOffset = c.records[firstIndex-1].endOffset
-	}
-	unsent := c.records[firstIndex:]
+// end at lastSequence at the latest, and exceed maxBytes by less than one entry.
+func (c *chunk) fillUpdate(update *nodepb.ShardUpdate, lastSequence uint64, maxBytes int) {
+	startOffset := c.getEndOffset(update.GetAfterSequence())
+	unsent := c.records[update.GetAfterSequence()+1-c.firstSequence : min(lastSequence+1-c.firstSequence, uint64(len(c.records)))]
 	lastIndex := sort.Search(len(unsent)-1, func(index int) bool { return unsent[index].endOffset-startOffset >= maxBytes })
 	update.ThroughSequence = update.GetAfterSequence() + 1 + uint64(lastIndex)
 	update.ThroughHash = unsent[lastIndex].hash
 	update.CommitTime, update.Changes = unsent[lastIndex].commitTime, c.changes[startOffset:unsent[lastIndex].endOffset]
 }
 
-// tail holds the newest consecutive entries, up to maxTailBytes but at least the last chunk.
+// getEndOffset returns where the changes after sequence start.
+func (c *chunk) getEndOffset(sequence uint64) int {
+	if sequence < c.firstSequence || len(c.records) == 0 {
+		return 0
+	}
+	return c.records[min(sequence-c.firstSequence, uint64(len(c.records)-1))].endOffset
+}
+
+// appendChanges appends the encoded changes after sequence, unless encoded already exceeds maxBytes.
+func (c *chunk) appendChanges(encoded []byte, sequence uint64, maxBytes int) []byte {
+	if len(encoded) > maxBytes {
+		return encoded
+	}
+	return append(encoded, c.changes[c.getEndOffset(sequence):]...)
+}
+
+// tail holds the newest consecutive entries, up to maxBytes but at least the last chunk.
 type tail struct {
-	chunks    []*chunk
-	byteCount int
+	chunks              []*chunk
+	byteCount, maxBytes int
+	// last is the last entry, or the one before the first if there is none.
+	last freshness.Position
+}
+
+func newTail(position *logentry.Position, maxBytes int) tail {
+	return tail{maxBytes: maxBytes, last: freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())}}
+}
+
+// clone returns a tail that shares the entries, and can be extended separately.
+func (t *tail) clone(maxBytes int) tail {
+	cloned := tail{chunks: slices.Clone(t.chunks), byteCount: t.byteCount, maxBytes: maxBytes, last: t.last}
+	if count := len(t.chunks); count > 0 {
+		last := *t.chunks[count-1]
+		last.records, last.changes = slices.Clip(last.records), slices.Clip(last.changes)
+		cloned.chunks[count-1] = &last
+	}
+	return cloned
 }
 
 func (t *tail) append(entries []*logentry.Entry, lastHash []byte) {
+	if len(entries) == 0 {
+		return
+	}
+	t.last = freshness.Position{Sequence: entries[len(entries)-1].GetSequence(), Hash: logentry.ShortenHash(lastHash)}
 	if len(t.chunks) == 0 || t.chunks[len(t.chunks)-1].countBytes() >= targetChunkBytes {
 		t.chunks = append(t.chunks, new(chunk))
 	}
@@ -111,7 +146,7 @@ func (t *tail) append(entries []*logentry.Entry, lastHash []byte) {
 	t.byteCount -= last.countBytes()
 	last.append(entries, lastHash)
 	t.byteCount += last.countBytes()
-	for t.byteCount > maxTailBytes && len(t.chunks) > 1 {
+	for t.byteCount > t.maxBytes && len(t.chunks) > 1 {
 		t.byteCount -= t.chunks[0].countBytes()
 		t.chunks = slices.Delete(t.chunks, 0, 1)
 	}
@@ -125,4 +160,23 @@ func (t *tail) findChunk(sequence uint64) *chunk {
 		}
 	}
 	return nil
+}
+
+// findHash returns the short hash of an entry of the tail, or of the one before its first.
+func (t *tail) findHash(sequence uint64) (hash uint64, isFound bool) {
+	if sequence >= t.last.Sequence {
+		return t.last.Hash, sequence == t.last.Sequence
+	}
+	if next := t.findChunk(sequence + 1); next != nil {
+		return next.getHash(sequence), true
+	}
+	return 0, false
+}
+
+// appendChanges appends the encoded changes after sequence, and stops once encoded exceeds maxBytes.
+func (t *tail) appendChanges(encoded []byte, sequence uint64, maxBytes int) []byte {
+	for _, candidate := range t.chunks {
+		encoded = candidate.appendChanges(encoded, sequence, maxBytes)
+	}
+	return encoded
 }

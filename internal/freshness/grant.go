@@ -1,0 +1,110 @@
+package freshness
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A holder requests a grant after this part of its lease, and at least every maxRenewalInterval.
+	renewalsPerLease   = 4
+	maxRenewalInterval = 100 * time.Millisecond
+	// maxSendAge is the age from which a send time counts as wrong, such as one in milliseconds. It would lie before
+	// the end of every lease.
+	maxSendAge = 500 * time.Millisecond
+)
+
+// grantState is what a holder has asked of its leaders, and what they have granted.
+type grantState struct {
+	isDue           bool
+	last            sentRequest
+	outstanding     []sentRequest
+	unansweredSince time.Duration
+	renewalInterval time.Duration
+
+	// sequence answers the request that was sent at sequenceSendTime.
+	sequence         uint64
+	sequenceSendTime time.Duration
+	// hasCaughtUp is set once a grant has arrived whose sequence was already received.
+	hasCaughtUp bool
+
+	lease lease
+	// nextLease replaces lease once the stream has reached its sequence.
+	nextLease lease
+	// acknowledged is the highest sequence that an earlier subscription of the same term may have acknowledged.
+	acknowledged uint64
+}
+
+type lease struct {
+	sequence uint64
+	end      Instant
+}
+
+// NeedsRequest reports whether CreateRequest is due, for a waiting query or as a renewal.
+func (h *Holder[Change]) NeedsRequest() bool { return !h.isClosed && h.grants.isDue }
+
+// CreateRequest returns the next grant request, for the leader of Term. The caller reads now before it sends the request.
+func (h *Holder[Change]) CreateRequest(now Instant, leaseRequested bool) GrantRequest {
+	g := &h.grants
+	g.last, g.isDue = h.createSentRequest(now), false
+	g.outstanding = appendOutstanding(g.outstanding, g.last)
+	g.unansweredSince = min(g.unansweredSince, now.Monotonic)
+	return GrantRequest{Holder: h.id, Number: g.last.number, LeaseRequested: leaseRequested}
+}
+
+// ReceiveGrant consumes a grant. leaderTime is the leader's time at the request's arrival.
+func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
+	g := &h.grants
+	index := slices.IndexFunc(g.outstanding, func(request sentRequest) bool { return request.number == grant.Number })
+	// Rule 4: a reply counts only for the process and the request that it names.
+	if grant.Holder != h.id || index < 0 {
+		return
+	}
+	request := g.outstanding[index]
+	g.outstanding, g.unansweredSince = g.outstanding[index+1:], Never
+	if len(g.outstanding) > 0 {
+		g.unansweredSince = g.outstanding[0].sendTime.Monotonic
+	}
+	g.sequence, g.sequenceSendTime = grant.Sequence, request.sendTime.Monotonic
+	g.hasCaughtUp = g.hasCaughtUp || grant.Sequence <= h.received && h.released >= h.snapshotSequence
+	g.renewalInterval = maxRenewalInterval
+	if grant.LeaseDuration > 0 && !h.isClosed {
+		g.renewalInterval = min(grant.LeaseDuration/renewalsPerLease, maxRenewalInterval)
+		// Rule 12: the leader still counts what an earlier subscription has acknowledged.
+		g.nextLease = lease{sequence: max(grant.Sequence, g.acknowledged), end: Instant{
+			Monotonic: request.sendTime.Monotonic + grant.LeaseDuration,
+			Wall:      min(request.sendTime.Wall, leaderTime) + int64(grant.LeaseDuration),
+		}}
+	}
+	for index := range h.waiters {
+		if candidate := &h.waiters[index]; candidate.firstRequest <= request.number {
+			candidate.lowerFloor(grant.Sequence)
+		}
+	}
+	h.advance()
+}
+
+func (h *Holder[Change]) advance() {
+	if g := &h.grants; h.received >= g.nextLease.sequence {
+		g.lease = g.nextLease
+	}
+	h.answerWaiters(h.tryRead)
+}
+
+func (h *Holder[Change]) isGrantOverdue(now Instant, timeout time.Duration) bool {
+	return h.grants.unansweredSince != Never && now.Monotonic-h.grants.unansweredSince > timeout
+}
+
+// HasLease reports whether the lease is running by both of the gateway's clocks (rule 11).
+func (h *Holder[Change]) HasLease(now Instant) bool {
+	return now.Monotonic < h.grants.lease.end.Monotonic && now.Wall < h.grants.lease.end.Wall
+}
+
+// computeLeaseFloor returns the floor that the lease gives a query, or noFloor. A hypervisor can stop
+// both of the gateway's clocks, so the caller's send time must be inside the lease as well.
+func (h *Holder[Change]) computeLeaseFloor(now Instant, sendTime int64) uint64 {
+	if h.HasLease(now) && sendTime > now.Wall-int64(maxSendAge) && sendTime < h.grants.lease.end.Wall {
+		return h.received
+	}
+	return noFloor
+}

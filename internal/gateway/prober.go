@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// prober sends the probes of all shards in rounds, with one message per store. Rounds overlap, so a check on the barrier
+// path waits for one round trip and at most requestSpacing.
+type prober struct {
+	// signal has a value after a shard was scheduled.
+	signal chan struct{}
+
+	mutex     sync.Mutex
+	scheduled []*shard
+}
+
+// schedule may be called under a shard's lock.
+func (p *prober) schedule(target *shard) {
+	p.mutex.Lock()
+	p.scheduled = append(p.scheduled, target)
+	p.mutex.Unlock()
+	sendSignal(p.signal)
+}
+
+// takeScheduled empties the list, which continues in the capacity of spare.
+func (p *prober) takeScheduled(spare []*shard) []*shard {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	scheduled := p.scheduled
+	p.scheduled = spare[:0]
+	return scheduled
+}
+
+// runProber sends rounds until ctx ends.
+func (g *Gateway) runProber(ctx context.Context) {
+	var shards []*shard
+	probesByStore := make(map[uint64][]*nodepb.LogProbe)
+	for {
+		select {
+		case <-g.prober.signal:
+		case <-ctx.Done():
+			return
+		}
+		shards = g.prober.takeScheduled(shards)
+		startTime, now, placements := time.Now(), g.readClocks(), g.options.Topology.Get().GetShards()
+		for _, scheduled := range shards {
+			// The topology only says whom to ask. The replies say who counts.
+			if probe := scheduled.createProbe(now); probe != nil {
+				for _, storeID := range placements[scheduled.number].GetStoreIds() {
+					probesByStore[storeID] = append(probesByStore[storeID], probe)
+				}
+			}
+		}
+		for storeID, probes := range probesByStore {
+			if target := g.getSessions()[storeID]; target != nil {
+				target.sendProbes(probes)
+			}
+		}
+		if len(probesByStore) > 0 {
+			clear(probesByStore)
+			time.Sleep(requestSpacing - time.Since(startTime))
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// This file translates between a shard's freshness.Holder and the messages of the Follow streams.
+
+// receiveUpdate consumes a part of the validity stream.
+func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, messageTime clock.Interval) error {
+	changes, err := decodeChanges(message.GetChanges())
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A stream announces a new term before any of its updates.
+	if leader := s.leader.Load(); s.holder == nil || leader == nil || leader.session != source || !leader.isSubscribed {
+		return nil
+	}
+	if err != nil || message.GetSnapshotRequired() {
+		s.reloadLocked(message.GetDiverged())
+		return err
+	}
+	s.observeTime(messageTime)
+	received := s.holder.Received()
+	s.holder.Receive(freshness.Update[*index.Change]{
+		After: message.GetAfterSequence(), Through: message.GetThroughSequence(), Changes: changes,
+		Released: freshness.Position{Sequence: message.GetReleasedSequence(), Hash: message.GetReleasedHash()},
+	})
+	if s.holder.Received() > received {
+		s.receivedHash = message.GetThroughHash()
+		s.scheduleMessage()
+	}
+	return nil
+}
+
+// decodeChanges decodes a nodepb.ValidityChanges. The result aliases it.
+func decodeChanges(encoded []byte) (decoded []freshness.SequencedChange[*index.Change], err error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	var entries nodepb.ValidityChanges
+	if err := entries.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, fmt.Errorf("decode validity changes: %w", err)
+	}
+	for _, entry := range entries.GetChanges() {
+		changes := make([]index.Change, len(entry.GetMutations()))
+		for position, mutation := range entry.GetMutations() {
+			if err := changes[position].DecodeMutation(mutation); err != nil {
+				return nil, fmt.Errorf("sequence=%d: %w", entry.GetSequence(), err)
+			}
+			decoded = append(decoded, freshness.SequencedChange[*index.Change]{Sequence: entry.GetSequence(), Change: &changes[position]})
+		}
+	}
+	return decoded, nil
+}
+
+func (s *shard) receiveGrant(message *nodepb.Grant, messageTime clock.Interval) {
+	s.updateHolder(func() {
+		s.observeTime(messageTime)
+		s.holder.ReceiveGrant(freshness.Grant{
+			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetRequestNumber(),
+			Sequence: message.GetSequence(), LeaseDuration: time.Duration(message.GetLeaseDuration()),
+		}, message.GetLeaderTime())
+	})
+}
+
+// receiveProbeReply treats a reply that it cannot decode as a refusal.
+func (s *shard) receiveProbeReply(source *session, message *nodepb.ProbeReply, messageTime clock.Interval) {
+	changes, err := decodeChanges(message.GetChanges())
+	s.updateHolder(func() {
+		s.observeTime(messageTime)
+		s.holder.ReceiveProbeReply(freshness.ProbeReply[*index.Change]{
+			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(), Voter: source.storeID,
+			IsRefused: err != nil || len(message.GetVoters()) == 0, Voters: message.GetVoters(), OutgoingVoters: message.GetOutgoingVoters(),
+			LastTerm: message.GetLastTerm(), LastSequence: message.GetLastSequence(), Changes: changes,
+		})
+	})
+}
+
+// createProbe returns nil unless a probe is due.
+func (s *shard) createProbe(now freshness.Instant) (message *nodepb.LogProbe) {
+	s.updateHolder(func() {
+		if s.holder.NeedsProbe() {
+			probe := s.holder.CreateProbe(now)
+			message = &nodepb.LogProbe{
+				Shard: s.number, HolderId: uint64(probe.Holder), Number: probe.Number,
+				BaseSequence: probe.Base.Sequence, BaseHash: probe.Base.Hash, Term: probe.Term, ReceivedSequence: probe.Received,
+			}
+		}
+	})
+	return message
+}
+
+// appendMessages adds what the shard has to tell its leader, if that is the target session's store. It
+// returns true if it held back a grant request because mayRequest is false.
+func (s *shard) appendMessages(message *nodepb.FollowRequest, target *session, now freshness.Instant, mayRequest, leaseRequested bool) (isHeldBack bool) {
+	s.updateHolder(func() {
+		leader, holderID := s.leader.Load(), uint64(s.holder.ID())
+		switch {
+		case leader == nil || leader.session != target:
+			return
+		case leader.isSubscribed:
+			if received := s.holder.Received(); received > leader.acknowledged {
+				message.Acknowledgements = append(message.Acknowledgements,
+					&nodepb.Acknowledgement{Shard: s.number, HolderId: holderID, ReceivedSequence: received})
+			}
+		case !s.holder.Subscribe(leader.term):
+			return
+		default:
+			base := s.holder.Base()
+			message.Subscriptions = append(message.Subscriptions, &nodepb.Subscription{
+				Shard: s.number, HolderId: holderID, ReceivedSequence: base.Sequence, ReceivedHash: base.Hash, AcceptsUncommitted: true,
+			})
+			s.receivedHash, mayRequest = base.Hash, true
+		}
+		leader.isSubscribed, leader.acknowledged = true, s.holder.Received()
+		if isHeldBack = s.holder.NeedsRequest(); isHeldBack && mayRequest {
+			request := s.holder.CreateRequest(now, leaseRequested)
+			message.GrantRequests = append(message.GrantRequests, &nodepb.GrantRequest{
+				Shard: s.number, HolderId: holderID, RequestNumber: request.Number, LeaseRequested: request.LeaseRequested,
+			})
+			isHeldBack = false
+		}
+	})
+	return isHeldBack
+}
+
+// scheduleMessage makes the leader's session call appendMessages soon.
+func (s *shard) scheduleMessage() {
+	if leader := s.leader.Load(); leader != nil {
+		leader.session.schedule(s)
+	}
+}

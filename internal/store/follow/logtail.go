@@ -1,0 +1,128 @@
+package follow
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+const (
+	// maxCommittedTailBytes holds about ten seconds of one shard's validity changes at the standard load.
+	maxCommittedTailBytes = 512 << 10
+	// A voter refuses a probe for which it would decode over maxUncommittedBytes, or report over maxReplyBytes.
+	maxUncommittedBytes = 1 << 20
+	maxReplyBytes       = 64 << 10
+)
+
+// DecodeProposal returns the entries of a Raft entry that follows position, and the position after them.
+type DecodeProposal func(position *logentry.Position, term uint64, data []byte) ([]*logentry.Entry, *logentry.Position, error)
+
+// LogTail holds the validity changes at the end of one replica's log, on the leader and on followers. It answers
+// probes, and lets a new leader stream without reading the log. It is safe for concurrent use.
+type LogTail struct {
+	decode DecodeProposal
+
+	mutex sync.Mutex
+	// committed has the entries through position, which is the state after the Raft entry at index. It starts no earlier
+	// than the last change of the configuration.
+	committed tail
+	index     uint64
+	position  *logentry.Position
+	// decoded caches the consecutive Raft entries after index that a probe has read.
+	decoded []decodedEntry
+}
+
+type decodedEntry struct {
+	term     uint64
+	position *logentry.Position
+	changes  *chunk
+}
+
+// NewLogTail returns an empty tail, which needs a Reset.
+func NewLogTail(decode DecodeProposal) *LogTail { return &LogTail{decode: decode} }
+
+// Reset discards everything before the state after the Raft entry at index. The replica calls it when it opens, installs a
+// snapshot or applies a configuration (rule 14).
+func (t *LogTail) Reset(index uint64, position *logentry.Position) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.committed, t.index, t.position, t.decoded = newTail(position, maxCommittedTailBytes), index, position, nil
+}
+
+// Commit adds the next Raft entry, after which the history is at position.
+func (t *LogTail) Commit(index, term uint64, entries []*logentry.Entry, position *logentry.Position) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.decoded) > 0 && index == t.index+1 && t.decoded[0].term == term {
+		t.decoded = slices.Delete(t.decoded, 0, 1)
+	} else {
+		t.decoded = nil
+	}
+	t.committed.append(entries, position.GetHash())
+	t.index, t.position = index, position
+}
+
+// cloneCommitted returns the committed entries for a term that starts at position.
+func (t *LogTail) cloneCommitted(position *logentry.Position) tail {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.position.GetSequence() != position.GetSequence() {
+		return newTail(position, maxTailBytes)
+	}
+	return t.committed.clone(maxTailBytes)
+}
+
+// AnswerProbe fills reply from a reading of the Raft log that was taken after the probe arrived, and before this call. It
+// returns false if the replica must refuse.
+func (t *LogTail) AnswerProbe(probe freshness.Probe, log multiraft.UnappliedLog, reply *nodepb.ProbeReply) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if log.AppliedIndex > t.index || !t.decodeUncommitted(log.Entries[min(t.index-log.AppliedIndex, uint64(len(log.Entries))):]) {
+		return false
+	}
+	base, start := probe.Base, probe.SelectStart(log.LastTerm)
+	hash, hasBase := t.committed.findHash(base.Sequence)
+	reply.LastSequence, reply.Changes = t.position.GetSequence(), t.committed.appendChanges(nil, start, maxReplyBytes)
+	for _, entry := range t.decoded {
+		if entry.changes.contains(base.Sequence) {
+			hash, hasBase = entry.changes.getHash(base.Sequence), true
+		}
+		reply.LastSequence, reply.Changes = entry.position.GetSequence(), entry.changes.appendChanges(reply.Changes, start, maxReplyBytes)
+	}
+	reply.LastTerm, reply.Voters, reply.OutgoingVoters = log.LastTerm, log.Configuration.Voters, log.Configuration.OutgoingVoters
+	// Rule 14: a log without the base may be another history, or have another configuration.
+	return hasBase && (base.Hash == hash || base.Hash == 0) && len(reply.Changes) <= maxReplyBytes
+}
+
+// decodeUncommitted makes t.decoded describe exactly these entries. Two entries with one index and term are the same.
+func (t *LogTail) decodeUncommitted(entries []multiraft.Entry) bool {
+	count := 0
+	for count < min(len(entries), len(t.decoded)) && entries[count].Term == t.decoded[count].term {
+		count++
+	}
+	t.decoded = t.decoded[:count]
+	position, byteCount := t.position, 0
+	if count > 0 {
+		position = t.decoded[count-1].position
+	}
+	for _, entry := range entries[count:] {
+		if byteCount += len(entry.Data); byteCount > maxUncommittedBytes {
+			return false
+		}
+		changes := new(chunk)
+		if len(entry.Data) > 0 {
+			decoded, next, err := t.decode(position, entry.Term, entry.Data)
+			if err != nil {
+				return false
+			}
+			position = next
+			changes.append(decoded, position.GetHash())
+		}
+		t.decoded = append(t.decoded, decodedEntry{term: entry.Term, position: position, changes: changes})
+	}
+	return true
+}
