@@ -33,8 +33,8 @@ The first attempt for sizes required a unit in `UnmarshalText`. It changed nothi
 
 ## Left as it is
 
-- `--expected-revision 0` is an unconditional write, as in the API.
-- A token that the shell redirects to a file gets the mode of the umask. The examples that save an admin token set one.
+- `--expected-revision 0` is an unconditional write, as in the API. It was [refused later](ignored-input.md).
+- A token that the shell redirects to a file gets the mode of the umask. The examples that save an admin token set one. That was [fixed later](ignored-input.md#tokens-in-files).
 
 ## Second pass
 

@@ -64,25 +64,27 @@ func (c *testCluster) startAPIServer(webhookAddress string) protocolCaller {
 	return protocolCaller{c: c, baseURL: "https://" + address, httpClient: &http.Client{Transport: transport}}
 }
 
+// sendSelfReview asks who the token's holder is, as `kubectl auth whoami` does.
+func (p protocolCaller) sendSelfReview(secret string) (httpResult, error) {
+	return p.trySend(http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews",
+		`{"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"}`, "Authorization", "Bearer "+secret, "Content-Type", "application/json")
+}
+
+func (p protocolCaller) waitForReviewStatus(secret string, expected int) (result httpResult) {
+	p.c.waitUntil(func() (err error) {
+		if result, err = p.sendSelfReview(secret); err == nil && result.statusCode != expected {
+			return fmt.Errorf("status=%d, expected %d: %s", result.statusCode, expected, result.body)
+		}
+		return err
+	})
+	return result
+}
+
 func TestKubeAPIServer(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	user := c.startAPIServer(c.getNode("a1").HTTPAddress)
-	// review asks who the token's holder is, as `kubectl auth whoami` does.
-	review := func(secret string) (httpResult, error) {
-		return user.trySend(http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews",
-			`{"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"}`, "Authorization", "Bearer "+secret, "Content-Type", "application/json")
-	}
-	waitForStatus := func(secret string, expected int) (result httpResult) {
-		c.waitUntil(func() (err error) {
-			if result, err = review(secret); err == nil && result.statusCode != expected {
-				return fmt.Errorf("status=%d, expected %d: %s", result.statusCode, expected, result.body)
-			}
-			return err
-		})
-		return result
-	}
 	requireRejected := func(secret string) {
-		result, err := review(secret)
+		result, err := user.sendSelfReview(secret)
 		require.NoError(t, err)
 		require.Equal(t, http.StatusUnauthorized, result.statusCode, result.body)
 	}
@@ -99,7 +101,7 @@ func TestKubeAPIServer(t *testing.T) {
 			}
 		}
 	}
-	require.NoError(t, json.Unmarshal([]byte(waitForStatus(issued.Token, http.StatusCreated).body), &accepted))
+	require.NoError(t, json.Unmarshal([]byte(user.waitForReviewStatus(issued.Token, http.StatusCreated).body), &accepted))
 	require.Equal(t, "tessaly:"+ledgerAccount, accepted.Status.UserInfo.Username)
 	require.Equal(t, []string{"tessaly:system:masters", "system:authenticated"}, accepted.Status.UserInfo.Groups)
 	requireRejected(issueToken().Token)
@@ -108,12 +110,12 @@ func TestKubeAPIServer(t *testing.T) {
 
 	// kube-apiserver accepts a revoked token until its cache of 10 s ends.
 	c.commitWrite(client.RevokeToken{TokenID: issued.TokenID})
-	waitForStatus(issued.Token, http.StatusUnauthorized)
+	user.waitForReviewStatus(issued.Token, http.StatusUnauthorized)
 
 	kept, revoked := issueToken(kubernetesAudience), issueToken(kubernetesAudience)
 	c.isolateAfterRevoking(revoked)
 	// kube-apiserver repeats the refused review for 30 s.
 	requireRejected(revoked.Token)
 	require.NoError(t, c.Heal())
-	waitForStatus(kept.Token, http.StatusCreated)
+	user.waitForReviewStatus(kept.Token, http.StatusCreated)
 }

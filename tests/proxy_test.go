@@ -62,8 +62,11 @@ func (c *testCluster) startNginx(first, second, third string) protocolCaller {
 
 func (c *testCluster) startNginxAt(first, second, third string) protocolCaller {
 	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
+	// systemd would turn "$$" into "$", and two backslashes into one.
+	_, script, _ := strings.Cut(readDeployFile(c.t, "nginx/tessaly-boot-id.service.conf", "/run/", directory+"/", "$$", "$", `\\`, `\`), "ExecStartPre=")
+	runProgram(c.t, directory, "sh", "-c", script)
 	shipped := writeFile(c.t, directory, "tessaly.conf", readDeployFile(c.t, "nginx/tessaly.conf", append(c.listCredentialReplacements(),
-		"127.0.0.1:8000", address, "127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", first, "10.0.2.1:7401", second, "10.0.3.1:7401", third)...))
+		"/run/", directory+"/", "127.0.0.1:8000", address, "127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", first, "10.0.2.1:7401", second, "10.0.3.1:7401", third)...))
 	// As root, nginx looks up its workers' group even without workers, and Debian lacks the default one.
 	group, err := osuser.LookupGroupId(strconv.Itoa(os.Getgid()))
 	require.NoError(c.t, err)
@@ -179,7 +182,7 @@ func TestRefusedTokenMarksNoGatewayDownInNginx(t *testing.T) {
 	var addresses []string
 	for _, zone := range []string{"first-zone", "second-zone", "third-zone"} {
 		gateway := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			response.Header().Set("Tessaly-Account", zone)
+			response.Header().Set("Tessaly-Account", zone+"/"+request.Header.Get("Tessaly-Boot-Id"))
 			response.WriteHeader(map[string]int{"": 401, "Bearer refused": 503, "Bearer valid": 200}[request.Header.Get("Authorization")])
 		}))
 		gateway.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
@@ -191,7 +194,9 @@ func TestRefusedTokenMarksNoGatewayDownInNginx(t *testing.T) {
 	for range 20 {
 		require.Equal(t, http.StatusServiceUnavailable, user.send(http.MethodGet, "/", "", "Authorization", "Bearer refused").statusCode)
 	}
-	require.Contains(t, user.send(http.MethodGet, "/", "", "Authorization", "Bearer valid").body, "first-zone")
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	require.NoError(t, err)
+	require.Contains(t, user.send(http.MethodGet, "/", "", "Authorization", "Bearer valid").body, "first-zone/"+strings.TrimSpace(string(bootID)))
 }
 
 func TestTraefik(t *testing.T) {

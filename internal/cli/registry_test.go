@@ -257,6 +257,20 @@ func TestIssuePrintsOnlyTheToken(t *testing.T) {
 	require.NotEqual(t, tokenID, newTokenID)
 }
 
+func TestTokenFileIsNotLeftReadableByEveryUser(t *testing.T) {
+	mock := startMockRegistry(t)
+	for mode, expected := range map[os.FileMode]os.FileMode{0o644: 0o600, 0o640: 0o640} {
+		file, err := os.Create(filepath.Join(t.TempDir(), "ledger.token"))
+		require.NoError(t, err)
+		require.NoError(t, file.Chmod(mode))
+		require.Equal(t, exitSuccess, Run(t.Context(), []string{"token", "issue", "a", "--config", mock.profilePath}, nil, file, new(bytes.Buffer)))
+		info, err := file.Stat()
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		require.Equal(t, expected, info.Mode())
+	}
+}
+
 func TestWriteFailureExitCodes(t *testing.T) {
 	mock := startMockRegistry(t)
 	for _, testCase := range []struct {

@@ -6,12 +6,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tessaly/registry/internal/buildinfo"
 )
 
 // Main runs the command line of the process and returns its exit code. The first SIGINT or SIGTERM
@@ -57,7 +58,7 @@ Exit codes:
   export TESSALY_CONFIG=/tmp/cluster/client.toml
   tessaly account create payments/prod/ledger --scope ledger:read
   tessaly token issue payments/prod/ledger | tessaly token check`,
-		Version:       readVersion(),
+		Version:       buildinfo.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -119,12 +120,4 @@ func runGroup(app *application, group *cobra.Command, args []string) error {
 		return newUsageError("unknown command %q; did you mean %s?", args[0], strings.Join(suggestions, " or "))
 	}
 	return newUsageError("unknown command %q", args[0])
-}
-
-// readVersion returns the module version that the Go toolchain stamped into the binary.
-func readVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

@@ -116,6 +116,7 @@ func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan
 		output.AccountUID, output.Revision, output.CommitTime = formatUID(result.AccountUID), result.Revision, timestamp(result.CommitTime)
 		if result.Token != "" {
 			output.Token, output.TokenID, output.ExpireTime = result.Token, result.TokenID, getExpireTime(result.TokenID)
+			app.protectOutputFile()
 		}
 		return app.printResult(output, func(text io.Writer) {
 			if output.Token != "" {
@@ -128,6 +129,20 @@ func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan
 				field{"revision", formatNonzero(output.Revision)}, field{"commit_time", output.CommitTime.String()})
 		})
 	})
+}
+
+// protectOutputFile precedes a secret on stdout. With the usual umask, a shell creates a file that every user can read.
+// A file that only its group can read is left as it is, since someone has chosen that.
+func (app *application) protectOutputFile() {
+	file, isFile := app.stdout.(*os.File)
+	if !isFile {
+		return
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.Mode()&0o004 != 0 {
+		if err := file.Chmod(info.Mode() &^ 0o077); err != nil {
+			app.printProgress("warning: every user can read the file that receives the token: %v", err)
+		}
+	}
 }
 
 // formatUID returns a UID in hexadecimal, because many JSON parsers round 64-bit numbers.

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/tessaly/registry/internal/buildinfo"
 	"github.com/tessaly/registry/internal/pki/pkimetrics"
 )
 
@@ -14,6 +15,7 @@ func (n *node) registerMetrics() {
 	n.metrics.MustRegister(
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collectors.NewGoCollector(),
+		buildinfo.NewCollector(),
 		pkimetrics.NewCollector(n.credentials),
 		newGauge("tessaly_clock_offset_seconds", "This node's wall clock minus the majority's.",
 			func() float64 { return n.monitor.GetMajority().MeasureOffset().Seconds() }),

@@ -13,6 +13,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/buildinfo"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/transport"
@@ -72,6 +73,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 		return err
 	}
 	nodeServer, publicServer := n.newNodeServer(), n.newPublicServer()
+	drainer := newDrainer(func() bool { return len(n.listReadinessProblems()) == 0 }, publicServer, httpServer)
 	failures := make(chan error, 1)
 	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
 
@@ -89,10 +91,11 @@ func (n *node) serve(ctx context.Context) (err error) {
 	front.start("placement", n.placement.Run)
 	front.tasks.Go(func() { n.recovery.Run(front.ctx) })
 	front.tasks.Go(func() { n.logReadiness(front.ctx) })
+	front.tasks.Go(func() { drainer.run(front.ctx) })
 	if n.gateway != nil {
 		front.start("gateway", n.gateway.Run)
 	}
-	n.logger.Info("started", "zone", n.self.Zone, "roles", n.config.Roles, "cluster_id", n.credentials.Identity().ClusterID,
+	n.logger.Info("started", "version", buildinfo.GetVersion(), "zone", n.self.Zone, "roles", n.config.Roles, "cluster_id", n.credentials.Identity().ClusterID,
 		"node_address", n.self.NodeAddress, "grpc_address", n.self.GrpcAddress, "http_address", n.self.HttpAddress)
 
 	select {
@@ -109,7 +112,10 @@ func (n *node) serve(ctx context.Context) (err error) {
 		publicServer.GracefulStop()
 	})
 	if err == nil {
+		var httpDrain sync.WaitGroup
+		httpDrain.Go(func() { drainer.stopHTTP(n.httpListener) })
 		n.waitForHandover()
+		httpDrain.Wait()
 	}
 	waitForClose(drained, callDrainTimeout)
 	front.stop()

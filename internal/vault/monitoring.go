@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/buildinfo"
 	"github.com/tessaly/registry/internal/pki/pkimetrics"
 )
 
@@ -35,7 +36,7 @@ var (
 // a caller does present must be of the vault CA.
 func (s *Server) newHTTPServer() *http.Server {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(statusCollector{s}, pkimetrics.NewCollector(s.credentials),
+	registry.MustRegister(statusCollector{s}, pkimetrics.NewCollector(s.credentials), buildinfo.NewCollector(),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

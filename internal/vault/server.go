@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/buildinfo"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/ingest"
@@ -68,7 +69,7 @@ func (s *Server) Run(ctx context.Context) error {
 	vaultv1.RegisterRestoreServiceServer(grpcServer, restores)
 	vaultpb.RegisterPeerServiceServer(grpcServer, &ingest.PeerServer{Archive: s.archive})
 
-	s.logger.Info("vault node started", "copy", s.config.GetSelf().Zone, "grpc_address", s.grpcListener.Addr().String())
+	s.logger.Info("vault node started", "version", buildinfo.GetVersion(), "copy", s.config.GetSelf().Zone, "grpc_address", s.grpcListener.Addr().String())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.credentials.Watch(ctx, s.logger); return nil })
 	group.Go(func() error { s.ingester.Run(ctx); return nil })

@@ -220,6 +220,26 @@ func (s *Server) GracefulStop() {
 	s.active.Wait()
 }
 
+// DrainConnections asks the clients of the open connections to reconnect, and closes the connections that an earlier call has
+// asked, since a stream may never end by itself. The server keeps accepting. It has no effect on a stopping server.
+func (s *Server) DrainConnections() {
+	select {
+	case <-s.workers.stopped:
+		return
+	default:
+	}
+	for _, open := range s.listConnections() {
+		open.mutex.Lock()
+		state := open.state
+		open.mutex.Unlock()
+		if state == stateOpen {
+			open.startDraining()
+		} else if state != stateHandshaking {
+			open.close()
+		}
+	}
+}
+
 // Stop closes the listener and every connection, which cancels the calls. It does not wait for their handlers.
 func (s *Server) Stop() {
 	s.stopAccepting()

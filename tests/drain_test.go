@@ -1,0 +1,154 @@
+package tests
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devcluster"
+)
+
+// startForwarder is a TCP load balancer that never ends a connection. It sends each new one to the first address in the
+// []string of target that accepts it.
+func startForwarder(t *testing.T, target *atomic.Value) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	forward := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source) // Either side may close first.
+		_ = destination.Close()
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			if !slices.ContainsFunc(target.Load().([]string), func(address string) bool {
+				dialed, err := net.Dial("tcp", address)
+				if err == nil {
+					go forward(dialed, accepted)
+					go forward(accepted, dialed)
+				}
+				return err == nil
+			}) {
+				_ = accepted.Close()
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestGatewayThatIsNotReadyEndsItsConnections(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	secret := c.createAccountWithToken(ledgerAccount).Token
+	var httpTarget, grpcTarget atomic.Value
+	routeTo := func(name string) {
+		httpTarget.Store([]string{c.getNode(name).HTTPAddress})
+		grpcTarget.Store([]string{c.getNode(name).GRPCAddress})
+	}
+	routeTo("a1")
+	registryClient := c.openClient(func(options *client.Options) {
+		options.Endpoints = []client.Endpoint{{Address: startForwarder(t, &grpcTarget)}}
+	})
+	checks := map[string]func() error{"check stream": func() error {
+		_, err := registryClient.Check(c.ctx, secret)
+		return err
+	}}
+	for name, isHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2": true} {
+		caller := c.openProtocolCaller("a1", c.getOperatorFiles())
+		caller.baseURL, caller.httpClient.Transport.(*http.Transport).ForceAttemptHTTP2 = "https://"+startForwarder(t, &httpTarget), isHTTP2
+		checks[name] = func() error {
+			if result := caller.send(http.MethodGet, "/v1/auth", "", "Authorization", "Bearer "+secret); result.statusCode != http.StatusOK {
+				return fmt.Errorf("protocol=%s: status=%d, expected 200", name, result.statusCode)
+			}
+			return nil
+		}
+	}
+	for _, check := range checks {
+		c.waitUntil(check)
+	}
+
+	require.NoError(t, c.Isolate("a1"))
+	c.waitForHTTPStatus("a1", "/readyz", http.StatusServiceUnavailable)
+	routeTo("b1")
+	for _, check := range checks {
+		c.waitUntil(check)
+	}
+}
+
+// The forwarder has no health check, and the client repeats no POST.
+func TestGracefulStopFailsNoHTTPRequest(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	secret := c.createAccountWithToken(ledgerAccount).Token
+	var target atomic.Value
+	target.Store([]string{c.getNode("a1").HTTPAddress, c.getNode("b1").HTTPAddress})
+	var loads []*proxyLoad
+	for _, isHTTP2 := range []bool{false, true} {
+		caller := c.openProtocolCaller("a1", c.getOperatorFiles())
+		transport := caller.httpClient.Transport.(*http.Transport)
+		caller.baseURL, transport.ForceAttemptHTTP2, transport.MaxIdleConnsPerHost = "https://"+startForwarder(t, &target), isHTTP2, 100
+		loads = append(loads, startProxyLoad(caller, "/v1/auth", secret))
+	}
+	var failureCounts []int64
+	for _, load := range loads {
+		load.waitForSuccesses(c)
+		failureCounts = append(failureCounts, load.failureCount.Load())
+	}
+	require.NoError(t, c.StopNodes("a1"))
+	for index, load := range loads {
+		load.waitForSuccesses(c)
+		require.Equal(t, failureCounts[index], load.failureCount.Load(), "last failure: %v", load.lastFailure.Load())
+	}
+}
+
+// proxyLoad sends checks through a proxy on several connections.
+type proxyLoad struct {
+	successCount, failureCount atomic.Int64
+	lastFailure                atomic.Value
+	// stop returns after the last request.
+	stop func()
+}
+
+func startProxyLoad(user protocolCaller, path, secret string) *proxyLoad {
+	load := new(proxyLoad)
+	var isStopped atomic.Bool
+	var senders sync.WaitGroup
+	for range 8 {
+		senders.Go(func() {
+			for !isStopped.Load() && user.c.ctx.Err() == nil {
+				if result, err := user.trySend(http.MethodPost, path, "", "Authorization", "Bearer "+secret); err == nil && result.statusCode == http.StatusOK {
+					load.successCount.Add(1)
+				} else {
+					load.failureCount.Add(1)
+					load.lastFailure.Store(fmt.Sprintf("status=%d, body=%q, error=%v", result.statusCode, result.body, err))
+				}
+			}
+		})
+	}
+	load.stop = func() {
+		isStopped.Store(true)
+		senders.Wait()
+	}
+	user.c.t.Cleanup(load.stop)
+	return load
+}
+
+// waitForSuccesses returns after 200 consecutive ones.
+func (l *proxyLoad) waitForSuccesses(c *testCluster) {
+	c.t.Helper()
+	successCount, failureCount := l.successCount.Load(), l.failureCount.Load()
+	c.waitUntil(func() error {
+		if actual := l.failureCount.Load(); actual != failureCount {
+			successCount, failureCount = l.successCount.Load(), actual
+		}
+		if l.successCount.Load() < successCount+200 {
+			return fmt.Errorf("too few successes; last failure: %v", l.lastFailure.Load())
+		}
+		return nil
+	})
+}
