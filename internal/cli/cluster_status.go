@@ -35,6 +35,7 @@ type nodeStatusOutput struct {
 	GRPCAddress        string   `json:"grpc_address"`
 	HTTPAddress        string   `json:"http_address"`
 	NodeAddress        string   `json:"node_address"`
+	Version            string   `json:"version"`
 	Reachable          bool     `json:"reachable"`
 	Ready              bool     `json:"ready"`
 	Draining           bool     `json:"draining"`
@@ -167,7 +168,7 @@ func newClusterStatusOutput(status *tessalyv1.ClusterStatus) *clusterStatusOutpu
 func newNodeStatusOutput(node *tessalyv1.NodeStatus) nodeStatusOutput {
 	result := nodeStatusOutput{
 		Name: node.Name, Zone: node.Zone, Roles: append([]string{}, node.Roles...), Problems: append([]string{}, node.Problems...),
-		GRPCAddress: node.GrpcAddress, HTTPAddress: node.HttpAddress, NodeAddress: node.NodeAddress,
+		GRPCAddress: node.GrpcAddress, HTTPAddress: node.HttpAddress, NodeAddress: node.NodeAddress, Version: node.Process.GetVersion(),
 		Reachable: node.Reachable, Ready: node.Ready, Draining: node.Draining, ClockOffsetSeconds: node.ClockOffsetSeconds,
 		CPUSeconds: node.Process.GetCpuSeconds(), ResidentBytes: node.Process.GetResidentBytes(), LogBytes: node.Store.GetLogBytes(),
 		AccountCount: node.Gateway.GetAccountCount(), TokenCount: node.Gateway.GetTokenCount(),
@@ -222,7 +223,7 @@ func (s *clusterStatusOutput) printText(output io.Writer) {
 		}
 	}
 	fmt.Fprintln(output)
-	printTable(output, []string{"NODE", "ZONE", "ROLES", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "TOKENS", "LEASES", "MEMORY"}, nodeRows)
+	printTable(output, []string{"NODE", "ZONE", "ROLES", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "TOKENS", "LEASES", "MEMORY", "VERSION"}, nodeRows)
 	if s.Metadata != nil {
 		for shard, group := range s.Shards {
 			groupRows = append(groupRows, group.formatRow(strconv.Itoa(shard)))
@@ -241,14 +242,14 @@ func (n nodeStatusOutput) formatRow() []string {
 	state := "ready"
 	switch {
 	case !n.Reachable:
-		return append(row, "unreachable", "", "", "", "", "")
+		return append(row, "unreachable", "", "", "", "", "", "")
 	case !n.Ready:
 		state = "not ready"
 	case n.Draining:
 		state = "draining"
 	}
 	return append(row, state, fmt.Sprint(n.ReplicaCount), fmt.Sprint(n.LeaderCount), fmt.Sprint(n.TokenCount),
-		fmt.Sprint(n.LeasedShardCount), fmt.Sprintf("%d MiB", n.ResidentBytes>>20))
+		fmt.Sprint(n.LeasedShardCount), fmt.Sprintf("%d MiB", n.ResidentBytes>>20), n.Version)
 }
 
 func (g groupOutput) formatRow(name string) []string {

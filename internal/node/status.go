@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/buildinfo"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -71,7 +72,7 @@ func (n *node) buildNodeStatus() *tessalyv1.NodeStatus {
 
 // buildProcessStatus leaves the resident size at zero on a system without /proc.
 func (n *node) buildProcessStatus() *tessalyv1.ProcessStatus {
-	result := &tessalyv1.ProcessStatus{UptimeSeconds: (n.clock.Monotonic() - n.startTime).Seconds()}
+	result := &tessalyv1.ProcessStatus{Version: buildinfo.GetVersion(), UptimeSeconds: (n.clock.Monotonic() - n.startTime).Seconds()}
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		result.CpuSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()

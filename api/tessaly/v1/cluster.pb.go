@@ -586,6 +586,8 @@ type ProcessStatus struct {
 	CpuSeconds    float64 `protobuf:"fixed64,1,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ResidentBytes uint64  `protobuf:"varint,2,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	UptimeSeconds float64 `protobuf:"fixed64,3,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
+	// The version of the binary, as `tessaly --version` prints it. It is empty for the first release.
+	Version       string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +641,13 @@ func (x *ProcessStatus) GetUptimeSeconds() float64 {
 		return x.UptimeSeconds
 	}
 	return 0
+}
+
+func (x *ProcessStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type GatewayStatus struct {
@@ -1484,12 +1493,13 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\aprocess\x18\r \x01(\v2\x19.tessaly.v1.ProcessStatusR\aprocess\x120\n" +
 	"\x14clock_offset_seconds\x18\x0e \x01(\x01R\x12clockOffsetSeconds\x123\n" +
 	"\agateway\x18\x0f \x01(\v2\x19.tessaly.v1.GatewayStatusR\agateway\x12-\n" +
-	"\x05store\x18\x10 \x01(\v2\x17.tessaly.v1.StoreStatusR\x05store\"~\n" +
+	"\x05store\x18\x10 \x01(\v2\x17.tessaly.v1.StoreStatusR\x05store\"\x98\x01\n" +
 	"\rProcessStatus\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
 	"\x0eresident_bytes\x18\x02 \x01(\x04R\rresidentBytes\x12%\n" +
-	"\x0euptime_seconds\x18\x03 \x01(\x01R\ruptimeSeconds\"\xba\x01\n" +
+	"\x0euptime_seconds\x18\x03 \x01(\x01R\ruptimeSeconds\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"\xba\x01\n" +
 	"\rGatewayStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\x04R\n" +
