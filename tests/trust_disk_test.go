@@ -150,3 +150,16 @@ func (c *restoreCluster) waitUntilSafeToStopAZone() {
 	c.t.Helper()
 	c.liveRunner.runText(exitSuccess, "--timeout", "2m", "cluster", "status", "--wait")
 }
+
+// Commit times never go back, so an epoch must not take its time from one node's clock.
+func TestEpochStartsAtTheMajoritysTime(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	c.createAccountWithToken(ledgerAccount)
+	c.replaceDisks("a1", "b1")
+	c.waitUntilLost(1)
+	require.NoError(t, c.SetClockOffset(c.ctx, "c1", 24*time.Hour))
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--endpoint", c.getNode("c1").GRPCAddress)
+	require.NoError(t, c.WaitUntilReady(c.ctx, "a1"))
+	require.WithinDuration(t, time.Now(), c.commitWrite(client.IssueToken{Account: ledgerAccount}).CommitTime, time.Hour)
+	require.WithinDuration(t, time.Now(), time.UnixMicro(int64(c.getReplica("a1", ledgerAccount).GetTerm())), time.Hour)
+}

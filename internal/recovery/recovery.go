@@ -22,7 +22,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/peers"
@@ -59,7 +58,6 @@ type Options struct {
 	Topology    *topology.Cache
 	Pool        *transport.Pool
 	Monitor     *peers.Monitor
-	Clock       *clock.Clock
 	Logger      *slog.Logger
 }
 

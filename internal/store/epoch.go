@@ -217,14 +217,15 @@ func (b *epochBuilder) buildState(source string, position *logentry.Position) (*
 	for _, each := range known {
 		sequence, commitTime = max(sequence, each.GetSequence()), max(commitTime, each.GetCommitTime())
 	}
-	now := max(b.store.options.Clock.UnixNano(), commitTime+1)
+	bounds := b.store.options.MajorityTime.Read()
+	now := max(bounds.Earliest, commitTime+1)
 	startSequence := sequence + minimumSequenceMargin + uint64((now-commitTime)/int64(time.Second))*maxSequencesPerSecond
 	if max(sequence, startSequence) > maxStartSequence {
 		return nil, fmt.Errorf("newest_sequence=%d gives start_sequence=%d, expected at most %d", sequence, startSequence, uint64(maxStartSequence))
 	}
 	b.recovery = &logentry.RecoveryRow{
 		Epoch: b.Epoch, StartSequence: startSequence, Source: source, StartedBy: b.StartedBy,
-		MissingSince: max(b.own.committed.GetCommitTime(), b.Archived.getPosition().GetCommitTime()), MissingUntil: now,
+		MissingSince: max(b.own.committed.GetCommitTime(), b.Archived.getPosition().GetCommitTime()), MissingUntil: max(bounds.Latest, now),
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "tessaly epoch %d %x", b.Epoch, position.GetHash()))
 	raftState, err := multiraft.NewEpochState(b.Epoch, b.Voters).MarshalBinary()
