@@ -60,3 +60,39 @@ That wait is unavoidable. `TestUnreachableFloorMayHideACommittedEntry` runs two 
 three voters. In one the lost entry never left the leader; in the other it was committed, and both copies were rolled back. Any rule
 that resumes the first loses an acknowledged write in the second. A leader could report what each follower has acknowledged, which would
 lower some floors, but not after a reboot of all three, as in that test. Seeds without the overlap always recover.
+
+## Incarnations
+
+**Problem.** Two sequences on real processes elected a leader without an acknowledged revocation. In one, a store ran with a second
+runtime directory, as on another host, and then returned to its first with the disk that the first mark described. In the other, the runtime
+directory lay on the data's disk and was rolled back with it. The wrong assumption was that a mark sees every run of its store.
+
+| Option | Verdict |
+|---|---|
+| Peers refuse the streams of an earlier incarnation, and the store then drops its verification | Not enough alone: a gateway reads its own store's term as a witness for a leader, on no Raft stream. And a running replica would have to become unverified. |
+| Peers remember the last incarnation that asked them, unordered | A peer that was not asked cannot tell a later one from an earlier one. |
+| **An ordered incarnation, and one voter's reply before a replica resumes** | Chosen. Every voter has recorded a later incarnation before that could vote, and a replica is useless without a second voter anyway. |
+
+The refusal of streams remains as a second layer, for a paused process whose copy has run. The high half of an incarnation counts, and
+the low half is random, since two copies of a disk would otherwise choose the same one. A mark of the first release counts as none.
+
+A mark on another disk than the data's was considered, but a snapshot of a virtual machine covers all its disks. So only tmpfs counts.
+Local clusters link their runtime directories into `/dev/shm`.
+
+## Copying the tail instead of keeping a floor
+
+**Problem.** After a power cycle, two voters took the third one's uncommitted entries as their floor. With that one slow or dead they were
+verified and had no leader: `TestTwoVerifiedVotersServeWithoutTheLongestLog` timed out after 3 minutes.
+
+A floor at the reported commit index is unsafe, because the tail may be committed with an acknowledgement that the rebooted disk has lost.
+So the voter copies the tail first. That equals a delayed append from the leader of the tail's last term. The copy carries the source's commit
+index, on which Raft's rule for configuration changes depends. Every voter is asked, so the second rebooted one can copy from the first.
+
+The floor remains for a replica that needs a snapshot or a long catch-up, and beside a peer of the first release. What that replica lacks is
+committed, so another voter has it and copies the short rest.
+
+## A replaced disk
+
+The old store ID stayed a voter until its successor had copied the shard, and a voter that rebooted meanwhile waited for it for good. A leader
+now drops any voter whose ID has left the topology. The inquiry needed no change, and still believes only a shard's own log: a topology can be
+ahead of it. The cost is that the replaced disk, should it turn up, can no longer stand in for a second lost one.

@@ -78,3 +78,10 @@ the client then waited 2 s for a write's first attempt. [fault-findings.md](faul
 
 An idle node with 12 shards used 0.27 to 0.28 cores there. A profile showed mostly system calls and scheduling, with no
 single source.
+
+## When a zone can be stopped
+
+`cluster status --wait` returned while a restarted store still needed a snapshot, because that store knew a leader and so had no problem. A
+follower cannot see its lag: a heartbeat's commit index ends at its own log. The status therefore compares each voter with its leader, and
+tolerates 1,024 entries, since the nodes answer at different instants. `--wait` is exact instead: each voter must have applied what was committed at
+the previous poll. Both use only fields that the first release reports, so they work during an upgrade.

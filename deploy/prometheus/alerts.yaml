@@ -27,6 +27,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store has replicas without a leader, so it or their shards have no quorum.
+      - alert: TessalyDiskUnverified
+        expr: tessaly_raft_unverified_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The store cannot rule out an older disk. Start the voter that it waits for, or run 'tessaly cluster trust-disk'.
       - alert: TessalyGatewayNotFresh
         expr: tessaly_gateway_ready == 0
         for: 2m

@@ -38,6 +38,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessaly_raft_unverified_replicas{instance="a1"}', values: 4x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyDiskUnverified"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyDiskUnverified",alertstate="firing",instance="a1",severity="critical"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_raft_unverified_replicas{instance="a1"}', values: 0x31 4 0x8}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyDiskUnverified"}
+        eval_time: 33m
+        exp_samples: []
+
+  - interval: 1m
+    input_series:
       - {series: 'tessaly_raft_leaderless_replicas{instance="a1"}', values: 4x40}
     promql_expr_test:
       - expr: ALERTS{alertname="TessalyQuorumLost"}

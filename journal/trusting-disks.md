@@ -1,0 +1,54 @@
+# Trusting a disk
+
+## Problem
+
+`cluster trust-disk` dropped a replica's vote floor and let Raft continue. On an older disk the group then wrote other entries under
+sequences that gateways, the vault and the absent voter already had. Gateways answered valid after a later revocation. The returning voter
+was ahead of its leader, acknowledged entries that it did not have, and looked healthy. The command was also per store, and gave the operator no evidence.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the command, and let each follower compare hashes | Needed, but a follower that is compared late has answered wrongly by then, and one term can still get two leaders. |
+| Jump only the Raft term, and keep the log | The absent voter could catch up without a snapshot. But gateways, the vault and replicas of the first release know no such boundary. |
+| A forced recovery whose voters include the absent store | Every new replica waits for all voters' reports, which is the wait that the command is to end. |
+| **A forced recovery with the reachable stores as its voters** | Chosen. It adds no second way to abandon a history. |
+
+The absent store stays in the placement, and rejoins as a learner. Until then both voters are needed. That gives up nothing against
+three voters: the absent store has no state of the epoch, and could not verify a new replica with one of the others down. In return, a second
+reboot during the outage needs no operator.
+
+## No snapshot for the second voter
+
+In a forced recovery the other voters received a snapshot. At the default 64 MiB/s, 400 GB would take over 100 minutes (computed, not
+measured), in which a shard with two voters commits nothing. So the seed keeps up to 8 MiB of its old log. A voter sends its last position, and
+the seed follows the hash chain from there. If that ends at the seed's own last hash, the voter applies the same writes in one batch. Otherwise it
+falls back to the snapshot. The seed keeps this in memory only.
+
+## Evidence
+
+A quarantine of every shard would turn each reboot during a zone outage into an outage of all older tokens. None at all would waste what is
+known. So a shard is quarantined if its newest log lacks a position that a gateway has received or a vault copy has acknowledged, or if a
+store has an unmet floor or a mark that contradicted its disk. Refusing the command in that case was rejected, because revocations would stay
+unavailable. The seed compares logs again after the voters have stopped, since the absent store may have returned after the plan.
+
+The vault's acknowledgements have no hash, so they miss a deposed leader's tail of the same length. An earlier quarantine is never lifted.
+
+## Divergence
+
+A replica now compares each append and heartbeat with what it has applied, and stops at a difference. Reloading by itself was rejected:
+it holds the only copy of acknowledged writes, and the cluster would look healthy a minute later.
+
+Two leaders of one term leave equal indexes and terms, so only the hash chain shows that case. The first idea, to stop at any broken link, would let one
+faulty leader stop all three replicas on every replay. A replica therefore refuses reads while the latest proposal did not follow its history, and
+stops if that happens in a later term than its last accepted proposal.
+
+## The clock
+
+An epoch took its number and its first commit time from one node's clock. Both now come from the majority's.
+
+## Not done
+
+- A store outside the epoch's voters copies every shard again when it returns, even if its history is a prefix of the epoch's.
+- Entries that the vault had not pulled when the epoch began are in its next image, but their seconds cannot be restored.
