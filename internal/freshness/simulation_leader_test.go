@@ -106,7 +106,8 @@ func (w *world) cutZone(gateway *simulatedGateway, duration time.Duration) {
 }
 
 func (l *simulatedLeader) proposeWrite() {
-	if l.protocol == nil {
+	// Writes that a stall leaves pending would block every check of the few rows, stale ones included.
+	if l.protocol == nil || l.world.now < l.stalledUntil {
 		return
 	}
 	sequence := uint64(len(l.log))

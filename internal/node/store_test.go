@@ -31,6 +31,7 @@ func TestStoreLeadsOnlyAfterProbingEveryStore(t *testing.T) {
 	n := &node{monitor: peers.NewMonitor(peers.Options{
 		Name: "a1", Topology: cache, Dialer: failingDialer{}, Clock: &clock.Clock{}, Logger: slog.New(slog.DiscardHandler),
 	})}
+	n.monitor.GetMajority().SetOrigin(clock.Interval{})
 	require.False(t, n.canLead())
 
 	ctx, cancel := context.WithCancel(t.Context())

@@ -1,0 +1,73 @@
+# Checks without a leader, and one round trip per write
+
+## Problem
+
+Only a leader could prove freshness, so a lease had to outlast an election: 750 ms plus a margin of 250 ms. Every write waited that long for a
+dead gateway. Shortening the three constants alone had been measured before: the longest write fell to 250 ms, but a zone loss then made checks wait for the
+election (p99.9 of 86 to 322 ms). Separately, a write took two round trips between zones: one to commit, and one to the gateways.
+
+## The barrier
+
+**Option 1: each voter reports only the end of its log**, and the check waits until the stream has reached the highest. That is the published quorum read. It
+waits for the election whenever the dead leader left any uncommitted entry, which under load is always. Rejected on paper.
+
+**Option 2: the gateway collects the terms itself**, and accepts an unconfirmed grant if no voter has a later term. That gives gateways without a store one
+round trip, but still needs the leader. Rejected on paper.
+
+**Option 3, chosen: voters report the changes above the gateway's position.** They send the mutations, not only keys: the gateway's keys are
+seeded hashes, the stream's encoding and decoder could be reused, and the gateway can then see that a change leaves a response the same.
+
+Quorum leases were not built. They would keep checks local through an election, but do nothing for callers without a send time, and the measurements below
+leave about 1% of a ten-second window on the barrier path.
+
+Details that changed on the way:
+
+- The first design reported everything above the released position. While a dead lease holder stalls releases, that is 1,500 entries for every probe, several million decodes
+  per second for callers without a send time. A voter whose log ends in the gateway's term now omits what the gateway has received, and most replies are empty.
+- A voter that lacks the gateway's position refuses. Counting it would be right within one history, but after an operator has trusted an older disk a shorter, different
+  log would report "nothing changed".
+- The configuration comes with the replies, not with the stream. A voter's tail restarts at each change of the configuration, so a voter that has the position has
+  that position's configuration. No stream message was needed.
+- Sending a grant request with every probe would be simpler. It is sent only after a refusal or a late reply, because a local leader's confirmation costs four more messages.
+
+## Changes with the proposal
+
+The earlier prototype could not retract an entry. The plan was to keep a deposed leader's entries pending until committed history excludes them. It is much simpler
+to drop them, *together with the lease*, at each subscription, and to subscribe from the released position. That costs the shard's checks one round trip per change of
+leader, and the gateway needs no notion of "committed" at all.
+
+That opened one hole, found on paper: after a reconnection within a term, the leader still counts the gateway's earlier acknowledgements, and may release entries that the gateway has just
+dropped. A new lease therefore counts only from the highest sequence acknowledged in that term.
+
+Resetting the floors of waiting checks at a subscription looked necessary as well. Its mutant survived 1,000 seeds, and the reason is that a floor only has to cover released
+entries, which every later log has. The reset was removed.
+
+## Probation
+
+Backoff was kept per shard, holder and term, so a restart or an election reset it, and a flapping gateway stalled writes for 13 to 28 of 40 s. Acknowledgements reach only leaders,
+so each store now pings every gateway and judges it by node name. Time without a stream does not count toward the probation. Comparing one round's delays, instead of using a timeout,
+keeps a paused store from blaming its gateways.
+
+## Measurements
+
+32 virtual CPUs, 600,000 tokens, the standard rates and the vault, three alternating runs each, in milliseconds. Every node is gateway and store, and clients fail over. The three
+changes were measured together. Their effects are separate: only the proposal's timing acts without a fault, and only the lease and the barrier act on the longest write. No answer was wrong and no request failed.
+
+| | Before | After |
+|---|---|---|
+| No fault (the first 5 s of nine runs): revocation p50 | 9.2 to 10.4 | 6.8 to 8.3 |
+| Revocation p99 | 12.7 to 30.3 | 10.1 to 16.6 |
+| Check p99 | 1.0 to 6.5, median 1.3 | 1.3 to 5.2, median 2.0 |
+| A node or zone killed (six runs): longest write | 1,245 to 1,376 | 502, 516, 557, 565, 606, 819 |
+| Check p99 | 16.9 to 19.2 | 3.1, 3.1, 3.4, 4.0, 4.5, 15.6 |
+| Check p99.9 | 24 to 42 | 21, 22, 24, 28, 38, 276 |
+| One node delayed by 60 ms: the other zones' revocation p99 | 193 to 228 | 129 to 178 |
+| Servers' cores | 6.0 to 6.5 | 6.1 to 6.6 |
+
+The host was busier during the later commit's runs (19 to 68 s of CPU wait against 4 to 100 s). A key is now pending during the log write too, so some of the higher check p99 is real.
+Probation alone does little for a delayed node, because its store kept its leaders.
+
+## The simulations
+
+The abstract simulation gained voters with diverging logs. Two old mutants then survived, both about the roster: writes that a stall left pending blocked every check of its five rows,
+the stale ones too. The simulated leader now proposes no write during such a stall.
