@@ -12,16 +12,27 @@ type Status struct {
 	ShardLeaders []uint64
 }
 
+// IsReady returns Status.Ready at a small part of the cost of Status.
+func (g *Gateway) IsReady() bool {
+	shards, now := g.getShards(), g.readClocks()
+	isReady := len(shards) > 0
+	for _, described := range shards {
+		described.mutex.RLock()
+		isReady = isReady && described.holder != nil && described.holder.IsReady(now)
+		described.mutex.RUnlock()
+	}
+	return isReady
+}
+
 // Status returns the gateway's current status.
 func (g *Gateway) Status() Status {
 	shards, now := g.getShards(), g.readClocks()
-	status := Status{Ready: len(shards) > 0, ShardLeaders: make([]uint64, len(shards))}
+	status := Status{Ready: g.IsReady(), ShardLeaders: make([]uint64, len(shards))}
 	for number, described := range shards {
 		if leader := described.leader.Load(); leader != nil {
 			status.ShardLeaders[number] = leader.session.storeID
 		}
 		described.mutex.RLock()
-		status.Ready = status.Ready && described.holder != nil && described.holder.IsReady(now)
 		if described.holder != nil {
 			statistics := described.index.ComputeStatistics()
 			status.TokenCount += uint64(statistics.TokenCount)

@@ -28,7 +28,7 @@ func (n *node) listReadinessProblems() []string {
 	if n.gateway == nil {
 		return n.listStoreProblems()
 	}
-	if !n.gateway.Status().Ready {
+	if !n.gateway.IsReady() {
 		return []string{"the gateway has not loaded every shard, or cannot prove that it is fresh"}
 	}
 	return nil
