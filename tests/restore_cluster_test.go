@@ -256,12 +256,16 @@ func (c *restoreCluster) waitForArchive(instant time.Time) (copies []vaultCopySt
 
 // fillVaultDisks restarts every vault node with a free-space minimum that stops its ingest.
 func (c *restoreCluster) fillVaultDisks() {
+	c.reconfigureVaultNodes(func(node *vault.Config) { node.MinimumFreeSpace = 1 << 30 * config.GiB })
+}
+
+func (c *restoreCluster) reconfigureVaultNodes(adjust func(*vault.Config)) {
 	require.NoError(c.t, c.StopNodes(c.listVaultNodes()...))
 	for _, name := range c.listVaultNodes() {
 		path := vault.Directory(c.Directory()).NodeConfigFile(name)
 		vaultConfig, err := vault.LoadConfig(path)
 		require.NoError(c.t, err)
-		vaultConfig.MinimumFreeSpace = 1 << 30 * config.GiB
+		adjust(vaultConfig)
 		require.NoError(c.t, config.Write(path, vaultConfig))
 	}
 	c.startNodes(c.listVaultNodes()...)

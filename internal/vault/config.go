@@ -32,6 +32,8 @@ type Config struct {
 	VerifyInterval   config.Duration `toml:"verify_interval"`
 	FlushInterval    config.Duration `toml:"flush_interval"`
 	MinimumFreeSpace config.ByteSize `toml:"minimum_free_space"`
+	// FillAlarmHorizon is how long the free space must last at the last hour's rate. Zero turns that alarm off.
+	FillAlarmHorizon config.Duration `toml:"fill_alarm_horizon"`
 	// MaintenanceRate is in bytes per second.
 	MaintenanceRate config.ByteSize `toml:"maintenance_rate"`
 
@@ -72,6 +74,7 @@ func DefaultConfig() Config {
 		VerifyInterval:   config.Duration{Duration: 7 * 24 * time.Hour},
 		FlushInterval:    config.Duration{Duration: 500 * time.Millisecond},
 		MinimumFreeSpace: config.GiB,
+		FillAlarmHorizon: config.Duration{Duration: 24 * time.Hour},
 		MaintenanceRate:  100 * config.MiB,
 		TLS: config.TLS{
 			CertificateFile: "node.crt", KeyFile: "node.key", CAFile: liveCAFileName, VaultCAFile: caFileName, DenyListFile: denyListFileName,
@@ -107,6 +110,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("flush_interval=%s, expected %s to %s", c.FlushInterval, minFlushInterval, maxFlushInterval)
 	case c.MinimumFreeSpace < 0:
 		return fmt.Errorf("minimum_free_space=%s, expected a size that is not negative", c.MinimumFreeSpace)
+	case c.FillAlarmHorizon.Duration < 0:
+		return fmt.Errorf("fill_alarm_horizon=%s, expected a duration that is not negative", c.FillAlarmHorizon)
 	case len(c.Stores) == 0:
 		return errors.New("stores is empty, expected at least one store's name and node address")
 	}

@@ -103,6 +103,7 @@ func (s *Server) describeNode() *vaultv1.GetStatusResponse {
 		status.Gaps = append(status.Gaps, s.listShardGaps(shard)...)
 		status.Alarms = append(status.Alarms, s.listShardAlarms(shard)...)
 	}
+	status.Alarms = append(status.Alarms, s.listFillAlarms()...)
 	return status
 }
 

@@ -42,6 +42,7 @@ func (s *Shard) Append(ctx context.Context, encodedEntries [][]byte) error {
 		return err
 	}
 	s.recent.addEntries(head, entries, last)
+	s.archive.growth.addEntries(s.archive.options.Clock.Now(), entries, encodedEntries)
 	s.publishState(func() { s.unsealed = s.head.describeEntries() })
 	return chainErr
 }

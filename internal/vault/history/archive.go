@@ -62,6 +62,7 @@ type Archive struct {
 	index              *index
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
+	growth             growthCounter
 
 	mutex  sync.Mutex
 	shards []*Shard

@@ -1,0 +1,38 @@
+package vault
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+// bucketIndexFraction is the size of the local index relative to the entries, if those are in a bucket. docs/sizing.md
+// has an eighth for the standard load, and small writes take more.
+const bucketIndexFraction = 0.25
+
+// listFillAlarms names the principal that wrote most if the free space would not last for fill_alarm_horizon. The vault
+// refuses no live write, so only an operator can stop that principal.
+func (s *Server) listFillAlarms() []*vaultv1.Alarm {
+	growth := s.archive.MeasureGrowth()
+	expectedBytes := float64(growth.ByteCount) * s.config.FillAlarmHorizon.Seconds() / history.GrowthWindow.Seconds()
+	if s.config.Storage.S3 != (S3Storage{}) {
+		expectedBytes *= bucketIndexFraction
+	}
+	freeBytes := math.Inf(1)
+	for _, directory := range []string{s.config.DataDirectory, s.config.Storage.Directory} {
+		if usage, err := vfs.Default.GetDiskUsage(directory); err == nil {
+			freeBytes = min(freeBytes, max(float64(usage.AvailBytes)-float64(s.config.MinimumFreeSpace), 0))
+		}
+	}
+	if expectedBytes <= freeBytes {
+		return nil
+	}
+	return []*vaultv1.Alarm{{Type: vaultv1.AlarmType_ALARM_TYPE_FILLING, Node: s.config.Name, Message: fmt.Sprintf(
+		"at the last hour's rate, usable_bytes=%.0f last less than %s; principal=%s wrote %d of that hour's %d bytes",
+		freeBytes, s.config.FillAlarmHorizon, cmp.Or(growth.TopPrincipal, "(the shards)"), growth.TopByteCount, growth.ByteCount)}}
+}
