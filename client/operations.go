@@ -66,6 +66,8 @@ type IssueToken struct {
 	Document  []byte
 	// RevocationsPerMinute limits an admin token. Zero selects the cluster's default.
 	RevocationsPerMinute uint32
+	// WriteBytesPerMinute limits the bytes that an admin token's writes store. Zero selects the default of 4 GiB.
+	WriteBytesPerMinute uint64
 }
 
 // RotateToken atomically revokes a token and issues one with the same attributes.
@@ -187,7 +189,7 @@ func (o IssueToken) prepare() (preparedOperation, error) {
 	prepared, err := prepareToken(token.SlotOf(o.Account), o.TTL, o.TokenID)
 	prepared.message = &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: &tessalyv1.IssueTokenRequest{
 		Account: o.Account, TokenId: prepared.tokenID, Scopes: o.Scopes, Audiences: o.Audiences,
-		Document: o.Document, RevocationsPerMinute: o.RevocationsPerMinute,
+		Document: o.Document, RevocationsPerMinute: o.RevocationsPerMinute, WriteBytesPerMinute: o.WriteBytesPerMinute,
 	}}}
 	return prepared, err
 }

@@ -50,6 +50,8 @@ type Token struct {
 	CreateTime           time.Time
 	ExpireTime           time.Time
 	RevocationsPerMinute uint32
+	// WriteBytesPerMinute is zero if it is unlimited.
+	WriteBytesPerMinute uint64
 }
 
 // KeyRange is a bytewise range of account names: Prefix, or [Start, End). An empty End is unbounded,
@@ -163,5 +165,6 @@ func convertToken(record *tessalyv1.Token) Token {
 		Audiences: record.Audiences, State: record.State, Document: record.Document, Revision: record.Revision,
 		CreateTime: convertTime(record.CreateTime), ExpireTime: convertTime(record.ExpireTime),
 		RevocationsPerMinute: record.RevocationsPerMinute,
+		WriteBytesPerMinute:  record.WriteBytesPerMinute,
 	}
 }

@@ -3,6 +3,8 @@ package tests
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -29,7 +31,7 @@ func TestNearlyFullDisksAreKeptForRevocations(t *testing.T) {
 	c.waitForProblem("a1", "store.minimum_free_space")
 	require.Positive(t, c.readMetric("a1", "tessaly_store_free_bytes"))
 	c.waitForNoLeaders("a1")
-	c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	rotated := c.commitWrite(client.IssueToken{Account: ledgerAccount})
 
 	setMinimum("b1", 1<<20*config.TiB)
 	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("c1"))
@@ -41,11 +43,63 @@ func TestNearlyFullDisksAreKeptForRevocations(t *testing.T) {
 		require.ErrorContains(t, err, "accepts only revocations")
 		return nil
 	})
+	// A rotation has the priority of a revocation, but copies a document.
+	_, err := service.RotateToken(c.ctx, &tessalyv1.RotateTokenRequest{TokenId: rotated.TokenID})
+	require.ErrorContains(t, err, "store.minimum_free_space")
 	monitor.revokeToken(token, "a1")
 	monitor.waitForAnswers(c.listGateways()...)
 
 	setMinimum("b1", 0)
 	c.commitWrite(client.IssueToken{Account: ledgerAccount})
+}
+
+// The disks are first below their minimum, and then below half of it.
+func TestRestoreFreesTheSpaceOfFullDisks(t *testing.T) {
+	const documentBytes, accountCount = 1 << 20, 12
+	c := startIdleRestoreCluster(t, devcluster.Options{})
+	buildName := func(prefix string, index int) string { return fmt.Sprint(prefix, index) }
+	original := generateDocument(8 << 10)
+	target := c.writeInBulk(accountCount, func(index int) client.Operation {
+		return client.CreateAccount{Name: buildName("grown/", index), Document: original}
+	})
+	var last client.WriteResult
+	for index := range accountCount {
+		c.commitWrite(client.UpdateAccount{Name: buildName("grown/", index), Document: new(generateDocument(documentBytes))})
+		last = c.commitWrite(client.CreateAccount{Name: buildName("added/", index), Document: generateDocument(documentBytes)})
+	}
+	c.waitForArchive(last.CommitTime)
+	setMinimums := func(freeSpaceFactor float64) {
+		for _, name := range []string{"a1", "b1"} {
+			minimum := config.ByteSize(freeSpaceFactor * c.readMetric("c1", "tessaly_store_free_bytes"))
+			c.reconfigureNode(name, func(node *config.Node) { node.Store.MinimumFreeSpace = minimum })
+		}
+		service := tessalyv1.NewRegistryServiceClient(c.dialGateway("c1"))
+		c.waitUntil(func() error {
+			if _, err := service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: "absent"}); client.ReasonOf(err) != client.ReasonOverloaded {
+				return fmt.Errorf("reason=%s, expected a refusal", client.ReasonOf(err))
+			}
+			return nil
+		})
+	}
+
+	setMinimums(1.5)
+	require.Equal(t, accountCount, c.restorePrefix("grown/", target).AccountsReverted)
+	account, err := c.operator.GetAccount(c.ctx, buildName("grown/", 0))
+	require.NoError(t, err)
+	require.Equal(t, original, account.Document)
+	c.commitWrite(client.DeleteAccount{Name: buildName("added/", 0)})
+
+	setMinimums(100)
+	require.Equal(t, accountCount-1, c.restorePrefix("added/", target).AccountsRemoved)
+	c.waitUntil(func() error {
+		files, err := os.ReadDir(filepath.Join(c.getNode("a1").DataDirectory, "state"))
+		for _, file := range files {
+			if info, err := file.Info(); err == nil && info.Size() >= documentBytes {
+				return fmt.Errorf("file=%s has size=%d, expected the large documents to be gone", file.Name(), info.Size())
+			}
+		}
+		return err
+	})
 }
 
 func TestStalledDiskIsReportedAndLosesItsLeaders(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 // a default, such as another cluster, every account or an unconditional write.
 
 // positiveFlagNames lists the numeric flags whose zero value means that the flag is absent.
-var positiveFlagNames = []string{"expected-revision", "limit", "revocations-per-minute", "shards", "nodes-per-zone", "ttl", "lifetime"}
+var positiveFlagNames = []string{"expected-revision", "limit", "revocations-per-minute", "write-bytes-per-minute", "shards", "nodes-per-zone", "ttl", "lifetime"}
 
 // keyedFlagNames lists the flags that take KEY=VALUE, besides those of type stringToString.
 var keyedFlagNames = []string{"set"}
@@ -30,7 +30,7 @@ func validateCommandLine(flags *pflag.FlagSet, commandLine, arguments []string) 
 		if text == "" {
 			return newUsageError("--%s is empty, expected a value", flag.Name)
 		}
-		if slices.Contains(positiveFlagNames, flag.Name) && slices.Contains([]string{"0", "0s"}, flag.Value.String()) {
+		if slices.Contains(positiveFlagNames, flag.Name) && slices.Contains([]string{"0", "0s", "0B"}, flag.Value.String()) {
 			return newUsageError("--%s=%s, expected a positive value", flag.Name, text)
 		}
 		for _, assignment := range listAssignments(flag, text) {

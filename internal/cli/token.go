@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/token"
 )
 
@@ -50,6 +51,7 @@ func getExpireTime(tokenID string) timestamp {
 func newTokenIssueCommand(app *application) *cobra.Command {
 	var flags writeFlags
 	var operation client.IssueToken
+	var writeBytesPerMinute config.ByteSize
 	command := &cobra.Command{
 		Use:   "issue ACCOUNT",
 		Short: "Issue a token",
@@ -59,7 +61,7 @@ here and only its digest is sent, so it cannot be shown again.`,
   tessaly token issue payments/prod/ledger --ttl 15m --scope ledger:read --json`,
 		Args: requireArgument("ACCOUNT"),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			operation.Account = args[0]
+			operation.Account, operation.WriteBytesPerMinute = args[0], uint64(writeBytesPerMinute)
 			if operation.Document, err = flags.readDocument(app); err != nil {
 				return err
 			}
@@ -70,6 +72,7 @@ here and only its digest is sent, so it cannot be shown again.`,
 	command.Flags().StringArrayVar(&operation.Scopes, "scope", nil, "limit the token to this `scope`; repeat the flag for more")
 	command.Flags().StringArrayVar(&operation.Audiences, "audience", nil, "an `audience` of the token; repeat the flag for more")
 	command.Flags().Uint32Var(&operation.RevocationsPerMinute, "revocations-per-minute", 0, "revocation rate limit of an admin token")
+	command.Flags().TextVar(&writeBytesPerMinute, "write-bytes-per-minute", config.ByteSize(0), "limit on the `size` that an admin token's writes store (default 4GiB)")
 	flags.registerDocumentFile(command)
 	flags.registerRequestID(command)
 	return command
@@ -209,6 +212,7 @@ type tokenOutput struct {
 	Scopes               []string  `json:"scopes"`
 	Audiences            []string  `json:"audiences"`
 	RevocationsPerMinute uint32    `json:"revocations_per_minute,omitempty"`
+	WriteBytesPerMinute  uint64    `json:"write_bytes_per_minute,omitempty"`
 	Revision             uint64    `json:"revision"`
 	CreateTime           timestamp `json:"create_time"`
 	ExpireTime           timestamp `json:"expire_time"`
@@ -219,7 +223,8 @@ func newTokenOutput(record client.Token) tokenOutput {
 	return tokenOutput{
 		TokenID: record.ID, Account: record.Account, AccountUID: formatUID(record.AccountUID), State: formatState(record.State),
 		Scopes: replaceNil(record.Scopes), Audiences: replaceNil(record.Audiences), RevocationsPerMinute: record.RevocationsPerMinute,
-		Revision: record.Revision, CreateTime: timestamp(record.CreateTime), ExpireTime: timestamp(record.ExpireTime),
+		WriteBytesPerMinute: record.WriteBytesPerMinute,
+		Revision:            record.Revision, CreateTime: timestamp(record.CreateTime), ExpireTime: timestamp(record.ExpireTime),
 		documentFields: encodeDocument(record.Document),
 	}
 }
@@ -251,6 +256,7 @@ func newTokenGetCommand(app *application) *cobra.Command {
 					field{"token_id", output.TokenID}, field{"account", output.Account}, field{"account_uid", output.AccountUID},
 					field{"state", output.State}, field{"scopes", formatList(output.Scopes)}, field{"audiences", formatList(output.Audiences)},
 					field{"revocations_per_minute", formatNonzero(uint64(output.RevocationsPerMinute))},
+					field{"write_bytes_per_minute", formatNonzero(output.WriteBytesPerMinute)},
 					field{"revision", formatNonzero(output.Revision)},
 					field{"create_time", output.CreateTime.String()}, field{"expire_time", output.ExpireTime.String()})
 			})

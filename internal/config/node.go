@@ -116,6 +116,26 @@ type Gateway struct {
 	DisableLeases        bool `toml:"disable_leases"`
 	TrustSameHostCallers bool `toml:"trust_same_host_callers"`
 	TrustOwnClock        bool `toml:"trust_own_clock"`
+	// IndexMemoryLimit is zero for a value that follows from the process's memory.
+	IndexMemoryLimit ByteSize `toml:"index_memory_limit"`
+}
+
+// minIndexMemoryLimit exceeds the size of the index's empty tables.
+const minIndexMemoryLimit = 64 * MiB
+
+// ComputeIndexMemoryLimit returns the bytes that the index of a process with processBytes of memory may take. It is
+// zero without the gateway role, or if both gateway.index_memory_limit and processBytes are.
+func (n *Node) ComputeIndexMemoryLimit(processBytes int64) ByteSize {
+	switch {
+	case !n.HasRole(RoleGateway):
+		return 0
+	case n.Gateway.IndexMemoryLimit != 0 || processBytes == 0:
+		return n.Gateway.IndexMemoryLimit
+	case n.HasRole(RoleStore):
+		processBytes -= int64(n.Store.BlockCacheSize)
+	}
+	// The rounding keeps the topology from changing with the few pages by which two boots differ.
+	return max(ByteSize(processBytes/2)/minIndexMemoryLimit, 1) * minIndexMemoryLimit
 }
 
 // Placement configures the placement controller, which runs on the metadata group's leader.
@@ -252,6 +272,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("lease.margin=%s, expected more than the tolerated clock skew of %s", n.Lease.Margin, clock.MaxSkew)
 	case n.Lease.MaxHolders < 1:
 		return fmt.Errorf("lease.max_holders=%d, expected at least 1", n.Lease.MaxHolders)
+	case n.Gateway.IndexMemoryLimit != 0 && n.Gateway.IndexMemoryLimit < minIndexMemoryLimit:
+		return fmt.Errorf("gateway.index_memory_limit=%s, expected 0 or at least %s", n.Gateway.IndexMemoryLimit, minIndexMemoryLimit)
 	case n.Store.BlockCacheSize < MiB:
 		return fmt.Errorf("store.block_cache_size=%s, expected at least 1MiB", n.Store.BlockCacheSize)
 	case n.Store.MemtableSize < 256*KiB || n.Store.MemtableSize > GiB:

@@ -97,8 +97,8 @@ func (g *Gateway) Authenticate(ctx context.Context) (*nodepb.Principal, error) {
 		return nil, err
 	}
 	if !principal.GetOperator() && !registry.HasReservedScope(principal.GetScopes()) {
-		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
-			"principal=%q has no reserved scope, such as %s", principal.GetName(), registry.PermissionCheck)
+		return nil, g.metrics.denials.recordError(principal.GetName(), apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+			"principal=%q has no reserved scope, such as %s", principal.GetName(), registry.PermissionCheck))
 	}
 	connlimit.FromContext(ctx).SetPrincipal(principal.GetName())
 	return principal, nil
@@ -215,7 +215,8 @@ func buildTokenPrincipal(finished *check) *nodepb.Principal {
 	return &nodepb.Principal{
 		Name:                 "token:" + finished.id.String(),
 		Scopes:               finished.response.GetScopes(),
-		RevocationsPerMinute: finished.revocationsPerMinute,
+		RevocationsPerMinute: finished.limits.RevocationsPerMinute,
+		WriteBytesPerMinute:  finished.limits.WriteBytesPerMinute,
 	}
 }
 
@@ -264,7 +265,7 @@ func (c *caller) authorizeCertificate(now time.Time) (*registry.Access, error) {
 	}
 	access := c.gateway.accessCache.getAccess(principalKey{role: identity.Role, name: identity.Name}, identity.Scopes,
 		func() *nodepb.Principal { return buildCertificatePrincipal(identity) })
-	err = access.RequireAny(registry.PermissionCheck)
+	err = c.requireCheckPermission(access)
 	if err == nil && c.lastAuthorization != nil {
 		c.lastAuthorization.Store(&certificateAuthorization{access: access, validity: validity})
 	}
@@ -277,7 +278,14 @@ func (c *caller) authorizeToken(finished *check) (*registry.Access, error) {
 	}
 	access := c.gateway.accessCache.getAccess(principalKey{tokenID: finished.id}, finished.response.GetScopes(),
 		func() *nodepb.Principal { return buildTokenPrincipal(finished) })
-	return access, access.RequireAny(registry.PermissionCheck)
+	return access, c.requireCheckPermission(access)
+}
+
+func (c *caller) requireCheckPermission(access *registry.Access) error {
+	if access.AllowsAny(registry.PermissionCheck) {
+		return nil
+	}
+	return c.gateway.metrics.denials.recordError(access.GetPrincipalName(), access.RequireAny(registry.PermissionCheck))
 }
 
 // isOwnAddress treats every address that is not TCP as the host's own. local may be nil.

@@ -29,8 +29,8 @@ type check struct {
 	id    token.ID
 	shard *shard
 
-	response             *tessalyv1.CheckResponse
-	revocationsPerMinute uint32
+	response *tessalyv1.CheckResponse
+	limits   registry.RateLimits
 	// names backs the account names of the responses, which are valid until it is reused.
 	names []byte
 	// onResult receives a check that had to wait. It is called under the shard's lock and must not block.
@@ -78,7 +78,7 @@ func (c *check) Read() freshness.Dependencies {
 	start := len(c.names)
 	c.names = append(c.names, record.AccountName...)
 	c.decide(&record, unsafe.String(unsafe.SliceData(c.names[start:]), len(record.AccountName)), c.response)
-	c.revocationsPerMinute = record.RevocationsPerMinute
+	c.limits = record.Limits
 	return dependencies
 }
 

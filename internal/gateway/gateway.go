@@ -211,6 +211,7 @@ func (g *Gateway) tick() {
 	now := g.readClocks()
 	g.allowances.removeExpired(now.Monotonic)
 	g.pauses.recordTick(g.stampWrite(0))
+	g.releaseRevokedLists()
 
 	isReady := true
 	for _, ticked := range g.getShards() {

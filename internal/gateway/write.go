@@ -82,6 +82,7 @@ func (g *Gateway) write(
 			Operations:   part.operations,
 			ArrivalTime:  arrival.computeTime(part.shard.number),
 			FirstAttempt: true,
+			IndexUsage:   part.shard.measureIndexUsage(),
 		})
 	})
 

@@ -50,6 +50,10 @@ func (n *node) isLowOnSpace() bool {
 	return n.store.GetFreeBytes() < int64(n.config.Store.MinimumFreeSpace)
 }
 
+func (n *node) isOutOfSpace() bool {
+	return n.store.GetFreeBytes() < int64(n.config.Store.MinimumFreeSpace)/2
+}
+
 func (n *node) buildStoreOptions() store.Options {
 	lease := n.config.Lease
 	options := store.Options{
@@ -77,7 +81,8 @@ func (n *node) buildStoreOptions() store.Options {
 		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
 		MinRestoreRate:     int64(n.config.Vault.MinimumRestoreRate),
-		IsShortOfSpace:     func(group uint32) bool { return n.placement.IsShortOfSpace(group) },
+		GetSpaceShortage:   func(group uint32) (isShort, isOut bool) { return n.placement.GetSpaceShortage(group) },
+		IsLowOnSpace:       n.isLowOnSpace,
 		CacheBytes:         int64(n.config.Store.BlockCacheSize),
 		MemTableBytes:      int64(n.config.Store.MemtableSize),
 		FlushInterval:      n.config.Store.FlushInterval.Duration,

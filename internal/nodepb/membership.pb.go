@@ -83,8 +83,10 @@ type ProbeResponse struct {
 	LedGroups      []*LedGroup `protobuf:"bytes,7,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
 	LowOnSpace     bool        `protobuf:"varint,8,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
 	// The bounds of the time by this node's own samples of the zones' clocks, in Unix nanoseconds, or zero.
-	EarliestTime  int64 `protobuf:"fixed64,9,opt,name=earliest_time,json=earliestTime,proto3" json:"earliest_time,omitempty"`
-	LatestTime    int64 `protobuf:"fixed64,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	EarliestTime int64 `protobuf:"fixed64,9,opt,name=earliest_time,json=earliestTime,proto3" json:"earliest_time,omitempty"`
+	LatestTime   int64 `protobuf:"fixed64,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	// Less than half of store.minimum_free_space is free.
+	OutOfSpace    bool `protobuf:"varint,11,opt,name=out_of_space,json=outOfSpace,proto3" json:"out_of_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *ProbeResponse) GetLatestTime() int64 {
 		return x.LatestTime
 	}
 	return 0
+}
+
+func (x *ProbeResponse) GetOutOfSpace() bool {
+	if x != nil {
+		return x.OutOfSpace
+	}
+	return false
 }
 
 // LedGroup is the state of a group at its leader.
@@ -426,7 +435,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
 	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"9\n" +
 	"\fProbeRequest\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xb3\x03\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xd5\x03\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -441,7 +450,9 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\rearliest_time\x18\t \x01(\x10R\fearliestTime\x12\x1f\n" +
 	"\vlatest_time\x18\n" +
 	" \x01(\x10R\n" +
-	"latestTime\"~\n" +
+	"latestTime\x12 \n" +
+	"\fout_of_space\x18\v \x01(\bR\n" +
+	"outOfSpace\"~\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1d\n" +

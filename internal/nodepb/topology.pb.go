@@ -120,9 +120,11 @@ type Node struct {
 	GrpcAddress string `protobuf:"bytes,6,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress string `protobuf:"bytes,7,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// The store receives no replicas, and its replicas move to other stores of its zone.
-	Draining      bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The bytes that a gateway's index may take, or zero. The lowest one limits the rows of the cluster.
+	IndexMemoryLimit uint64 `protobuf:"varint,9,opt,name=index_memory_limit,json=indexMemoryLimit,proto3" json:"index_memory_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -209,6 +211,13 @@ func (x *Node) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Node) GetIndexMemoryLimit() uint64 {
+	if x != nil {
+		return x.IndexMemoryLimit
+	}
+	return 0
 }
 
 // GroupPlacement lists the stores that should hold a replica. The group's own Raft configuration
@@ -363,7 +372,7 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"shardCount\x12+\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.tessaly.node.v1.NodeR\x05nodes\x127\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1f.tessaly.node.v1.GroupPlacementR\x06shards\x12;\n" +
-	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\"\xe8\x01\n" +
+	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\"\x96\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -372,7 +381,8 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\fnode_address\x18\x05 \x01(\tR\vnodeAddress\x12!\n" +
 	"\fgrpc_address\x18\x06 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"\xb1\x01\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12,\n" +
+	"\x12index_memory_limit\x18\t \x01(\x04R\x10indexMemoryLimit\"\xb1\x01\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +

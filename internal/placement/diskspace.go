@@ -7,12 +7,12 @@ import (
 
 // listGroupsShortOfSpace returns the groups whose reachable stores are no majority without those that are
 // low on disk space. Replicas grow alike, so further writes would fill those disks and end the quorum.
-func listGroupsShortOfSpace(view *clusterView) []uint32 {
+func listGroupsShortOfSpace(view *clusterView, isLow func(storeView) bool) []uint32 {
 	var groups []uint32
 	for group, placed := range view.groups {
 		var lowCount, usableCount int
 		for _, storeID := range placed.StoreIds {
-			if store := view.stores[storeID]; store.lowOnSpace {
+			if store := view.stores[storeID]; isLow(store) {
 				lowCount++
 			} else if store.unreachableFor == 0 {
 				usableCount++
@@ -25,13 +25,22 @@ func listGroupsShortOfSpace(view *clusterView) []uint32 {
 	return groups
 }
 
+// spaceShortage lists the groups whose quorum needs a store that is low on space, or out of it.
+type spaceShortage struct{ shortGroups, outGroups []uint32 }
+
 func (m *Manager) trackDiskSpace(_ context.Context, view *clusterView) error {
-	m.groupsShortOfSpace.Store(new(listGroupsShortOfSpace(view)))
+	m.spaceShortage.Store(&spaceShortage{
+		shortGroups: listGroupsShortOfSpace(view, func(store storeView) bool { return store.lowOnSpace }),
+		outGroups:   listGroupsShortOfSpace(view, func(store storeView) bool { return store.outOfSpace }),
+	})
 	return nil
 }
 
-// IsShortOfSpace reports whether the group's quorum needs a store that is low on disk space. It does not block.
-func (m *Manager) IsShortOfSpace(group uint32) bool {
-	groups := m.groupsShortOfSpace.Load()
-	return groups != nil && slices.Contains(*groups, group)
+// GetSpaceShortage is the hook of the same name in store.Options.
+func (m *Manager) GetSpaceShortage(group uint32) (isShort, isOut bool) {
+	shortage := m.spaceShortage.Load()
+	if shortage == nil {
+		return false, false
+	}
+	return slices.Contains(shortage.shortGroups, group), slices.Contains(shortage.outGroups, group)
 }

@@ -33,12 +33,12 @@ type Options struct {
 	// moves them.
 	ReplaceStoreAfter time.Duration
 
-	// Host, CanLead, IsLowOnSpace and DescribeShards are nil if the node is not a store.
+	// Host, CanLead, IsLowOnSpace, IsOutOfSpace and DescribeShards are nil if the node is not a store.
 	Host *multiraft.Host
 	// CanLead is the hook of the same name in multiraft.Options.
 	CanLead func() bool
-	// IsLowOnSpace reports whether the store's disk is nearly full.
-	IsLowOnSpace func() bool
+	// IsLowOnSpace reports whether the store's disk is using its reserve, and IsOutOfSpace whether it has used half.
+	IsLowOnSpace, IsOutOfSpace func() bool
 	// DescribeShards returns the state of the store's shard replicas by group.
 	DescribeShards func() map[uint32]ShardState
 
@@ -66,10 +66,10 @@ type Manager struct {
 
 	balancingSuspended atomic.Bool
 	// Only the balancing task uses transferBackoff and lagDetector. It publishes the latter's result in lagging.
-	transferBackoff    transferBackoff
-	lagDetector        lagDetector
-	lagging            atomic.Bool
-	groupsShortOfSpace atomic.Pointer[[]uint32]
+	transferBackoff transferBackoff
+	lagDetector     lagDetector
+	lagging         atomic.Bool
+	spaceShortage   atomic.Pointer[spaceShortage]
 	// proposalMutex lets one topology proposal be in flight at a time.
 	proposalMutex sync.Mutex
 }

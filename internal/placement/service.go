@@ -28,6 +28,7 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 	}
 	response.AcceptsLeaders = s.manager.acceptsLeaders()
 	response.LowOnSpace = options.Host != nil && options.IsLowOnSpace()
+	response.OutOfSpace = options.Host != nil && options.IsOutOfSpace()
 	groups := ListGroups(current)
 	for _, status := range s.manager.listLedReplicas() {
 		response.LedGroups = append(response.LedGroups, describeLedGroup(status, groups[status.Group].StoreIds))

@@ -34,6 +34,7 @@ type storeView struct {
 	unreachableFor time.Duration
 	acceptsLeaders bool
 	lowOnSpace     bool
+	outOfSpace     bool
 	// leaderCount excludes the metadata group.
 	leaderCount int
 }
@@ -53,6 +54,7 @@ func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now,
 		case peer.Report.Node.GetStoreId() == node.StoreId:
 			store.stable = now-peer.Since >= minReachableDuration
 			store.acceptsLeaders, store.lowOnSpace = peer.Report.AcceptsLeaders, peer.Report.LowOnSpace
+			store.outOfSpace = peer.Report.OutOfSpace
 			store.leaderCount = view.addLedGroups(peer.Report)
 		}
 		view.stores[node.StoreId] = store

@@ -20,6 +20,7 @@ type Environment struct {
 	// Random returns unpredictable bits for account UIDs.
 	Random func() uint64
 	Limits Limits
+	Quota  Quota
 }
 
 // Outcome is the content of an entry, and the reply to send after its release.
@@ -42,6 +43,9 @@ type evaluator struct {
 	accounts map[string]*cachedAccount
 	// revokedRanges holds the prefixes whose tokens the request has revoked.
 	revokedRanges []NameRange
+	// addedIndexBytes is the sum of EstimateIndexBytes over mutations[:estimatedCount].
+	addedIndexBytes int64
+	estimatedCount  int
 }
 
 type cachedAccount struct {
@@ -112,6 +116,9 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation) Outcom
 func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, error) {
 	if e.mutationBytes >= maxMutationBytes {
 		return effect{}, newArgumentError("the batch's earlier operations write %d bytes, expected less than %d; send a smaller batch", e.mutationBytes, maxMutationBytes)
+	}
+	if err := e.checkQuota(operation); err != nil {
+		return effect{}, err
 	}
 	switch kind := operation.GetKind().(type) {
 	case *tessalyv1.Operation_CreateAccount:

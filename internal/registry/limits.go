@@ -25,6 +25,9 @@ const (
 	// DefaultTokenLifetime applies to a token issued with neither a ttl nor an ID.
 	DefaultTokenLifetime = time.Hour
 
+	// DefaultWriteBytesPerMinute applies to an admin token issued without a byte limit.
+	DefaultWriteBytesPerMinute = 4 << 30
+
 	// lifetimeTolerance admits a token of the maximum lifetime whose expiry was rounded up, or was
 	// computed from a client's clock.
 	lifetimeTolerance = time.Minute
@@ -32,6 +35,13 @@ const (
 	// room in a Raft proposal for one more operation and the request row.
 	maxMutationBytes = 14 << 20
 )
+
+// RateLimits are the limits of an admin token.
+type RateLimits struct {
+	RevocationsPerMinute uint32
+	// WriteBytesPerMinute bounds the bytes that its writes add to the history. Zero is unlimited.
+	WriteBytesPerMinute uint64
+}
 
 // Limits holds the configurable limits. A zero field selects its value in DefaultLimits.
 type Limits struct {

@@ -154,6 +154,9 @@ func prepareIssueToken(request *tessalyv1.IssueTokenRequest, now time.Time) (Pre
 	if rate := request.GetRevocationsPerMinute(); rate != 0 && !HasReservedScope(request.GetScopes()) {
 		return Prepared{}, newArgumentError("revocations_per_minute=%d is set, but the token names no reserved scope", rate)
 	}
+	if rate := request.GetWriteBytesPerMinute(); rate != 0 && !HasReservedScope(request.GetScopes()) {
+		return Prepared{}, newArgumentError("write_bytes_per_minute=%d is set, but the token names no reserved scope", rate)
+	}
 	return prepareNewToken(prepared.Slot, "token_id", &request.TokenId, &request.Ttl, now)
 }
 

@@ -22,6 +22,10 @@ const (
 // leader uses one zero Sweeper for each shard and term. Its cursors are rows, so a step whose entry is
 // never committed is simply repeated. It is not safe for concurrent use.
 type Sweeper struct {
+	// IsShortOfCapacity removes the tokens and documents of deleted accounts at once, unless a restore is open. A later
+	// restore takes them from the vault.
+	IsShortOfCapacity bool
+
 	isStarted bool
 	// accountedThrough is the monotonic time up to which elapsed time has advanced the watermark.
 	accountedThrough time.Duration
@@ -46,6 +50,9 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 	cursorKey := logentry.SingletonKey(logentry.KindSweepCursor)
 	step.getRow(cursorKey, step.cursor)
 
+	if s.IsShortOfCapacity && len(step.getFences()) == 0 {
+		step.Limits.DeletedAccountRetention = 0
+	}
 	step.removeExpiredTokens()
 	step.removeDeletedAccounts()
 	if count := len(step.mutations); count > 0 {

@@ -33,6 +33,7 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	row := &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences()}
 	if HasReservedScope(row.GetScopes()) {
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
+		row.WriteBytesPerMinute = cmp.Or(request.GetWriteBytesPerMinute(), DefaultWriteBytesPerMinute)
 	}
 	e.createToken(&tokenRecord{id: id, account: name, uid: account.row.GetUid(), row: row}, request.GetDocument())
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN, name: name, uid: account.row.GetUid(), hasRevision: true}, nil

@@ -76,6 +76,13 @@ func (f *TokenFacts) isExpired(now int64) bool {
 	return f.Expiry <= f.Watermark || int64(f.Expiry)*1e9 <= now
 }
 
+// IsRevoked reports whether any revocation covers the existing token, which is then never valid again.
+func (f *TokenFacts) IsRevoked() bool {
+	// A token is newer than its account, so an account revocation that is newer than the token covers it even if
+	// the account row is gone.
+	return f.Revoked || f.CreatedSequence <= max(f.RevokedThrough, f.Account.RevokedThrough) || f.Account.IsRevoked()
+}
+
 // findInvalidReason returns why the rows make the token invalid, or the unspecified reason if they do not.
 func findInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
 	switch {
@@ -85,9 +92,7 @@ func findInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
 		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
 	case !facts.Exists:
 		return tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN
-	case facts.CreatedSequence <= max(facts.RevokedThrough, facts.Account.RevokedThrough) || facts.Account.IsRevoked():
-		// A token is newer than its account, so an account revocation that is newer than the token
-		// covers it even if the account row is gone.
+	case facts.IsRevoked():
 		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
 	case !facts.Account.Exists:
 		return tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -26,7 +27,7 @@ func (p Priority) String() string {
 }
 
 const (
-	// Each priority of a shard has its own queue with these limits.
+	// Each priority of a shard has its own queue, of which one principal may take this much, and all of them twice that.
 	maxQueueLength = 4096
 	maxQueueBytes  = 32 << 20
 	// taskOverheadBytes is the approximate memory of a waiting call apart from its payload.
@@ -42,13 +43,11 @@ var (
 	maxInFlightBytes = [priorityCount]int{64 << 20, 32 << 20, 16 << 20}
 )
 
-func (s *Store) checkCapacity(shard uint32, priority Priority, admittedBytes int64) error {
-	if admittedBytes >= maxAdmittedBytes[priority] {
-		return status.Errorf(codes.ResourceExhausted, "store has admitted_bytes=%d, priority=%s needs less than %d",
-			admittedBytes, priority, maxAdmittedBytes[priority])
-	}
-	if priority != PriorityRevocation && s.options.IsShortOfSpace(GetGroup(shard)) {
-		return status.Errorf(codes.ResourceExhausted, "shard=%d accepts only revocations, because its stores are below store.minimum_free_space", shard)
+// checkAdmittedBytes lets a principal take as much as it leaves to the others, so the largest is refused first.
+func checkAdmittedBytes(priority Priority, totalBytes, ownBytes int64) error {
+	if ownBytes >= maxAdmittedBytes[priority]-totalBytes {
+		return status.Errorf(codes.ResourceExhausted, "store has admitted_bytes=%d with %d of this principal, and priority=%s needs their sum to be below %d",
+			totalBytes, ownBytes, priority, maxAdmittedBytes[priority])
 	}
 	return nil
 }
@@ -70,12 +69,26 @@ func (q *jobQueue) push(added *job) error {
 	if q.isClosed {
 		return buildNotLeaderError(q.shard)
 	}
-	if len(q.jobs[priority]) >= maxQueueLength || q.byteCounts[priority] >= maxQueueBytes {
+	if q.isFullFor(added) {
 		return status.Errorf(codes.ResourceExhausted, "shard=%d priority=%s queue is full: length=%d bytes=%d",
 			q.shard, priority, len(q.jobs[priority]), q.byteCounts[priority])
 	}
 	q.appendJob(added)
 	return nil
+}
+
+// isFullFor requires q.mutex. A principal may take as much of the queue as it leaves to the others.
+func (q *jobQueue) isFullFor(added *job) bool {
+	length, byteCount := len(q.jobs[added.Priority]), q.byteCounts[added.Priority]
+	if length < maxQueueLength && byteCount < maxQueueBytes {
+		return false
+	}
+	for _, queued := range q.jobs[added.Priority] {
+		if queued.submission.usage == added.submission.usage {
+			length, byteCount = length+1, byteCount+queued.ByteCount
+		}
+	}
+	return length >= 2*maxQueueLength || byteCount >= 2*maxQueueBytes
 }
 
 // pushSuccessors queues the next part of each proposed job. Those were admitted with their first part.
@@ -105,19 +118,21 @@ func (q *jobQueue) getByteCounts() (byteCounts [priorityCount]int) {
 	return byteCounts
 }
 
-// pop removes the oldest job of the most urgent priority. It returns nil if there is none, if the job
-// is larger than maxBytes, or if inFlightBytes has reached its priority's limit.
+// pop removes the oldest job of the most urgent priority whose principal is not throttled. It returns nil if there
+// is none, if the job is larger than maxBytes, or if inFlightBytes has reached its priority's limit.
 func (q *jobQueue) pop(inFlightBytes, maxBytes int) *job {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for priority, jobs := range q.jobs {
-		if len(jobs) == 0 {
+		index := slices.IndexFunc(jobs, func(queued *job) bool { return !queued.submission.usage.isThrottled(queued.Priority) })
+		if index < 0 {
 			continue
 		}
-		next := jobs[0]
+		next := jobs[index]
 		if inFlightBytes >= maxInFlightBytes[priority] || next.ByteCount > maxBytes {
 			return nil
 		}
+		copy(jobs[1:], jobs[:index])
 		jobs[0], q.jobs[priority] = nil, jobs[1:]
 		q.byteCounts[priority] -= next.ByteCount
 		return next

@@ -28,7 +28,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 	// fewer parts, so the later parts cannot find this out themselves.
 	var reused *tessalyv1.WriteResult
 	parts := splitRequest(request)
-	tasks := make([]Task, len(parts))
+	tasks, diskUse := make([]Task, len(parts)), classifyWriteDiskUse(request, priority)
 	for index, part := range parts {
 		tasks[index] = Task{
 			Priority:           priority,
@@ -36,6 +36,9 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 			RequestID:          request.GetRequestId(),
 			ObservedCommitTime: request.GetObservedCommitTime(),
 			ByteCount:          part.SizeVT() + len(part.GetOperations())*operationOverheadBytes,
+			DiskUse:            diskUse,
+			BytesPerMinute:     request.GetPrincipal().GetWriteBytesPerMinute(),
+			IndexUsage:         request.GetIndexUsage(),
 			Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
 				if reused != nil {
 					return registry.Outcome{Results: slices.Repeat([]*tessalyv1.WriteResult{reused}, len(part.GetOperations())), NeedsNoEntry: true}, nil

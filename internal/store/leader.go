@@ -65,6 +65,7 @@ type leader struct {
 	view            *statedb.View
 	appliedSequence uint64
 
+	index         indexAccount
 	sweeper       registry.Sweeper
 	nextSweepTime time.Duration
 }
@@ -112,6 +113,9 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		NewLogReader: r.newLogReader,
 	})
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
+	l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
+	r.store.ledShardCount.Add(1)
+	defer r.store.ledShardCount.Add(-1)
 	// A gateway writes here as soon as it hears of the term.
 	r.leader.Store(l)
 	l.publisher.Announce()
@@ -150,6 +154,8 @@ func (l *leader) run(ctx context.Context) {
 			appliedChanged = nil
 		}
 		if isTick {
+			l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
+			l.index.decayRecentGrowth(l.options.Clock.Monotonic())
 			l.proposeRoster()
 			l.proposeSweepStep()
 		}
@@ -174,7 +180,7 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
 		proposal.takenCount++
 		err := next.submission.checkDeadline()
 		if err == nil {
-			next.outcome, err = l.evaluateTask(proposal, &next.Task)
+			err = l.evaluateJob(proposal, next)
 		}
 		if err != nil {
 			next.finish(err)
@@ -227,6 +233,8 @@ func (l *leader) proposeSweepStep() {
 	// Half a tick keeps the period from rounding up to the following tick.
 	l.nextSweepTime = now + idleInterval - tickInterval/2
 	l.proposeOwnEntry(func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
+		isShortOfSpace, _ := l.options.GetSpaceShortage(GetGroup(l.replica.shard))
+		l.sweeper.IsShortOfCapacity = isShortOfSpace || l.index.isMeasuredNearLimit()
 		outcome, hasMore, err := l.sweeper.Step(reader, environment, now)
 		if hasMore {
 			l.nextSweepTime = now
@@ -238,14 +246,14 @@ func (l *leader) proposeSweepStep() {
 // proposeOwnEntry proposes an entry that nobody waits for, and reports whether it entered the log.
 func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environment) (registry.Outcome, error)) bool {
 	proposal := &draft{position: l.position}
-	if _, err := l.evaluateTask(proposal, &Task{Evaluate: evaluate}); err != nil {
+	if _, err := l.evaluateTask(proposal, &Task{Evaluate: evaluate}, registry.Quota{}); err != nil {
 		l.replica.logger.Error("shard's own entry was not evaluated", "error", err)
 	}
 	return l.propose(proposal)
 }
 
 // evaluateTask appends the task's entry, if it needs one, to proposal and to the overlay. After an error both are unchanged.
-func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Outcome, err error) {
+func (l *leader) evaluateTask(proposal *draft, task *Task, quota registry.Quota) (outcome registry.Outcome, err error) {
 	if l.view == nil {
 		if l.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
 			return registry.Outcome{}, err
@@ -256,6 +264,7 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 		CommitTime: computeCommitTime(l.options.MajorityTime.Read().Earliest, proposal.position.GetCommitTime(), task.ObservedCommitTime),
 		Random:     rand.Uint64,
 		Limits:     l.options.Limits,
+		Quota:      quota,
 	}
 	if outcome, err = task.Evaluate(l.overlay.NewReader(l.view), environment); err != nil {
 		return registry.Outcome{}, err
@@ -285,6 +294,7 @@ func (l *leader) evaluateTask(proposal *draft, task *Task) (outcome registry.Out
 	}
 	proposal.position, proposal.entries, proposal.byteCount = position, append(proposal.entries, encoded), proposal.byteCount+len(encoded)
 	proposal.decoded = append(proposal.decoded, entry)
+	l.index.recordEntry(entry)
 	l.overlay.Add(entry, storepb.EstimateMemoryBytes(entry))
 	return outcome, nil
 }

@@ -57,9 +57,10 @@ type Options struct {
 	// MinRestoreRate is the bytes per second at which the store applies a restore even while live traffic is slow.
 	// It yields to an overloaded store; see multiraft.Host.IsOverloaded.
 	MinRestoreRate int64
-	// IsShortOfSpace, if set, reports whether a group's shard must refuse everything but revocations. It
-	// must not block.
-	IsShortOfSpace func(group uint32) bool
+	// GetSpaceShortage, if set, reports whether a group's quorum needs a disk that is using its reserve, and one that
+	// has used half of it. IsLowOnSpace reports whether this store's disk is using its reserve. Neither may block.
+	GetSpaceShortage func(group uint32) (isShort, isOut bool)
+	IsLowOnSpace     func() bool
 	// CacheBytes is the size of the block cache. Up to four memtables of MemTableBytes are taken from it.
 	CacheBytes    int64
 	MemTableBytes int64
@@ -90,8 +91,11 @@ func (o *Options) normalize() error {
 	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
 	o.Clock = cmp.Or(o.Clock, new(clock.Clock))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	if o.IsShortOfSpace == nil {
-		o.IsShortOfSpace = func(uint32) bool { return false }
+	if o.IsLowOnSpace == nil {
+		o.IsLowOnSpace = func() bool { return false }
+	}
+	if o.GetSpaceShortage == nil {
+		o.GetSpaceShortage = func(uint32) (isShort, isOut bool) { return false, false }
 	}
 	if o.MajorityTime == nil {
 		o.MajorityTime = clock.NewMajority(o.Clock)

@@ -62,6 +62,7 @@ func (s *Store) applyRestoreParts(ctx context.Context, request *nodepb.ApplyRest
 		}
 		task := Task{Priority: PriorityBackground, Principal: registry.GetRestorePrincipal(request.GetJobId()), ByteCount: len(steps) * operationOverheadBytes}
 		part, startTime := &nodepb.ApplyRestoreStepsRequest{Shard: request.GetShard(), JobId: request.GetJobId(), Steps: steps}, s.options.Clock.Monotonic()
+		task.DiskUse = classifyRestoreDiskUse(part)
 		response, err := submitRestoreCall(ctx, s, task, part, registry.ApplyRestoreSteps)
 		if err != nil || response.GetError() != nil {
 			return response, err

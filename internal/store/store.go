@@ -60,6 +60,8 @@ type Store struct {
 	archive           archiveAcknowledgements
 	savedLog          *savedLog
 	revocationLimiter revocationLimiter
+	principals        principalTable
+	ledShardCount     atomic.Int32
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64
 	// freeBytes is the free space of the disk at the last maintenance step, or math.MaxInt64 if unknown.
@@ -204,6 +206,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
 	group.Go(s.runScrub)
+	group.Go(s.runReclamation)
 	// Maintenance cannot watch the database, because its flush can block behind a stalled write.
 	select {
 	case <-s.db.Failed():
@@ -243,19 +246,26 @@ func (s *Store) runMaintenance() error {
 		}
 		s.advanceTruncationLimits()
 		s.revocationLimiter.evictFullBuckets(now)
+		s.principals.evictIdlePrincipals(now)
 	}
 }
 
 // runScrub verifies the state database's files until the store stops. Damage fails the database.
 func (s *Store) runScrub() {
-	for s.running.Err() == nil {
+	for isRunning := true; isRunning; isRunning = s.waitForInterval(scrubPause) {
 		if err := s.db.Scrub(s.running, scrubPeriod); err != nil && s.running.Err() == nil {
 			s.options.Logger.Error("state database was not scrubbed", "error", err)
 		}
-		select {
-		case <-s.running.Done():
-		case <-time.After(scrubPause):
-		}
+	}
+}
+
+// waitForInterval returns false if the store stops first.
+func (s *Store) waitForInterval(interval time.Duration) bool {
+	select {
+	case <-s.running.Done():
+		return false
+	case <-time.After(interval):
+		return true
 	}
 }
 

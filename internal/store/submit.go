@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 )
 
@@ -24,7 +26,12 @@ type Task struct {
 	ObservedCommitTime int64
 	// ByteCount is the memory that the task retains, for admission.
 	ByteCount int
-	// Evaluate is called at most once, after every earlier task of the shard and before every later one.
+	DiskUse   DiskUse
+	// BytesPerMinute is the principal's limit on the size of its entries, or zero.
+	BytesPerMinute uint64
+	// IndexUsage is a gateway's measurement of the shard. Only a task that has one is held to the index's limit.
+	IndexUsage *nodepb.IndexUsage
+	// Evaluate is called at most once, and never concurrently with that of another task of the shard.
 	// The call can outlast a cancelled Submit. An error fails only this task, and creates no entry.
 	Evaluate func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error)
 }
@@ -77,7 +84,10 @@ func (s *Store) submitParts(ctx context.Context, shard uint32, tasks []Task, don
 		}
 	}
 	first := &submitted.jobs[0]
-	if err = s.checkCapacity(shard, first.Priority, s.admittedBytes.Add(submitted.byteCount)-submitted.byteCount); err == nil {
+	var ownBytes int64
+	submitted.usage, ownBytes = s.principals.admitBytes(first.Principal, submitted.byteCount)
+	err = cmp.Or(checkAdmittedBytes(first.Priority, s.admittedBytes.Add(submitted.byteCount)-submitted.byteCount, ownBytes), s.checkDiskSpace(shard, first.DiskUse))
+	if err == nil {
 		err = running.queue.push(first)
 	}
 	if err != nil {
@@ -90,6 +100,7 @@ func (s *Store) submitParts(ctx context.Context, shard uint32, tasks []Task, don
 // submission is the jobs of one call of submitParts.
 type submission struct {
 	store      *Store
+	usage      *principalUsage
 	ctx        context.Context
 	done       func(registry.Outcome, error)
 	jobs       []job
@@ -116,12 +127,15 @@ type job struct {
 	// next is queued when this job has entered the log.
 	next    *job
 	outcome registry.Outcome
+	// unreleasedBytes is the job's part of principalUsage.unreleasedBytes.
+	unreleasedBytes int64
 }
 
 // finish records the job's release or failure. The submission ends with its first failure, or with the release
 // of its last job, which implies that of the earlier ones.
 func (j *job) finish(err error) {
 	submitted := j.submission
+	j.addUnreleasedBytes(-j.unreleasedBytes)
 	if (err == nil && j.next != nil) || submitted.isFinished.Swap(true) {
 		return
 	}
@@ -137,6 +151,7 @@ func (j *job) finish(err error) {
 	}
 	store := submitted.store
 	store.admittedBytes.Add(-submitted.byteCount)
+	submitted.usage.admittedBytes.Add(-submitted.byteCount)
 	latency := store.options.Clock.Monotonic() - submitted.startTime
 	if store.metrics.recordTask(j.Priority, latency, err); err == nil {
 		store.pacing.recordTask(&j.Task, latency)

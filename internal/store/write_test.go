@@ -244,7 +244,7 @@ func TestQueueOrdersByPriorityThenArrival(t *testing.T) {
 	store := &Store{options: Options{Clock: new(clock.Clock)}, metrics: newMetrics(nil)}
 	var jobs []*job
 	for _, priority := range []Priority{PriorityBackground, PriorityWrite, PriorityRevocation, PriorityWrite} {
-		submitted := &submission{store: store, jobs: make([]job, 1), done: func(_ registry.Outcome, err error) { failure = err }}
+		submitted := &submission{store: store, usage: new(principalUsage), jobs: make([]job, 1), done: func(_ registry.Outcome, err error) { failure = err }}
 		submitted.jobs[0] = job{Task: Task{Priority: priority, ByteCount: 10}, submission: submitted}
 		jobs = append(jobs, &submitted.jobs[0])
 		require.NoError(t, queue.push(jobs[len(jobs)-1]))

@@ -357,8 +357,10 @@ type Token struct {
 	CreateTime           *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	ExpireTime           *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	RevocationsPerMinute uint32                 `protobuf:"varint,11,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Zero is unlimited.
+	WriteBytesPerMinute uint64 `protobuf:"varint,12,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -464,6 +466,13 @@ func (x *Token) GetExpireTime() *timestamppb.Timestamp {
 func (x *Token) GetRevocationsPerMinute() uint32 {
 	if x != nil {
 		return x.RevocationsPerMinute
+	}
+	return 0
+}
+
+func (x *Token) GetWriteBytesPerMinute() uint64 {
+	if x != nil {
+		return x.WriteBytesPerMinute
 	}
 	return 0
 }
@@ -799,8 +808,10 @@ type IssueTokenRequest struct {
 	Document  []byte   `protobuf:"bytes,7,opt,name=document,proto3" json:"document,omitempty"`
 	// The revocation rate limit of an admin token. Zero selects the default.
 	RevocationsPerMinute uint32 `protobuf:"varint,8,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The limit on the bytes that an admin token's writes add to the history. Zero selects the default.
+	WriteBytesPerMinute uint64 `protobuf:"varint,9,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
@@ -885,6 +896,13 @@ func (x *IssueTokenRequest) GetDocument() []byte {
 func (x *IssueTokenRequest) GetRevocationsPerMinute() uint32 {
 	if x != nil {
 		return x.RevocationsPerMinute
+	}
+	return 0
+}
+
+func (x *IssueTokenRequest) GetWriteBytesPerMinute() uint64 {
+	if x != nil {
+		return x.WriteBytesPerMinute
 	}
 	return 0
 }
@@ -2321,7 +2339,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\vcreate_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"createTime\x12;\n" +
 	"\vupdate_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"updateTime\"\xaa\x03\n" +
+	"updateTime\"\xdf\x03\n" +
 	"\x05Token\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1f\n" +
@@ -2337,7 +2355,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\vexpire_time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x124\n" +
-	"\x16revocations_per_minute\x18\v \x01(\rR\x14revocationsPerMinute\"#\n" +
+	"\x16revocations_per_minute\x18\v \x01(\rR\x14revocationsPerMinute\x123\n" +
+	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\"#\n" +
 	"\tScopeList\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\"\x99\x01\n" +
 	"\x14CreateAccountRequest\x12\x1d\n" +
@@ -2365,7 +2384,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x14RevokeAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x9c\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xd1\x02\n" +
 	"\x11IssueTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -2375,7 +2394,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x06 \x03(\tR\taudiences\x12\x1a\n" +
 	"\bdocument\x18\a \x01(\fR\bdocument\x124\n" +
-	"\x16revocations_per_minute\x18\b \x01(\rR\x14revocationsPerMinute\"\x9d\x01\n" +
+	"\x16revocations_per_minute\x18\b \x01(\rR\x14revocationsPerMinute\x123\n" +
+	"\x16write_bytes_per_minute\x18\t \x01(\x04R\x13writeBytesPerMinute\"\x9d\x01\n" +
 	"\x12RotateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +

@@ -196,6 +196,11 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteBytesPerMinute != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteBytesPerMinute))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RevocationsPerMinute != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationsPerMinute))
 		i--
@@ -601,6 +606,11 @@ func (m *IssueTokenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteBytesPerMinute != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteBytesPerMinute))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.RevocationsPerMinute != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationsPerMinute))
@@ -2160,6 +2170,9 @@ func (m *Token) SizeVT() (n int) {
 	if m.RevocationsPerMinute != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationsPerMinute))
 	}
+	if m.WriteBytesPerMinute != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteBytesPerMinute))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2322,6 +2335,9 @@ func (m *IssueTokenRequest) SizeVT() (n int) {
 	}
 	if m.RevocationsPerMinute != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationsPerMinute))
+	}
+	if m.WriteBytesPerMinute != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteBytesPerMinute))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3631,6 +3647,25 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBytesPerMinute", wireType)
+			}
+			m.WriteBytesPerMinute = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteBytesPerMinute |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4685,6 +4720,25 @@ func (m *IssueTokenRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RevocationsPerMinute |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBytesPerMinute", wireType)
+			}
+			m.WriteBytesPerMinute = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteBytesPerMinute |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8553,6 +8607,25 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBytesPerMinute", wireType)
+			}
+			m.WriteBytesPerMinute = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteBytesPerMinute |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9658,6 +9731,25 @@ func (m *IssueTokenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RevocationsPerMinute |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteBytesPerMinute", wireType)
+			}
+			m.WriteBytesPerMinute = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteBytesPerMinute |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

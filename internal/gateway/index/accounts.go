@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"math"
+
+	"github.com/tessaly/registry/internal/registry"
 )
 
 const (
@@ -42,6 +44,10 @@ type accountEntry struct {
 	inlineName [inlineNameSize]byte
 }
 
+func (e *accountEntry) getFacts() registry.AccountFacts {
+	return registry.AccountFacts{Exists: e.exists, Disabled: e.disabled, CreatedSequence: e.createdSequence, RevokedThrough: e.accountRevokedThrough}
+}
+
 type accountBlock [accountBlockLength]accountEntry
 
 var accountBlocks blockPool[accountBlock]
@@ -52,7 +58,8 @@ type accountTable struct {
 	blocks  []*accountBlock
 	buckets []accountReference
 	// longNames holds the names that exceed inlineNameSize.
-	longNames map[accountReference][]byte
+	longNames     map[accountReference][]byte
+	longNameBytes int
 	// overflow holds, by name and UID, the entries beyond maxChainedEntries. None has an account row or nameOnlyUID.
 	overflow      map[string]map[uint64]accountReference
 	lastReference accountReference
@@ -120,6 +127,7 @@ func (t *accountTable) findOrAdd(name []byte, uid uint64) (accountReference, *ac
 	reference := t.allocateEntry()
 	if copy(added.inlineName[:], name) < len(name) {
 		t.longNames[reference] = bytes.Clone(name)
+		t.longNameBytes += cap(t.longNames[reference])
 	}
 	added.nameHash = t.hashName(name)
 	entry := t.getEntry(reference)
@@ -198,16 +206,13 @@ func (t *accountTable) removeIfUnused(reference accountReference) {
 	t.unlink(reference)
 	*entry = accountEntry{next: t.firstFree}
 	t.firstFree = reference
+	t.longNameBytes -= cap(t.longNames[reference])
 	delete(t.longNames, reference)
 	t.count--
 }
 
 func (t *accountTable) computeSize() int {
-	size := sizeOf(t.buckets) + sizeOfBlocks(t.blocks)
-	for _, name := range t.longNames {
-		size += cap(name)
-	}
-	return size
+	return sizeOf(t.buckets) + sizeOfBlocks[accountBlock](len(t.blocks)) + t.longNameBytes
 }
 
 func (t *accountTable) free() {

@@ -14,11 +14,11 @@ type Change struct {
 	isDelete bool
 
 	// The row's fields, as far as its kind has them.
-	uid                  uint64
-	scopes               []string
-	audiences            []string
-	revocationsPerMinute uint32
-	disabled             bool
+	uid       uint64
+	scopes    []string
+	audiences []string
+	limits    registry.RateLimits
+	disabled  bool
 	// sequence is the created sequence of a record, or the sequence of a revocation or a quarantine.
 	sequence  uint64
 	watermark token.Expiry
@@ -54,7 +54,8 @@ func (c *Change) DecodeRow(encodedKey, value []byte) error {
 		row := logentry.TokenRow{Scopes: c.scopes, Audiences: c.audiences}
 		err = row.UnmarshalVTUnsafe(value)
 		c.scopes, c.audiences = row.GetScopes(), row.GetAudiences()
-		c.revocationsPerMinute, c.sequence = row.GetRevocationsPerMinute(), row.GetCreatedSequence()
+		c.limits = registry.RateLimits{RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute()}
+		c.sequence = row.GetCreatedSequence()
 	case logentry.KindAccount:
 		row := logentry.AccountRow{Scopes: c.scopes}
 		err = row.UnmarshalVTUnsafe(value)

@@ -28,9 +28,10 @@ const (
 // Index is the validity state of one shard. It implements freshness.Table. Lookup and ComputeStatistics
 // may run concurrently with each other, but not with the other methods.
 type Index struct {
-	tokens   tokenTable
-	accounts accountTable
-	profiles profileTable
+	tokens     tokenTable
+	accounts   accountTable
+	profiles   profileTable
+	listSearch listSearch
 
 	watermark          token.Expiry
 	epoch              uint64
@@ -73,12 +74,13 @@ func (x *Index) GetEpoch() uint64 { return x.epoch }
 type Record struct {
 	Facts registry.TokenFacts
 	// AccountName is valid until the index next changes. The other slices are immutable.
-	AccountName          []byte
-	AccountUID           uint64
-	AccountScopes        []string
-	TokenScopes          []string
-	Audiences            []string
-	RevocationsPerMinute uint32
+	AccountName []byte
+	AccountUID  uint64
+	// The lists and limits may be empty if a revocation covers the token.
+	AccountScopes []string
+	TokenScopes   []string
+	Audiences     []string
+	Limits        registry.RateLimits
 }
 
 // Lookup fills record with everything that decides the token's validity, and returns the keys it read.
@@ -98,21 +100,21 @@ func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
 	if !facts.Exists {
 		return dependencies
 	}
-	account, tokenProfile := x.accounts.getEntry(entry.account), &x.profiles.profiles[entry.profile]
+	account, tokenProfile := x.collectOwnerFacts(entry, facts), &x.profiles.profiles[entry.profile]
 	record.AccountName, record.AccountUID = x.accounts.getName(entry.account), account.uid
 	record.AccountScopes = x.profiles.profiles[account.profile].scopes
 	record.TokenScopes, record.Audiences = tokenProfile.scopes, tokenProfile.audiences
-	record.RevocationsPerMinute = tokenProfile.revocationsPerMinute
-	facts.CreatedSequence = entry.createdSequence()
-	facts.RevokedThrough = max(account.tokensRevokedThrough, x.findPrefixRevocation(record.AccountName))
-	facts.Account = registry.AccountFacts{
-		Exists:          account.exists,
-		Disabled:        account.disabled,
-		CreatedSequence: account.createdSequence,
-		RevokedThrough:  account.accountRevokedThrough,
-	}
+	record.Limits = tokenProfile.limits
 	dependencies[2] = freshness.Key(account.nameHash)
 	return dependencies
+}
+
+// collectOwnerFacts sets the facts that relate an existing token to its account, and returns the account's entry.
+func (x *Index) collectOwnerFacts(entry *tokenEntry, facts *registry.TokenFacts) *accountEntry {
+	account := x.accounts.getEntry(entry.account)
+	facts.CreatedSequence, facts.Account = entry.createdSequence(), account.getFacts()
+	facts.RevokedThrough = max(account.tokensRevokedThrough, x.findPrefixRevocation(x.accounts.getName(entry.account)))
+	return account
 }
 
 // isWithinWatermarkStep stays true once it is, because the watermark only increases.
@@ -159,14 +161,15 @@ func (x *Index) Apply(change *Change) {
 		if change.isDelete {
 			x.tokens.clearFlag(change.key.TokenID, flagRevoked)
 		} else {
-			x.tokens.setFlag(change.key.TokenID, flagRevoked)
+			entry, _ := x.tokens.setFlag(change.key.TokenID, flagRevoked)
+			x.releaseProfile(&entry.profile)
 		}
 	case logentry.KindAccount:
 		x.applyAccount(change)
 	case logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation:
 		x.applyNameRevocation(change)
 	case logentry.KindPrefixRevocation:
-		x.prefixRevocations[string(change.key.Name)] = change.sequence
+		x.prefixRevocations[string(change.key.Name)], x.listSearch.isDue = change.sequence, true
 		if index, found := slices.BinarySearch(x.prefixLengths, len(change.key.Name)); !found {
 			x.prefixLengths = slices.Insert(x.prefixLengths, index, len(change.key.Name))
 		}
@@ -188,8 +191,10 @@ func (x *Index) applyToken(change *Change) {
 		previous = *entry
 		var account *accountEntry
 		entry.account, account = x.accounts.findOrAdd(change.key.Name, change.key.UID)
-		entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.revocationsPerMinute)
 		entry.setCreatedSequence(change.sequence)
+		if entry.profile = 0; !x.isRevoked(entry) {
+			entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.limits)
+		}
 		account.tokenCount++
 		x.tokenCount++
 	}
@@ -215,7 +220,9 @@ func (x *Index) applyAccount(change *Change) {
 	if !change.isDelete {
 		_, entry := x.accounts.findOrAdd(change.key.Name, change.uid)
 		entry.exists, entry.disabled, entry.createdSequence = true, change.disabled, change.sequence
-		entry.profile = x.profiles.acquire(change.scopes, nil, 0)
+		if !entry.getFacts().IsRevoked() {
+			entry.profile = x.profiles.acquire(change.scopes, nil, registry.RateLimits{})
+		}
 		x.accountCount++
 	}
 }
@@ -227,6 +234,10 @@ func (x *Index) applyNameRevocation(change *Change) {
 		} else {
 			entry.tokensRevokedThrough = change.sequence
 		}
+		if entry.getFacts().IsRevoked() {
+			x.releaseProfile(&entry.profile)
+		}
+		x.listSearch.isDue = x.listSearch.isDue || entry.tokenCount > 0
 	}
 	x.accounts.findOrAdd(change.key.Name, nameOnlyUID)
 	for _, entry := range x.accounts.iterateName(change.key.Name) {
@@ -242,6 +253,12 @@ type Statistics struct {
 	TokenCount   int
 	AccountCount int
 	Bytes        int
+}
+
+// GetChargedBytes returns the memory that counts toward gateway.index_memory_limit. What is on the Go heap counts
+// twice, for the garbage collector's headroom. registry.EstimateIndexBytes bounds its growth.
+func (x *Index) GetChargedBytes() int {
+	return x.ComputeStatistics().Bytes + x.accounts.longNameBytes + x.profiles.computeSize()
 }
 
 // ComputeStatistics returns the current size.

@@ -57,6 +57,7 @@ func (p *blockPool[Block]) release(blocks []*Block) {
 
 func sizeOf[T any](array []T) int { return len(array) * int(unsafe.Sizeof(*new(T))) }
 
-func sizeOfBlocks[Block any](blocks []*Block) int {
-	return sizeOf(blocks) + len(blocks)*int(unsafe.Sizeof(*new(Block)))
+// sizeOfBlocks includes a pointer to each block.
+func sizeOfBlocks[Block any](count int) int {
+	return count * int(unsafe.Sizeof(new(Block))+unsafe.Sizeof(*new(Block)))
 }

@@ -3,6 +3,8 @@ package index
 import (
 	"encoding/binary"
 	"strings"
+
+	"github.com/tessaly/registry/internal/registry"
 )
 
 // profileReference is the index of a profile. Zero is the empty profile, which is not counted.
@@ -11,11 +13,17 @@ type profileReference uint32
 // profile is the part of a token or account that many records share. Its slices are never modified, so
 // a caller may keep them after the profile is freed.
 type profile struct {
-	scopes               []string
-	audiences            []string
-	revocationsPerMinute uint32
-	referenceCount       uint32
-	key                  string
+	scopes         []string
+	audiences      []string
+	limits         registry.RateLimits
+	referenceCount uint32
+	key            string
+}
+
+// estimateHeapBytes counts each string twice, because the key repeats it, with its header and the allocator's rounding.
+func (p *profile) estimateHeapBytes() int {
+	const mapEntryBytes, stringOverheadBytes = 64, 24
+	return mapEntryBytes + len(p.key)*9/4 + stringOverheadBytes*(len(p.scopes)+len(p.audiences))
 }
 
 // profileTable stores each distinct profile once.
@@ -24,8 +32,8 @@ type profileTable struct {
 	references map[string]profileReference
 	freeList   []profileReference
 	keyBuffer  []byte
-	// keyBytes is the total length of the keys in use.
-	keyBytes int
+	// heapBytes is the sum of estimateHeapBytes over the profiles in use.
+	heapBytes int
 }
 
 func newProfileTable() profileTable {
@@ -33,19 +41,19 @@ func newProfileTable() profileTable {
 }
 
 // acquire returns a counted reference to the profile. It copies what it keeps.
-func (t *profileTable) acquire(scopes, audiences []string, revocationsPerMinute uint32) profileReference {
-	if len(scopes) == 0 && len(audiences) == 0 && revocationsPerMinute == 0 {
+func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateLimits) profileReference {
+	if len(scopes) == 0 && len(audiences) == 0 && limits == (registry.RateLimits{}) {
 		return 0
 	}
-	t.keyBuffer = binary.AppendUvarint(t.keyBuffer[:0], uint64(revocationsPerMinute))
+	t.keyBuffer = binary.AppendUvarint(binary.AppendUvarint(t.keyBuffer[:0], uint64(limits.RevocationsPerMinute)), limits.WriteBytesPerMinute)
 	t.keyBuffer = appendStrings(appendStrings(t.keyBuffer, scopes), audiences)
 	reference, found := t.references[string(t.keyBuffer)]
 	if !found {
 		reference = t.add(profile{
-			scopes:               cloneStrings(scopes),
-			audiences:            cloneStrings(audiences),
-			revocationsPerMinute: revocationsPerMinute,
-			key:                  string(t.keyBuffer),
+			scopes:    cloneStrings(scopes),
+			audiences: cloneStrings(audiences),
+			limits:    limits,
+			key:       string(t.keyBuffer),
 		})
 	}
 	t.profiles[reference].referenceCount++
@@ -61,7 +69,7 @@ func (t *profileTable) add(added profile) profileReference {
 		t.profiles = append(t.profiles, added)
 	}
 	t.references[added.key] = reference
-	t.keyBytes += len(added.key)
+	t.heapBytes += added.estimateHeapBytes()
 	return reference
 }
 
@@ -72,14 +80,13 @@ func (t *profileTable) release(reference profileReference) {
 	released := &t.profiles[reference]
 	if released.referenceCount--; released.referenceCount == 0 {
 		delete(t.references, released.key)
-		t.keyBytes -= len(released.key)
+		t.heapBytes -= released.estimateHeapBytes()
 		*released = profile{}
 		t.freeList = append(t.freeList, reference)
 	}
 }
 
-// computeSize counts each string twice, because the key repeats it.
-func (t *profileTable) computeSize() int { return sizeOf(t.profiles) + 2*t.keyBytes }
+func (t *profileTable) computeSize() int { return sizeOf(t.profiles) + t.heapBytes }
 
 func appendStrings(key []byte, values []string) []byte {
 	key = binary.AppendUvarint(key, uint64(len(values)))

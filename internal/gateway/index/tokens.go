@@ -55,6 +55,7 @@ func (e *tokenEntry) setCreatedSequence(sequence uint64) {
 type tokenTable struct {
 	keyEncoder
 	partitions []tokenPartition
+	blockCount int
 }
 
 type tokenBlock [blockLength]tokenEntry
@@ -175,17 +176,14 @@ func (t *tokenTable) resize(partition *tokenPartition) {
 			}
 		}
 	}
+	t.blockCount += len(partition.blocks) - len(previous)
 	tokenBlocks.release(previous)
 }
 
 func computeBlockCount(entryCount int) int { return entryCount*100/resizedLoadPercent/blockLength + 1 }
 
 func (t *tokenTable) computeSize() int {
-	size := sizeOf(t.partitions)
-	for index := range t.partitions {
-		size += sizeOfBlocks(t.partitions[index].blocks)
-	}
-	return size
+	return sizeOf(t.partitions) + sizeOfBlocks[tokenBlock](t.blockCount)
 }
 
 func (t *tokenTable) free() {
@@ -193,4 +191,5 @@ func (t *tokenTable) free() {
 		tokenBlocks.release(t.partitions[index].blocks)
 	}
 	clear(t.partitions)
+	t.blockCount = 0
 }

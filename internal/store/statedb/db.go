@@ -52,6 +52,7 @@ type DB struct {
 	fs               vfs.FS
 	directory        string
 	stagingDirectory string
+	changedDocuments documentSample
 	stagedFileCount  atomic.Uint64
 	// usable ends when fail is called.
 	usable context.Context

@@ -22,13 +22,15 @@ const maxRetainedBatchBytes = 4 << 20
 func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.AppliedState) error {
 	mutations, byteCount := collectMutations(entries)
 	batch := db.pebble.NewBatchWithSize(byteCount, pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
-	err := fillBatch(batch, shard, sortMutations(mutations), applied)
+	mutations = sortMutations(mutations)
+	err := fillBatch(batch, shard, mutations, applied)
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
 	if err := errors.Join(err, batch.Close()); err != nil {
 		return fmt.Errorf("write state: shard=%d index=%d: %w", shard, applied.GetIndex(), err)
 	}
+	db.changedDocuments.addMutations(shard, mutations)
 	return nil
 }
 

@@ -108,6 +108,8 @@ const (
 	AlarmType_ALARM_TYPE_FOREIGN_OBJECT AlarmType = 9
 	// A read has found a damaged segment, whose loss is not signed yet.
 	AlarmType_ALARM_TYPE_DAMAGE AlarmType = 10
+	// The last hour's writes, repeated, would soon fill the disk. The message names the principal that wrote most.
+	AlarmType_ALARM_TYPE_FILLING AlarmType = 11
 )
 
 // Enum value maps for AlarmType.
@@ -124,6 +126,7 @@ var (
 		8:  "ALARM_TYPE_EPOCH_PENDING",
 		9:  "ALARM_TYPE_FOREIGN_OBJECT",
 		10: "ALARM_TYPE_DAMAGE",
+		11: "ALARM_TYPE_FILLING",
 	}
 	AlarmType_value = map[string]int32{
 		"ALARM_TYPE_UNSPECIFIED":         0,
@@ -137,6 +140,7 @@ var (
 		"ALARM_TYPE_EPOCH_PENDING":       8,
 		"ALARM_TYPE_FOREIGN_OBJECT":      9,
 		"ALARM_TYPE_DAMAGE":              10,
+		"ALARM_TYPE_FILLING":             11,
 	}
 )
 
@@ -1257,7 +1261,7 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x18GAP_REASON_IMAGE_MISSING\x10\x03\x12\x1d\n" +
 	"\x19GAP_REASON_EPOCH_BOUNDARY\x10\x04\x12\x1f\n" +
 	"\x1bGAP_REASON_NODE_UNREACHABLE\x10\x05\x12\x1d\n" +
-	"\x19GAP_REASON_CLOCK_MISMATCH\x10\x06*\xd2\x02\n" +
+	"\x19GAP_REASON_CLOCK_MISMATCH\x10\x06*\xea\x02\n" +
 	"\tAlarmType\x12\x1a\n" +
 	"\x16ALARM_TYPE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fALARM_TYPE_FORK\x10\x01\x12\x18\n" +
@@ -1270,7 +1274,8 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x18ALARM_TYPE_EPOCH_PENDING\x10\b\x12\x1d\n" +
 	"\x19ALARM_TYPE_FOREIGN_OBJECT\x10\t\x12\x15\n" +
 	"\x11ALARM_TYPE_DAMAGE\x10\n" +
-	"2\xcf\x05\n" +
+	"\x12\x16\n" +
+	"\x12ALARM_TYPE_FILLING\x10\v2\xcf\x05\n" +
 	"\fVaultService\x12T\n" +
 	"\tGetStatus\x12\".tessaly.vault.v1.GetStatusRequest\x1a#.tessaly.vault.v1.GetStatusResponse\x12K\n" +
 	"\x06Verify\x12\x1f.tessaly.vault.v1.VerifyRequest\x1a .tessaly.vault.v1.VerifyResponse\x12]\n" +

@@ -1,0 +1,46 @@
+package index
+
+import "github.com/tessaly/registry/internal/registry"
+
+// releaseStepEntries is the number of token entries after which a step of ReleaseRevokedLists ends with its partition.
+const releaseStepEntries = 4096
+
+// listSearch is the state of the search for tokens that a revocation of a name or prefix covers.
+type listSearch struct {
+	// isDue is set if such a revocation has arrived since the last pass began.
+	isDue bool
+	// remainingCount is the number of partitions that the running pass has not reached.
+	remainingCount int
+}
+
+// isRevoked reports whether a revocation covers an existing token. No check reads its lists again: only the sweep
+// removes a revocation, after the token's expiry.
+func (x *Index) isRevoked(entry *tokenEntry) bool {
+	facts := registry.TokenFacts{Exists: true, Revoked: entry.flags&flagRevoked != 0}
+	x.collectOwnerFacts(entry, &facts)
+	return facts.IsRevoked()
+}
+
+func (x *Index) releaseProfile(reference *profileReference) {
+	x.profiles.release(*reference)
+	*reference = 0
+}
+
+// ReleaseRevokedLists takes a bounded step of a pass that releases the lists of the tokens that were revoked by name
+// or prefix. It finishes a running pass, and starts one only if mayStart is true. A revocation by ID releases at once.
+func (x *Index) ReleaseRevokedLists(mayStart bool) {
+	search := &x.listSearch
+	if mayStart && search.isDue && search.remainingCount == 0 {
+		*search = listSearch{remainingCount: len(x.tokens.partitions)}
+	}
+	for visitedCount := 0; search.remainingCount > 0 && visitedCount < releaseStepEntries; {
+		search.remainingCount--
+		partition := &x.tokens.partitions[search.remainingCount]
+		for index := range partition.capacity() {
+			if entry := partition.getEntry(index); entry.flags&flagExists != 0 && entry.profile != 0 && x.isRevoked(entry) {
+				x.releaseProfile(&entry.profile)
+			}
+		}
+		visitedCount += partition.capacity()
+	}
+}

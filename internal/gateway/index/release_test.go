@@ -1,0 +1,85 @@
+package index
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+func applyEstimatedPut(t *testing.T, x *Index, key []byte, row interface{ MarshalVT() ([]byte, error) }) (estimatedBytes int64) {
+	value, err := row.MarshalVT()
+	require.NoError(t, err)
+	var change Change
+	require.NoError(t, change.DecodeRow(key, value))
+	x.Apply(&change)
+	return registry.EstimateIndexBytes(&logentry.Mutation{Key: key, Value: value})
+}
+
+func buildDistinctList(number, count, length int) (list []string) {
+	for index := range count {
+		item := fmt.Sprintf("%x.%x", number, index)
+		list = append(list, item+strings.Repeat("x", max(length-len(item), 0)))
+	}
+	return list
+}
+
+func measureLiveHeap() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// The estimate bounds the charge, and the charge the memory.
+func TestRowEstimateIsAnUpperBound(t *testing.T) {
+	const rowCount = 2000
+	for _, shape := range []struct{ nameLength, itemCount, itemLength int }{
+		{8, 0, 0}, {255, 0, 0}, {73, 1, 1}, {8, 64, 1}, {150, 5, 33}, {255, 64, 129}, {255, 64, 255},
+	} {
+		x := New(totalPartitionCount)
+		initialHeap, estimatedBytes := measureLiveHeap(), int64(sizeOfBlocks[accountBlock](1)+x.GetChargedBytes())
+		for number := range rowCount {
+			name := buildDistinctList(number, 1, shape.nameLength)[0]
+			scopes := buildDistinctList(number, shape.itemCount, shape.itemLength)
+			_, id := token.Generate(0, 1)
+			estimatedBytes += applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, name, 1, id),
+				&logentry.TokenRow{Scopes: scopes, Audiences: scopes[:len(scopes)/4], CreatedSequence: 2})
+			estimatedBytes += applyEstimatedPut(t, x, logentry.NameKey(logentry.KindAccount, name), &logentry.AccountRow{Uid: 2, Scopes: scopes, CreatedSequence: 1})
+		}
+		require.LessOrEqual(t, int64(x.GetChargedBytes()), estimatedBytes, "shape=%v", shape)
+		require.LessOrEqual(t, measureLiveHeap()-initialHeap, x.ComputeStatistics().Bytes, "shape=%v", shape)
+		x.Free()
+	}
+}
+
+func TestRevocationReleasesOnlyTheListsThatItCovers(t *testing.T) {
+	const name = "bulk/a"
+	_, revokedID := token.Generate(0, 1)
+	_, laterID := token.Generate(0, 1)
+	for _, key := range [][]byte{
+		logentry.IDKey(logentry.KindTokenRevocation, revokedID), logentry.NameKey(logentry.KindPrefixRevocation, "bulk/"),
+		logentry.NameKey(logentry.KindAccountTokensRevocation, name), logentry.NameKey(logentry.KindAccountRevocation, name),
+	} {
+		x := New(1)
+		applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, name, 1, revokedID), &logentry.TokenRow{Scopes: []string{"old"}, CreatedSequence: 2})
+		applyEstimatedPut(t, x, key, &logentry.RevocationRow{Sequence: 3})
+		applyEstimatedPut(t, x, logentry.NameKey(logentry.KindAccount, name), &logentry.AccountRow{Uid: 2, Scopes: []string{"new"}, CreatedSequence: 4})
+		applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, name, 2, laterID), &logentry.TokenRow{Scopes: []string{"new"}, CreatedSequence: 5})
+		x.ReleaseRevokedLists(true)
+
+		var record Record
+		x.Lookup(&revokedID, &record)
+		require.True(t, record.Facts.IsRevoked(), "key=%x", key)
+		require.Len(t, x.profiles.references, 1, "key=%x", key)
+		x.Lookup(&laterID, &record)
+		require.Equal(t, [][]string{{"new"}, {"new"}}, [][]string{record.AccountScopes, record.TokenScopes}, "key=%x", key)
+		x.Free()
+	}
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+// DiskUse says how much of the disks' reserve, store.minimum_free_space, a task may use.
+type DiskUse int
+
+const (
+	// DiskUseWholeReserve is for small writes that must never be refused.
+	DiskUseWholeReserve DiskUse = iota
+	// DiskUseHalfReserve is for the writes that free space in the end.
+	DiskUseHalfReserve
+	// DiskUseNoReserve is for ordinary writes.
+	DiskUseNoReserve
+)
+
+// maxRemovalStepBytes is the mean size up to which restore steps count as removals, which carry little but keys.
+const maxRemovalStepBytes = 1 << 10
+
+func (s *Store) checkDiskSpace(shard uint32, use DiskUse) error {
+	if use == DiskUseWholeReserve {
+		return nil
+	}
+	if isShort, isOut := s.options.GetSpaceShortage(GetGroup(shard)); isOut || isShort && use == DiskUseNoReserve {
+		return status.Errorf(codes.ResourceExhausted,
+			"shard=%d accepts only revocations, restores and operators' deletes, because its stores are below store.minimum_free_space", shard)
+	}
+	return nil
+}
+
+// classifyWriteDiskUse treats a rotation as an ordinary write, because it copies a document. The deletes of other
+// principals are ordinary too, because even a rejected one is stored.
+func classifyWriteDiskUse(request *nodepb.WriteRequest, priority Priority) DiskUse {
+	hasOnly := func(matches func(*tessalyv1.Operation) bool) bool {
+		return !slices.ContainsFunc(request.GetOperations(), func(operation *tessalyv1.Operation) bool { return !matches(operation) })
+	}
+	switch {
+	case priority == PriorityRevocation && hasOnly(registry.IsPureRevocation):
+		return DiskUseWholeReserve
+	case request.GetPrincipal().GetOperator() && hasOnly(isRemoval):
+		return DiskUseHalfReserve
+	default:
+		return DiskUseNoReserve
+	}
+}
+
+func isRemoval(operation *tessalyv1.Operation) bool {
+	return operation.GetDeleteAccount() != nil || operation.GetDeleteToken() != nil || registry.IsPureRevocation(operation)
+}
+
+func classifyRestoreDiskUse(request *nodepb.ApplyRestoreStepsRequest) DiskUse {
+	if request.SizeVT() <= maxRemovalStepBytes*len(request.GetSteps()) {
+		return DiskUseWholeReserve
+	}
+	return DiskUseHalfReserve
+}
+
+// runReclamation frees the space of deleted documents while the disk is low. Pebble would wait for further writes,
+// which the shards refuse.
+func (s *Store) runReclamation() {
+	for s.waitForInterval(maintenanceInterval) {
+		if !s.options.IsLowOnSpace() {
+			continue
+		}
+		if err := s.db.ReclaimDocuments(s.running); err != nil && s.running.Err() == nil {
+			s.options.Logger.Error("space of deleted documents was not reclaimed", "error", err)
+		}
+	}
+}

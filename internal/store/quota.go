@@ -1,0 +1,115 @@
+package store
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+const (
+	// maxUnreportedEntries bounds indexAccount.unreported. Further entries are merged into the last.
+	maxUnreportedEntries = 1024
+	// A principal's recent growth loses a growthDecayDivisor-th per growthDecayInterval, so it halves in 11 minutes.
+	growthDecayInterval = time.Minute
+	growthDecayDivisor  = 16
+	// minRecentGrowthBytes is the growth below which a principal is forgotten.
+	minRecentGrowthBytes = 16 << 10
+)
+
+// indexAccount is a leader's account of the gateway memory that its shard takes. Gateways measure it, which covers
+// shared lists and released memory, and the leader adds an upper bound for the entries after the last measurement.
+// The zero value is ready to use. It is not safe for concurrent use.
+type indexAccount struct {
+	limitBytes int64
+	reported   *nodepb.IndexUsage
+	// unreported is in sequence order, and its sizes add up to unreportedBytes.
+	unreported      []indexGrowth
+	unreportedBytes int64
+	// recentBytes is each principal's decaying growth.
+	recentBytes   map[string]int64
+	nextDecayTime time.Duration
+}
+
+type indexGrowth struct {
+	sequence  uint64
+	byteCount int64
+}
+
+// recordReport ignores a measurement that is older than the last.
+func (a *indexAccount) recordReport(usage *nodepb.IndexUsage) {
+	if usage == nil || usage.GetSequence() < a.reported.GetSequence() {
+		return
+	}
+	a.reported = usage
+	for len(a.unreported) > 0 && a.unreported[0].sequence <= usage.GetSequence() {
+		a.unreportedBytes -= a.unreported[0].byteCount
+		a.unreported = a.unreported[1:]
+	}
+}
+
+func (a *indexAccount) recordEntry(entry *logentry.Entry) {
+	growth := indexGrowth{sequence: entry.GetSequence()}
+	for _, mutation := range entry.GetMutations() {
+		growth.byteCount += registry.EstimateIndexBytes(mutation)
+	}
+	if growth.byteCount == 0 {
+		return
+	}
+	if a.recentBytes == nil {
+		a.recentBytes = make(map[string]int64)
+	}
+	a.recentBytes[entry.GetPrincipal()] += growth.byteCount
+	a.unreportedBytes += growth.byteCount
+	if last := len(a.unreported) - 1; last+1 >= maxUnreportedEntries {
+		growth.byteCount += a.unreported[last].byteCount
+		a.unreported = a.unreported[:last]
+	}
+	a.unreported = append(a.unreported, growth)
+}
+
+func (a *indexAccount) decayRecentGrowth(now time.Duration) {
+	if now < a.nextDecayTime {
+		return
+	}
+	a.nextDecayTime = now + growthDecayInterval
+	for principal, byteCount := range a.recentBytes {
+		a.recentBytes[principal] = byteCount - byteCount/growthDecayDivisor
+	}
+	maps.DeleteFunc(a.recentBytes, func(_ string, byteCount int64) bool { return byteCount < minRecentGrowthBytes })
+}
+
+// isMeasuredNearLimit disregards the estimates, which only a write replaces with a measurement.
+func (a *indexAccount) isMeasuredNearLimit() bool {
+	return registry.IndexCapacity{LimitBytes: a.limitBytes, UsedBytes: int64(a.reported.GetByteCount())}.IsNearLimit()
+}
+
+// evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
+func (l *leader) evaluateJob(proposal *draft, evaluated *job) (err error) {
+	usage, now := evaluated.submission.usage, l.options.Clock.Monotonic()
+	var quota registry.Quota
+	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
+		quota.Index = registry.IndexCapacity{LimitBytes: l.index.limitBytes, UsedBytes: int64(l.index.reported.GetByteCount()) + l.index.unreportedBytes}
+		quota.RecentIndexBytes = l.index.recentBytes[evaluated.Principal]
+	}
+	if evaluated.BytesPerMinute != 0 && usage.addDebt(now, 0) >= time.Minute.Seconds() {
+		quota.ExceededWriteBytesPerMinute = evaluated.BytesPerMinute
+	}
+
+	// The other shards' leaders must not start entries of this principal on the assumption that this one is empty.
+	predictedBytes, previousBytes := usage.lastEntryBytes.Load(), proposal.byteCount
+	evaluated.addUnreleasedBytes(predictedBytes)
+	evaluated.outcome, err = l.evaluateTask(proposal, &evaluated.Task, quota)
+	entryBytes := int64(proposal.byteCount - previousBytes)
+	evaluated.addUnreleasedBytes(entryBytes - predictedBytes)
+	usage.lastEntryBytes.Store(entryBytes)
+
+	if evaluated.BytesPerMinute != 0 {
+		// Each store enforces the part of the limit that corresponds to the shards that it leads.
+		share := float64(max(l.replica.store.ledShardCount.Load(), 1)) / float64(max(l.options.Topology.Get().GetShardCount(), 1))
+		usage.addDebt(now, float64(entryBytes)/(share*float64(evaluated.BytesPerMinute))*time.Minute.Seconds())
+	}
+	return err
+}

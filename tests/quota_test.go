@@ -1,0 +1,190 @@
+package tests
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/vault"
+)
+
+// buildLongestNames returns count distinct scopes or audiences of the greatest length.
+func buildLongestNames(label string, count int) (names []string) {
+	for index := range count {
+		name := fmt.Sprintf("%s-%d-", label, index)
+		names = append(names, name+strings.Repeat("x", registry.MaxScopeLength-len(name)))
+	}
+	return names
+}
+
+// openWriter returns a client with a new admin token for the names that start with prefix.
+func (c *testCluster) openWriter(prefix string, limits client.IssueToken) *client.Client {
+	limits.Account, limits.Scopes = "admins/"+prefix+"writer", []string{"tessaly:revoke:" + prefix, "tessaly:write:" + prefix}
+	c.commitWrite(client.CreateAccount{Name: limits.Account, Scopes: limits.Scopes})
+	return c.openAdminClient("a1", c.commitWrite(limits).Token)
+}
+
+// Only c1 has the low limit, and the writer uses a1.
+func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
+	const limit, account = 128 * config.MiB, "bulk/tokens"
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = limit })
+	readRatio := func(name string) float64 { return c.readMetric(name, "tessaly_gateway_index_limit_ratio") }
+	c.waitUntil(func() error {
+		if ratio := readRatio("b1"); ratio < 5e-4 {
+			return fmt.Errorf("ratio=%f, expected that of the low limit", ratio)
+		}
+		return nil
+	})
+	c.pinLeader(account, "b1")
+	writer, other := c.openWriter("bulk/", client.IssueToken{RevocationsPerMinute: 100_000}), c.openWriter("payments/", client.IssueToken{})
+	scopes, tokenCount := buildLongestNames("scope", registry.MaxScopeCount), 0
+	issueUntilRefused := func(name string) (issued []client.WriteResult) {
+		c.commitWrite(client.CreateAccount{Name: name, Scopes: scopes})
+		for len(issued)*40<<10 < int(limit) {
+			operations := make([]client.Operation, 100)
+			for index := range operations {
+				tokenCount++
+				operations[index] = client.IssueToken{Account: name, Scopes: scopes, Audiences: buildLongestNames(fmt.Sprint(tokenCount), registry.MaxAudienceCount)}
+			}
+			results, err := writer.WriteBatch(c.ctx, operations)
+			for _, result := range results {
+				if result.Err == nil {
+					issued = append(issued, result.WriteResult)
+				}
+			}
+			// The leader counts an upper bound for the tokens that no gateway has measured yet.
+			if err != nil && readRatio("a1") >= 0.75 {
+				require.Equal(t, client.ReasonLimitExceeded, client.ReasonOf(err), "error=%v", err)
+				require.ErrorContains(t, err, "gateway.index_memory_limit")
+				require.Less(t, readRatio("c1"), 0.8)
+				return issued
+			}
+		}
+		require.FailNow(t, "the writer was not refused")
+		return nil
+	}
+	requireRelease := func(operations ...client.Operation) {
+		_, err := writer.WriteBatch(c.ctx, operations)
+		require.NoError(t, err)
+		for _, name := range c.listGateways() {
+			c.waitUntil(func() error {
+				if ratio := readRatio(name); ratio > 0.25 {
+					return fmt.Errorf("node=%s: ratio=%f after operation=%T", name, ratio, operations[0])
+				}
+				return nil
+			})
+		}
+	}
+
+	issued := issueUntilRefused(account)
+	_, err := other.WriteBatch(c.ctx, []client.Operation{client.CreateAccount{Name: ledgerAccount}, client.IssueToken{Account: ledgerAccount}})
+	require.NoError(t, err, "another principal is not refused")
+	c.requireValid(issued[0].Token)
+	var revocations []client.Operation
+	for _, each := range issued {
+		revocations = append(revocations, client.RevokeToken{TokenID: each.TokenID})
+	}
+	requireRelease(revocations...)
+
+	issued = issueUntilRefused(account + "-revoked")
+	requireRelease(client.RevokeAccount{Name: account + "-revoked"})
+	c.requireInvalid(issued[0].Token, reasonRevoked)
+
+	issueUntilRefused(account + "-deleted")
+	requireRelease(client.DeleteAccount{Name: account + "-deleted"})
+
+	require.NoError(t, c.KillNodes("c1"))
+	c.startNodes("c1")
+	c.requireInvalid(issued[0].Token, reasonRevoked)
+	require.Less(t, readRatio("c1"), 0.25, "a snapshot loads no list of a revoked token")
+}
+
+// The requests are small, but each rewrites an account row of 16 KiB.
+func TestAdminTokenIsLimitedByTheBytesThatItsWritesCause(t *testing.T) {
+	const bytesPerMinute, account = 1 << 20, "bulk/large"
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.pinLeader(account, "b1")
+	c.commitWrite(client.CreateAccount{Name: account, Scopes: buildLongestNames("scope", registry.MaxScopeCount)})
+	victim := c.commitWrite(client.IssueToken{Account: account})
+	writer := c.openWriter("bulk/", client.IssueToken{WriteBytesPerMinute: bytesPerMinute})
+
+	var err error
+	start, committedCount := time.Now(), -1
+	for ; err == nil; committedCount++ {
+		require.LessOrEqual(t, float64((committedCount-1)*16<<10), bytesPerMinute*(1+time.Since(start).Minutes()))
+		_, err = writer.Write(c.ctx, client.UpdateAccount{Name: account, Disabled: new(true)})
+	}
+	require.Equal(t, client.ReasonLimitExceeded, client.ReasonOf(err), "error=%v", err)
+	require.ErrorContains(t, err, "write_bytes_per_minute=1048576")
+	require.Greater(t, committedCount*17<<10, bytesPerMinute)
+
+	_, err = writer.Write(c.ctx, client.RevokeToken{TokenID: victim.TokenID})
+	require.NoError(t, err)
+	c.commitWrite(client.UpdateAccount{Name: account, Disabled: new(false)})
+	defaultToken, err := c.operator.GetToken(c.ctx, c.createAccountWithToken("admins/default", "tessaly:write").TokenID)
+	require.NoError(t, err)
+	require.EqualValues(t, registry.DefaultWriteBytesPerMinute, defaultToken.WriteBytesPerMinute)
+}
+
+// A paused gateway holds every release for a lease. Meanwhile the writer must not fill the streams to the others.
+func TestBulkWriterHasBoundedBytesAheadOfOtherCallers(t *testing.T) {
+	const account, batchCount, partSize = "bulk/large", 12, 256
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.pinLeader(account, "a1")
+	c.commitWrite(client.CreateAccount{Name: account, Scopes: buildLongestNames("scope", registry.MaxScopeCount)})
+	victim, writer := c.createAccountWithToken(ledgerAccount), c.openWriter("bulk/", client.IssueToken{})
+	require.NoError(t, c.PauseNode("c1"))
+
+	var group errgroup.Group
+	commitTimes, replyTimes := make([]time.Time, batchCount), make([]time.Time, batchCount)
+	for index := range batchCount {
+		group.Go(func() error {
+			results, err := writer.WriteBatch(c.ctx, slices.Repeat([]client.Operation{client.UpdateAccount{Name: account, Disabled: new(true)}}, partSize))
+			if err == nil {
+				commitTimes[index], replyTimes[index] = results[0].CommitTime, time.Now()
+			}
+			return err
+		})
+	}
+	c.commitWrite(client.RevokeToken{TokenID: victim.TokenID})
+	require.NoError(t, group.Wait())
+	require.NoError(t, c.ResumeNode("c1"))
+	c.requireInvalid(victim.Token, reasonRevoked)
+
+	// Each batch of 70 KB is one entry of 4 MiB. The bound allows for the time that the first reply took to arrive.
+	firstReplyTime := slices.MinFunc(replyTimes, time.Time.Compare)
+	earlyTimes := slices.DeleteFunc(commitTimes, firstReplyTime.Before)
+	require.Less(t, len(earlyTimes), batchCount/2, "entries that were proposed before the first was released")
+}
+
+// The writes are rejected, so no timeline shows them, but each stores its result.
+func TestVaultAlarmNamesThePrincipalThatFillsIt(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{})
+	adminToken := c.createAccountWithToken("admins/writer", "tessaly:write")
+	c.waitForAlarm("filling", false)
+	c.reconfigureVaultNodes(func(node *vault.Config) { node.FillAlarmHorizon.Duration = math.MaxInt64 })
+
+	writer := c.testCluster.openAdminClient("a1", adminToken.Token)
+	deletes := slices.Repeat([]client.Operation{client.DeleteAccount{Name: strings.Repeat("x", registry.MaxNameLength)}}, registry.MaxBatchOperations)
+	c.waitForCopies(func(status copyReport) error {
+		_, err := writer.WriteBatch(c.ctx, deletes)
+		require.Equal(t, client.ReasonNotFound, client.ReasonOf(err), "error=%v", err)
+		if !slices.ContainsFunc(status.Alarms, func(alarm alarmReport) bool {
+			return alarm.Type == "filling" && strings.Contains(alarm.Message, "principal=token:"+adminToken.TokenID)
+		}) {
+			return fmt.Errorf("alarms=%v, expected one that names the writer", status.Alarms)
+		}
+		return nil
+	})
+}
