@@ -71,8 +71,9 @@ func (l *simulatedLeader) tick() bool {
 		return false
 	}
 	if roster, ok := l.protocol.ProposeRoster(l.world.now); ok {
+		_, previous := l.world.history.buildState(l.applied)
 		l.propose(logEntry{roster: &roster})
-		l.interruptRosterChange()
+		l.interruptRosterChange(len(previous.Holders) > 0 && roster.LeaseBound > previous.LeaseBound)
 	}
 	l.publish()
 	for _, gateway := range l.world.gateways {
@@ -83,9 +84,9 @@ func (l *simulatedLeader) tick() bool {
 
 // interruptRosterChange sometimes stalls replication and then cuts the leader's zone off, so that a term
 // ends with a roster change that may or may not survive. Random faults rarely hit that interval.
-func (l *simulatedLeader) interruptRosterChange() {
+func (l *simulatedLeader) interruptRosterChange(isBoundRaised bool) {
 	w := l.world
-	if w.now > faultPhase-10*time.Second || w.random.IntN(4) != 0 {
+	if w.now > faultPhase-10*time.Second || !isBoundRaised && w.random.IntN(4) != 0 {
 		return
 	}
 	stall := w.drawFaultDuration()
