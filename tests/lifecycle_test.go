@@ -74,7 +74,12 @@ func (c *lifeCycle) runEvents() {
 	}
 	events := []event{
 		{"sweep", c.sweep}, {"expiry", c.expireTokens}, {"crash", c.crashAllNodes}, {"loss of a vault disk", c.replaceVaultDisk},
-		{"forced recovery", c.forceRecovery}, {"forced recovery without the vault", c.forceRecoveryWithoutVault}, {"rebuild", c.rebuild},
+		{"forced recovery", c.forceRecovery}, {"rebuild", c.rebuild},
+	}
+	if c.generator.Seed%2 == 1 {
+		events = append(events, event{"forced recovery without the vault", c.forceRecoveryWithoutVault})
+	} else {
+		events = append(events, event{"trust in an older disk", c.trustOlderDisk})
 	}
 	c.random.Shuffle(len(events), func(a, b int) { events[a], events[b] = events[b], events[a] })
 	gateways := c.openGatewayClients()
@@ -265,9 +270,12 @@ func (c *lifeCycle) expireTokens() {
 	c.applyArchivedRevocations()
 }
 
-// startStoppedNodes starts every stopped node, the live ones with their stepped clocks.
-func (c *lifeCycle) startStoppedNodes() {
+// startStoppedNodes starts every stopped node but the excluded ones. The live nodes keep their stepped clocks.
+func (c *lifeCycle) startStoppedNodes(excluded ...string) {
 	for _, node := range c.Manifest().Nodes {
+		if slices.Contains(excluded, node.Name) {
+			continue
+		}
 		if node.PID == 0 && !node.HasRole(devcluster.RoleVault) {
 			require.NoError(c.t, c.SetStartClockOffset(node.Name, c.clockOffset))
 		}
@@ -321,6 +329,7 @@ func (c *lifeCycle) forceRecovery() {
 	c.waitForClosedGaps()
 	require.NoError(c.t, c.KillNodes(append(c.listVaultNodes(), survivor)...))
 	c.loseWrites(destroyed, false)
+	c.startWithEmptyDisks(destroyed)
 	c.waitUntilLost(testShardCount)
 	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
 	c.vaultRunner.runRecoveryCommand(exitSuccess, "approve")
@@ -330,20 +339,58 @@ func (c *lifeCycle) forceRecovery() {
 // forceRecoveryWithoutVault loses two stores, and writes that the vault has.
 func (c *lifeCycle) forceRecoveryWithoutVault() {
 	survivor, destroyed := c.pickSurvivor()
-	// This write reaches every shard, and its quorum includes the survivor.
-	require.NoError(c.t, c.KillNodes(destroyed[0]))
-	c.commitWrite(client.RevokePrefix{Prefix: "unused/"})
-	c.startStoppedNodes()
-	require.NoError(c.t, c.WaitUntilReady(c.ctx))
-	c.liveRunner.runText(exitSuccess, "--timeout", "1m", "cluster", "status", "--wait")
-	require.NoError(c.t, c.KillNodes(survivor))
+	c.killWithEveryWrite(survivor, destroyed[0])
 	c.loseWrites(destroyed, true)
+	c.startWithEmptyDisks(destroyed)
 	c.waitUntilLost(testShardCount)
 	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
-	c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
-	c.waitForAlarm("fork", true)
-	c.vaultRunner.runText(exitSuccess, "--timeout", "1m", "--yes", "vault", "epoch", "open")
+	c.resolveForks()
 	c.finishRecovery()
+}
+
+// trustOlderDisk loses writes that the vault has, and that a third store still has when it returns after the command.
+func (c *lifeCycle) trustOlderDisk() {
+	survivor, others := c.pickSurvivor()
+	older, absent := others[0], others[1]
+	c.killWithEveryWrite(survivor, older)
+	c.loseWrites(others, true)
+	require.NoError(c.t, errors.Join(c.RestoreData(older), c.ClearRuntimeDirectory(older)))
+	c.startStoppedNodes(absent)
+	c.waitUntilListening(survivor, older)
+	c.waitUntil(func() error {
+		// The command changes nothing until the stores have found that they must wait.
+		if output, err := c.liveRunner.buildCommand("--timeout", "1m", "--json", "--yes", "cluster", "trust-disk").Output(); err != nil ||
+			!strings.Contains(string(output), `"started": true`) {
+			return errors.Join(fmt.Errorf("output=%s, expected a new epoch", output), err)
+		}
+		return nil
+	})
+	c.startStoppedNodes()
+	c.resolveForks()
+	c.finishRecovery()
+}
+
+// killWithEveryWrite kills survivor once it has every write so far. For that it restarts other, and saves that store's disk.
+func (c *lifeCycle) killWithEveryWrite(survivor, other string) {
+	require.NoError(c.t, errors.Join(c.KillNodes(other), c.SaveData(other)))
+	// This write reaches every shard, and its quorum includes the survivor.
+	c.commitWrite(client.RevokePrefix{Prefix: "unused/"})
+	c.startStoppedNodes()
+	c.waitUntilHealthy()
+	require.NoError(c.t, c.KillNodes(survivor))
+}
+
+func (c *lifeCycle) waitUntilHealthy() {
+	c.waitUntil(func() error { return c.liveRunner.buildCommand("cluster", "status", "--wait").Run() })
+}
+
+// resolveForks has the vault operator accept a history that abandons archived writes on every shard.
+func (c *lifeCycle) resolveForks() {
+	c.waitForCopies(func(status copyReport) error {
+		forks := slices.DeleteFunc(status.Alarms, func(alarm alarmReport) bool { return alarm.Type != "fork" })
+		return checkCount("fork_count", len(forks), testShardCount)
+	})
+	c.vaultRunner.runText(exitSuccess, "--timeout", "1m", "--yes", "vault", "epoch", "open")
 }
 
 // rebuild loses every store, and the writes that the vault lacks.
@@ -351,13 +398,14 @@ func (c *lifeCycle) rebuild() {
 	c.waitForClosedGaps()
 	require.NoError(c.t, c.KillNodes(c.listVaultNodes()...))
 	c.loseWrites(c.listGateways(), false)
+	c.startWithEmptyDisks(c.listGateways())
 	c.liveRunner.runRecoveryCommand(exitSuccess, "rebuild", "--shards", fmt.Sprint(testShardCount))
 	c.vaultRunner.runRecoveryCommand(exitSuccess, "approve")
 	c.finishRecovery()
 }
 
-// loseWrites commits random writes and then replaces the named stores' disks, which returns the model to its earlier state.
-// If the writes are archived, their times stay restorable. It starts every node.
+// loseWrites commits random writes and kills the named stores, which alone have them. The model returns to its earlier state.
+// If the writes are archived, their times stay restorable.
 func (c *lifeCycle) loseWrites(destroyed []string, isArchived bool) {
 	model, targetCount := c.model, len(c.targets)
 	earlier := &registryModel{
@@ -373,6 +421,10 @@ func (c *lifeCycle) loseWrites(destroyed []string, isArchived bool) {
 	}
 	require.NoError(c.t, c.KillNodes(destroyed...))
 	model.revertTo(earlier, c.getLiveTime())
+}
+
+// startWithEmptyDisks replaces the named stores' disks, and starts every node.
+func (c *lifeCycle) startWithEmptyDisks(destroyed []string) {
 	for _, name := range destroyed {
 		require.NoError(c.t, c.WipeData(name))
 	}
@@ -411,4 +463,5 @@ func (c *lifeCycle) finishRecovery() {
 	}
 	c.acceptLoss(status)
 	c.waitForClosedGaps()
+	c.waitUntilHealthy()
 }

@@ -36,6 +36,7 @@ func TestSeededFaults(t *testing.T) {
 		"older majority":  "--seed 4 --duration 3s --faults older-majority",
 		"replacements":    "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
 		"forced recovery": "--seed 7 --duration 3s --faults force-recovery --gateways-per-zone 1",
+		"trusted disk":    "--seed 2 --duration 2s --faults trust-disk --gateways-per-zone 1",
 		"membership":      "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
 	} {
 		t.Run(name, func(t *testing.T) {

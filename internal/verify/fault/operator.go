@@ -78,8 +78,11 @@ func (i *Injector) suspendProcedures(ctx context.Context, injected *injection) e
 func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injection) error {
 	others := listOtherZones(zone)
 	trusted, behind := i.listNodes(devcluster.RoleStore, others[0])[0], i.listNodes(devcluster.RoleStore, others[1])[0]
-	isOlder := i.hasChance(75)
-	injected.Target = fmt.Sprintf("%s (older=%t) while %s is down", trusted, isOlder, zone)
+	isOlder, isVaultBehind, command := i.hasChance(75), i.hasChance(35), []string{"cluster", "trust-disk", trusted}
+	if i.hasChance(25) {
+		command = append(command, "--from-vault")
+	}
+	injected.Target = fmt.Sprintf("%v (older=%t, vault behind=%t) while %s is down", command[2:], isOlder, isVaultBehind, zone)
 	injected.zones, injected.hold = []string{zone}, maximumHold
 	if err := i.suspendProcedures(ctx, injected); err != nil {
 		return err
@@ -88,7 +91,11 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 	if err := i.saveDisk(ctx, trusted); err != nil {
 		return err
 	}
-	if err := errors.Join(i.killNodes(behind), i.awaitServiceWithout(ctx, others[1])); err != nil {
+	stopped := []string{behind}
+	if isVaultBehind {
+		stopped = append(stopped, i.listNodes(devcluster.RoleVault, "")...)
+	}
+	if err := errors.Join(i.killNodes(stopped...), i.awaitServiceWithout(ctx, others[1])); err != nil {
 		return err
 	}
 	sleep(ctx, divergenceTime)
@@ -98,10 +105,10 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 	} else {
 		lossStart = i.Recorder.Now()
 	}
-	if err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(trusted), i.startNodes(trusted, behind)); err != nil {
+	if err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(trusted), i.startNodes(append(stopped, trusted)...)); err != nil {
 		return err
 	}
-	return i.overrideQuorum(ctx, injected, lossStart, "cluster", "trust-disk", trusted)
+	return i.overrideQuorum(ctx, injected, lossStart, command...)
 }
 
 // forceRecovery destroys two of the three stores, which have committed writes without the third.
