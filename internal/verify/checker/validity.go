@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// leaseBound is the documented default of lease.duration plus lease.margin.
+	// leaseBound is the promised time within which a gateway without a quorum refuses checks with a send time.
 	leaseBound = time.Second
 	// clockSkewBound is the documented limit on the difference between two machines' clocks.
 	clockSkewBound = 100 * time.Millisecond
