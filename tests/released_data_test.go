@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -153,7 +154,7 @@ func readArchive(t *testing.T, archive string) map[string][]byte {
 	files, reader := map[string][]byte{}, tar.NewReader(decoder)
 	for {
 		header, err := reader.Next()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return files
 		}
 		require.NoError(t, err)
