@@ -26,6 +26,9 @@ measured), in which a shard with two voters commits nothing. So the seed keeps u
 the seed follows the hash chain from there. If that ends at the seed's own last hash, the voter applies the same writes in one batch. Otherwise it
 falls back to the snapshot. The seed keeps this in memory only.
 
+On an idle local cluster with 12 shards and one account, the command returned after 5.3, 5.6 and 5.3 s (load average 88 on 32 cores).
+About 5 s of that is the fixed wait for old leases. Larger data was not measured.
+
 ## Evidence
 
 A quarantine of every shard would turn each reboot during a zone outage into an outage of all older tokens. None at all would waste what is

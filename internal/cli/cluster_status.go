@@ -139,14 +139,6 @@ func (app *application) pollClusterStatus(ctx context.Context, describeRemaining
 	})
 }
 
-func (app *application) fetchClusterStatus(ctx context.Context) (status *tessalyv1.ClusterStatus, err error) {
-	err = app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
-		status, err = cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
-		return err
-	})
-	return status, err
-}
-
 func newClusterStatusOutput(status *tessalyv1.ClusterStatus) *clusterStatusOutput {
 	result := &clusterStatusOutput{
 		ClusterID: status.ClusterId, TopologyVersion: status.TopologyVersion, Healthy: status.Metadata.GetLeader() != "", Shards: []groupOutput{},

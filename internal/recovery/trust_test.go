@@ -1,0 +1,43 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
+	const group = 1
+	threeVoters := []uint64{1, 2, 3}
+	buildAnswer := func(storeID uint64, voters []uint64, isVerified bool, floorIndex uint64) *nodepb.InspectGroupsResponse {
+		return &nodepb.InspectGroupsResponse{
+			Node: &nodepb.Node{Name: string(rune('a'+storeID-1)) + "1", StoreId: storeID},
+			Replicas: map[uint32]*nodepb.InspectedReplica{group: {
+				Verified: isVerified, AppliedIndex: 5, LastTerm: 2, LastIndex: 9, Voters: voters, FloorTerm: 2, FloorIndex: floorIndex,
+			}},
+		}
+	}
+	running := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, true, 0) }
+	rebooted := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, false, 0) }
+	for name, test := range map[string]struct {
+		answers  survey
+		names    []string
+		expected bool
+	}{
+		"two running voters":             {answers: survey{running(1), running(2)}},
+		"every voter will report":        {answers: survey{running(1), rebooted(2), rebooted(3)}},
+		"two voters are down":            {answers: survey{rebooted(1)}},
+		"one voter is down":              {answers: survey{running(1), rebooted(2)}, expected: true},
+		"the rebooted store is named":    {answers: survey{running(1), rebooted(2)}, names: []string{"b1"}, expected: true},
+		"another store is named":         {answers: survey{running(1), rebooted(2)}, names: []string{"a1"}},
+		"one of two rebooted is named":   {answers: survey{rebooted(1), rebooted(2)}, names: []string{"b1"}},
+		"one of only two voters is down": {answers: survey{buildAnswer(1, threeVoters[:2], true, 0)}, expected: true},
+		"no log meets the floor": {
+			answers: survey{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
+		},
+	} {
+		require.Equal(t, test.expected, test.answers.awaitsTrust(group, new(nodepb.GroupPlacement), test.names), name)
+	}
+}
