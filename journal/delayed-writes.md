@@ -56,9 +56,21 @@ A write's shards are known only after it has waited for admission, and a commit 
 keeps an immutable list of all shards' commit times, and a write takes the pointer on arrival. The list is copied when a shard
 has advanced by 5 s. Both checks use the same value for a shard, so that error does not add to their sum.
 
+## A frozen gateway's socket
+
+A write without an attempt time could still wait in the socket of a frozen gateway, which stamped it with the time after the freeze. A test enabled a
+disabled account that way. The gateway can know this case: its arrival time advances by over a minute within 10 to 20 s of its own ticks. With stopped clocks the
+commit times reveal that, also when they are replayed in steps. Each such write makes the test too, since it may be read before the first tick.
+
+A connection that was accepted later cannot hold an old write, because TLS sends no data before its handshake. So only writes without an attempt time on older
+connections are refused, and each such connection is closed at its first one. That avoids both costs for which closing all connections was rejected above: checks and
+the Go client's writes are unaffected by a clock step. Refusing all such writes for a while after a pause was rejected, because a retransmission can come two minutes later.
+
+The first version of the test used the Go client, which repeated the held call on a new connection and so failed with the fix. That is a caller's repetition after 40 minutes.
+
 ## What remains
 
-An attempt without an attempt time that is held *before* the gateway reads it looks like a new request. A caller that itself repeats a write after
+An attempt without an attempt time that a proxy or the network holds while its gateway runs looks like a new request. A caller that itself repeats a write after
 more than 10 minutes, or a forward step of the cluster's clocks between two attempts, can also still apply it twice. So can an
 attempt that arrives during a forward step which is undone before its shard commits anything, and that its gateway then holds for over 12 minutes.
 

@@ -47,6 +47,11 @@ Storing only successes is cheaper, but gives a wrong answer: attempt 1 waits in 
 because the account does not exist, the account is created, and attempt 1 commits although the caller was told that
 nothing changed. The cost is that a caller needs a new ID after fixing the cause of a rejection.
 
+Denials were stored too, so a revoke-only token wrote 154 MB to each vault copy with 400,000 deletes. They are no longer stored. That is safe because a denial never
+settled an earlier attempt: a gateway can deny a repetition before any shard sees it, and the Go client already reports such an outcome as unknown. The gateway's own
+repetitions are invisible to the caller, so those still store their result. A denial can depend on state, so the leader confirms its leadership and waits for
+the release of what it read. Attaching it to the next idle entry would have taken up to a second, and an early idle entry would still let a denied caller write.
+
 ## What a stolen admin token can do
 
 Requiring an operator to grant a reserved scope, and to issue on an account that has one, leaves two paths open:

@@ -32,6 +32,8 @@ A [second reader](#second-reader) covered `store/follow`, `store/pacing`, the re
 
 ## What remains
 
+All three were fixed later: see [the state database](state-database.md#damage-in-blob-files) and [delayed writes](delayed-writes.md#a-frozen-gateways-socket).
+
 - A compaction or a blob rewrite that is first to read a damaged blob file can still reach Pebble's panic, on a goroutine that nothing can recover.
   The process exits and gives no wrong answer, but its message has no advice. The runbook names it. The fix belongs in Pebble.
 - Nothing reads cold documents in the background, so their damage is found only by a read, a snapshot or a compaction.

@@ -85,3 +85,24 @@ shared machine; the disk size is that at the end of the run, with obsolete files
 Both reclaim space: after 3.3 and 6 GB of documents, less than half remains. Separation keeps 20% more on disk under overwrites,
 and writes 40 to 55% less, with a gap that grows with the data. It stays on, with no switch, since a store holds up to 100 GB.
 Neither size was measured at that scale, where the levels above the last are a smaller share of the data.
+
+## Damage in blob files
+
+Pebble v2.1.7 reports a blob file that it cannot open, and any damaged block in a blob rewrite, with a nil description, on which its own reporter panics. Tests
+reproduced that for a compaction and for a rewrite. No newer version exists, and the compaction's goroutine cannot be recovered from outside.
+
+The file system that Pebble gets now finds the damage first and returns an ordinary error: it verifies a blob's footer on open, and the whole input when a
+rewrite creates its output. A file that is missing at startup is never opened, so a read-only open checks the list of files first. This replaced the `recover` in reads.
+Verifying each `ReadAt` was rejected, because it would depend on Pebble reading whole blocks, and a wrong guess would stop healthy stores.
+
+Nothing read cold documents. The scrub reads whole files, a day's pass at a time, with a stored cursor. Scanning rows would have been less code, but goes through the
+block cache: it evicts the leaders' blocks, and a database that fits the cache would never be read from the disk again.
+
+## Freeing space on a full disk
+
+A restore that removes documents writes tombstones, and Pebble compacts those only under further writes, which a full disk refuses. The store keeps a sample of
+the changed document keys, and while it is low on space it compacts around each. One compaction of the whole range was rejected: an imported snapshot has its documents inline, so
+the output could exceed the reserve. The sample is not stored, so what was deleted just before a restart waits for ordinary compactions.
+
+The test first watched `tessaly_store_state_disk_bytes`, which stayed high in 2 of 6 runs although the files were gone after the shutdown. It now lists the directory, and passed 8 of 8. The cause in
+Pebble's figure was not traced.

@@ -61,6 +61,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The gateway refuses requests of this class as overloaded.
+      - alert: TessalyIndexNearLimit
+        expr: tessaly_gateway_index_limit_ratio >= 0.75
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A shard nears its part of gateway.index_memory_limit, and refuses new records from its largest writers.
       - alert: TessalyStoreDiskFilling
         expr: predict_linear(tessaly_store_free_bytes[1h], 86400) < tessaly_store_minimum_free_bytes
         for: 30m
@@ -72,7 +78,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The store is below store.minimum_free_space. Shards whose quorum needs it accept only revocations.
+          summary: The store is below store.minimum_free_space. Shards whose quorum needs it refuse ordinary writes.
       - alert: TessalyDiskSlow
         expr: |
           rate(tessaly_raft_log_sync_duration_seconds_sum[5m])

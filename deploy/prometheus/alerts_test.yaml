@@ -418,3 +418,18 @@ tests:
       - expr: ALERTS{alertname="TessalyStoreDiskFull"}
         eval_time: 33m
         exp_samples: []
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_gateway_index_limit_ratio{instance="a1"}', values: 0.75x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyIndexNearLimit"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyIndexNearLimit",alertstate="firing",instance="a1",severity="warning"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_gateway_index_limit_ratio{instance="a1"}', values: 0.74x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyIndexNearLimit"}
+        eval_time: 33m
+        exp_samples: []
