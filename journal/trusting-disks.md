@@ -38,6 +38,9 @@ unavailable. The seed compares logs again after the voters have stopped, since t
 
 The vault's acknowledgements have no hash, so they miss a deposed leader's tail of the same length. An earlier quarantine is never lifted.
 
+The first version skipped a group that had a leader, as a forced recovery does. On a loaded machine a leader outlasted its quorum until the command
+ran, and its shards stayed down: 6 of 16 runs of `TestRebootDuringOutageWaitsForOperator` failed. Only the quorum decides now.
+
 ## Divergence
 
 A replica now compares each append and heartbeat with what it has applied, and stops at a difference. Reloading by itself was rejected:

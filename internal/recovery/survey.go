@@ -80,13 +80,18 @@ func (s survey) findSurvivor(group uint32) (newest *nodepb.InspectGroupsResponse
 	return newest
 }
 
-// isLost reports whether the group cannot elect a leader among the stores that answered. One that is merely between
-// two leaders is not lost, nor is one whose recovery can still finish, unless withoutVault ends its wait for the vault.
+// isLost reports whether the group has no leader, and lacks a quorum.
 func (s survey) isLost(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
-	epoch := placed.GetEpoch()
-	if s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return replica.GetLeading() && replica.GetTerm() >= epoch }) {
-		return false
+	isLeading := func(replica *nodepb.InspectedReplica) bool {
+		return replica.GetLeading() && replica.GetTerm() >= placed.GetEpoch()
 	}
+	return !s.hasReplica(group, isLeading) && s.lacksQuorum(group, placed, withoutVault)
+}
+
+// lacksQuorum reports whether the stores that answered cannot elect a leader of the group. It is false if the group's
+// recovery can still finish, unless withoutVault ends its wait for the vault.
+func (s survey) lacksQuorum(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
+	epoch := placed.GetEpoch()
 	if pending := placed.GetRecovery(); pending != nil {
 		if s.isSeeded(group, epoch) && s.hasAnswered(placed.GetBootstrapStoreIds()) ||
 			s.canSeed(group, placed) && (!withoutVault || !pending.GetAwaitsVault()) {

@@ -102,11 +102,12 @@ func (m *Manager) compareShard(ctx context.Context, answers survey, group uint32
 	return described, nil
 }
 
-// awaitsTrust reports whether the group is lost, will stay so, and has a replica in every quorum if the named stores,
-// or without names all stores, are trusted. Those replicas then hold every committed entry unless a disk is older.
+// awaitsTrust reports whether the group lacks a quorum, will go on lacking it, and has a replica in every quorum if the
+// named stores, or without names all stores, are trusted. Those replicas then hold every committed entry unless a disk
+// is older. A leader makes no difference: on a starved store it can outlast its quorum by seconds.
 func (s survey) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
 	newest := s.findSurvivor(group).GetReplicas()[group]
-	if newest == nil || !s.isLost(group, placed, false) {
+	if newest == nil || !s.lacksQuorum(group, placed, false) {
 		return false
 	}
 	hasUnreachableFloor := s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })

@@ -21,19 +21,22 @@ func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 	}
 	running := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, true, 0) }
 	rebooted := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, false, 0) }
+	leader := running(1)
+	leader.Replicas[group].Leading = true
 	for name, test := range map[string]struct {
 		answers  survey
 		names    []string
 		expected bool
 	}{
-		"two running voters":             {answers: survey{running(1), running(2)}},
-		"every voter will report":        {answers: survey{running(1), rebooted(2), rebooted(3)}},
-		"two voters are down":            {answers: survey{rebooted(1)}},
-		"one voter is down":              {answers: survey{running(1), rebooted(2)}, expected: true},
-		"the rebooted store is named":    {answers: survey{running(1), rebooted(2)}, names: []string{"b1"}, expected: true},
-		"another store is named":         {answers: survey{running(1), rebooted(2)}, names: []string{"a1"}},
-		"one of two rebooted is named":   {answers: survey{rebooted(1), rebooted(2)}, names: []string{"b1"}},
-		"one of only two voters is down": {answers: survey{buildAnswer(1, threeVoters[:2], true, 0)}, expected: true},
+		"two running voters":              {answers: survey{running(1), running(2)}},
+		"every voter will report":         {answers: survey{running(1), rebooted(2), rebooted(3)}},
+		"two voters are down":             {answers: survey{rebooted(1)}},
+		"one voter is down":               {answers: survey{running(1), rebooted(2)}, expected: true},
+		"the leader has not stepped down": {answers: survey{leader, rebooted(2)}, expected: true},
+		"the rebooted store is named":     {answers: survey{running(1), rebooted(2)}, names: []string{"b1"}, expected: true},
+		"another store is named":          {answers: survey{running(1), rebooted(2)}, names: []string{"a1"}},
+		"one of two rebooted is named":    {answers: survey{rebooted(1), rebooted(2)}, names: []string{"b1"}},
+		"one of only two voters is down":  {answers: survey{buildAnswer(1, threeVoters[:2], true, 0)}, expected: true},
 		"no log meets the floor": {
 			answers: survey{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
 		},
