@@ -1,0 +1,64 @@
+# The fleet load and its generator
+
+## Problem
+
+The standard load comes from three busy Go clients. A fleet has 10,000 callers with one check in flight each, and the generator has to play all of them
+on 8 cores. For unary calls alone it needed 9 to 11, and on the default core set its median lag was 2.5 ms ([many connections](many-connections.md)), as much as the
+limit that the servers are compared with.
+
+## The callers
+
+| Option | Verdict |
+|---|---|
+| 5,000 Go clients and 5,000 grpc-go connections | Not run at that size. Each Go client has a 10 ms timer and further connections, and a check through it was known to cost 59 µs. |
+| The generator's own HTTP/2 client, with a session for the check stream | Chosen. The servers see the same frames. They do not see a Go client's probes or its idle write connections. |
+
+A replaced connection is closed while idle, and its successor joins the pool after a handshake and one check. So the servers pay for the handshake, but
+no timed check waits for its own: those would be 1 check in 9,000, beyond p99.9.
+
+`tools/peers` confirms the hand-written client with grpc-go and grpcio, with every answer verified. With 60,000 tokens on a busy host, grpc-go at 1,800 checks/s had a p50 of
+0.74 ms and Python at 180/s one of 1.7 ms, with no wrong answer and no failure.
+
+## The generator
+
+A profile of the first version, a pacing thread that queued each check for writer goroutines while `internal/poller` read the answers, at the full load on a busy host:
+
+| Part | Share of 47 µs per check |
+|---|---|
+| `write`, which includes delivery over loopback | 24% |
+| `read` | 16% |
+| Sleeping between arrivals | 4% |
+| Verification, on varied data | 4% |
+| Building the token and choosing the key | 3% |
+| The rest: TLS, HTTP/2, the writes' client, and hand-offs between three kinds of goroutines | about half |
+
+The system calls are needed. The hand-offs are not, and they are where a check waits: three pacing threads, up to 24 writers and three pollers competed for 8 processors.
+Now an event loop owns a part of the connections and its own Poisson schedule, and waits in `epoll_pwait2` for an answer or the next arrival.
+
+- Sessions are written as blocking readers, and an answer may arrive in parts or after a control frame. A goroutine or coroutine per connection keeps 10,000 cold stacks, and a
+  restartable parser would be needed once per protocol. Instead one coroutine reads every answer, and is left with a connection only if it must wait there.
+- The loop sleeps instead of spinning. Spinning would spare the servers the cost of waking it, but its CPU time would then say nothing.
+
+Against the TLS echo, with 3,300 connections and 20,000 checks/s, three alternating runs of 3 s while other programs used the machine:
+
+| Generator | p50, ms | p99, ms | Lag until the write, p99, ms | Its CPU per check, µs |
+|---|---|---|---|---|
+| Writers and poller | 0.88, 1.03, 0.60 | 5.8, 18.2, 4.8 | 3.2, 8.3, 3.1 | 79, 77, 95 |
+| Event loops | 0.18, 0.19, 0.25 | 1.7, 3.4, 5.4 | 0.8, 2.4, 3.3 | 69, 61, 59 |
+
+The median is a quarter. The tail follows the machine's other load, and the lag is still about half of it.
+
+## Wrong guesses
+
+- **A loop that is behind need only send what is not yet overdue.** It then stayed just under 2 s behind, and nearly every answer was late: 3 to 622 of 180,000 checks/s
+  succeeded on a saturated machine. The goroutine pool had met the same collapse before. A loop now fails a check that is a second late.
+- **30,000 checks/s per loop.** At the full load a check cost 30 µs, so six loops were 90% busy. They held the rate, with a median latency of 135 ms, in the one run
+  in which a third of the machine was idle. The limit is now 20,000.
+
+## Not established
+
+No run at the full load had a quiet machine, so the generator's lag there is unknown, for both designs. With the machine saturated, neither held the rate, and the
+goroutine pool mostly completed more checks, probably because it has more threads to be scheduled. The nine loops exceed the generator's default 8 processors. If the
+lag is high on a quiet machine, try a `GOMAXPROCS` above the number of loops first.
+
+The echo of `transports` had 7 cores per server, and now has the gateways' 6.
