@@ -55,7 +55,7 @@ func (r *run) createServers() error {
 			addServer(zone, gateway)
 		}
 	}
-	if hasChance(30) || slices.Contains(r.options.Faults, "drain") {
+	if hasChance(30) || slices.Contains(r.options.Faults, "drain") || slices.Contains(r.options.Faults, "rejoin") {
 		addServer(pick(zones), store)
 	}
 

@@ -48,6 +48,7 @@ var faults = []fault{
 	{"clock", scopeMinority, (*run).stepClock},
 	{"transfer", scopeMajority, (*run).transferLeadership},
 	{"drain", scopeSafety, (*run).drainStore},
+	{"rejoin", scopeSafety, (*run).rejoinStore},
 	{"empty-disk", scopeSafety, (*run).eraseDisk},
 	{"older-disk", scopeSafety, (*run).rollBackDisk},
 	{"older-majority", scopeSafety, (*run).rollBackMajority},

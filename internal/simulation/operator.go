@@ -21,7 +21,7 @@ import (
 
 const (
 	// statusTimeout is ample for a node that runs, because the operator's links have no faults.
-	statusTimeout = 20 * time.Millisecond
+	statusTimeout = 50 * time.Millisecond
 	pollInterval  = 25 * time.Millisecond
 )
 

@@ -118,9 +118,9 @@ func (r *run) chooseFaults() error {
 		}
 	}
 	if len(r.options.Faults) == 0 {
-		// The excluded faults still expose defects: an unreachable vote floor, and a leader that cannot apply.
+		// The excluded faults still expose defects: an unreachable vote floor.
 		candidates := filter(faults, func(candidate fault) bool {
-			return !slices.Contains([]string{"reboot", "power-cycle", "older-disk", "older-majority", "slow-apply"}, candidate.name)
+			return !slices.Contains([]string{"reboot", "power-cycle", "older-disk", "older-majority"}, candidate.name)
 		})
 		r.faults = shuffle(candidates)[:2+rand.IntN(len(candidates)-1)]
 	}

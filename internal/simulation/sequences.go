@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tessaly/registry/internal/verify/history"
 )
 
 // The faults of this file take several steps, which random faults would rarely combine.
@@ -14,9 +16,13 @@ const commandTimeout = 5 * time.Second
 // pauseForWrites lets some requests pass.
 func pauseForWrites() { time.Sleep(drawDuration(100*time.Millisecond, 1500*time.Millisecond)) }
 
+func (r *run) selectReplaceableStores() []*server {
+	return filter(r.servers, func(s *server) bool { return s.isStore() && len(r.selectStores(s.Zone)) > 1 })
+}
+
 // drainStore moves the replicas of a zone with two stores from one to the other. The other faults race with the move.
 func (r *run) drainStore(*server) func() {
-	candidates := filter(r.servers, func(s *server) bool { return s.isStore() && len(r.selectStores(s.Zone)) > 1 })
+	candidates := r.selectReplaceableStores()
 	if len(candidates) == 0 {
 		return doNothing
 	}
@@ -34,6 +40,32 @@ func (r *run) drainStore(*server) func() {
 			startCommand("--cancel")
 		}
 	}
+}
+
+// rejoinStore drains and removes a store while the other faults last, and adds it again after them.
+func (r *run) rejoinStore(*server) func() {
+	candidates := r.selectReplaceableStores()
+	if len(candidates) == 0 {
+		return doNothing
+	}
+	removed, finished := pick(candidates), make(chan struct{})
+	go func() {
+		defer close(finished)
+		ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+		defer cancel()
+		if r.runCommand(ctx, "cluster", "drain-node", removed.Name) == nil {
+			_ = r.runCommand(ctx, "cluster", "remove-node", removed.Name, "--yes") // Other faults may prevent it.
+		}
+	}()
+	r.repairs = append(r.repairs, func() {
+		<-finished
+		r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+			return pollUntilSuccess(ctx, func() error {
+				return r.runCommand(ctx, "cluster", "add-node", removed.Name, "--address", removed.Listen.NodeAddress)
+			})
+		})
+	})
+	return doNothing
 }
 
 // claimDiskLoss reports whether a disk may lose data now. The guarantees allow one such disk at a time.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,4 +40,18 @@ func TestSimulation(t *testing.T) {
 		}
 		return true
 	})
+}
+
+// The last line of the output has a digest of the history, which includes the time of every response in nanoseconds.
+func TestReplayIsExact(t *testing.T) {
+	program, outputs := buildSimulator(t), map[uint64]string{}
+	for range 2 {
+		program.runSeeds(t.Context(), 0, readSetting(t, "TESSALY_SEED_COUNT", 4), "", func(result outcome) bool {
+			if first, isReplay := outputs[result.seed]; isReplay {
+				assert.Equal(t, first, result.output, "seed=%d", result.seed)
+			}
+			outputs[result.seed] = result.output
+			return assert.Contains(t, result.output, "history_sha256=")
+		})
+	}
 }

@@ -23,8 +23,8 @@ func insertAfter(file, original, addition string) Patch {
 // to GOROOT/src. No patch adds a line, so stack traces match the original files.
 var standardLibraryPatches = []Patch{
 	// Goroutines and timers belong to processes.
-	insertAfter("runtime/runtime2.go", "bubble  *synctestBubble", "; process uint32"),
-	insertAfter("runtime/proc.go", "newg.bubble = callergp.bubble", "; newg.process = callergp.process"),
+	insertAfter("runtime/runtime2.go", "bubble  *synctestBubble", "; process uint32; mutexCount int32"),
+	insertAfter("runtime/proc.go", "newg.bubble = callergp.bubble", "; newg.process = callergp.process; newg.mutexCount = 0"),
 	{"runtime/time.go", "\tisFake bool ", "\tprocess uint32; isFake bool "},
 	insertAfter("runtime/time.go", "t.init(goroutineReady, gp)", "; simulationAddTimer(t)"),
 	insertAfter("runtime/time.go", `t.trace("new")`, "; simulationAddTimer(&t.timer)"),
@@ -36,8 +36,14 @@ var standardLibraryPatches = []Patch{
 	insertAfter("runtime/proc.go", "func runqempty(pp *p) bool {", "if simulation.runnableCount > 0 { return false }"),
 	{"runtime/proc.go", "\t// local runq\n", "\tif gp := simulationDequeue(); gp != nil { return gp, false, false }\n"},
 	insertAfter("runtime/proc.go", "func retake(now int64) uint32 {", "if true { return 0 }"),
-	insertAfter("sync/mutex.go", "func (m *Mutex) Lock() {", "simulationYield()"),
-	{"sync/mutex.go", "", "func simulationYield()"},
+
+	// Locking a mutex stands for the points at which a real goroutine is descheduled.
+	insertAfter("sync/mutex.go", "func (m *Mutex) Lock() {", "simulationDeschedule(); simulationCountMutex(1)"),
+	{"sync/mutex.go", "return m.mu.TryLock()", "if !m.mu.TryLock() { return false }; simulationCountMutex(1); return true"},
+	insertAfter("sync/mutex.go", "func (m *Mutex) Unlock() {", "simulationCountMutex(-1)"),
+	insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RLock() {", "simulationDeschedule(); simulationCountMutex(1)"),
+	insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RUnlock() {", "simulationCountMutex(-1)"),
+	{"sync/mutex.go", "", "func simulationDeschedule(); func simulationCountMutex(delta int32)"},
 
 	// Time advances while goroutines wait for a mutex, or for a channel that a package has created during its initialization.
 	insertAfter("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
@@ -48,17 +54,17 @@ var standardLibraryPatches = []Patch{
 	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
 	insertAfter("runtime/rand.go", "func rand() uint64 {", "if gp := getg(); gp.bubble != nil && gp.m.locks == 0 { return simulationRand() }"),
 	{"runtime/select.go", "cheaprandn(", "simulationRandN("},
-	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(simulationRand())"},
+	{"runtime/time.go", "t.rand = cheaprand()", ""},
 
 	// The order of a map whose keys are pointers does not depend on their addresses.
 	insertAfter("runtime/alg.go", "func alginit() {", "if true { for i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }; return }"),
 	insertAfter("runtime/hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {",
 		"key := simulationReplacePointer(uintptr(readUnaligned64(p))); p = noescape(unsafe.Pointer(&key))"),
 
-	// Each process has its own wall clock and monotonic clock.
+	// Each process has its own wall clock and monotonic clock. Package initializers read a constant time.
 	insertAfter("runtime/time.go", "func time_runtimeNow() (sec int64, nsec int32, mono int64) {",
 		"if gp := getg(); gp.bubble != nil { process := &simulation.processes[gp.process]; wall := gp.bubble.now + process.wallOffset; "+
-			"return wall / 1e9, int32(wall % 1e9), gp.bubble.now + process.monotonicOffset }"),
+			"return wall / 1e9, int32(wall % 1e9), gp.bubble.now + process.monotonicOffset }; if true { return 0, 0, 1 }"),
 	insertAfter("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if getg().bubble != nil { return simulationGetTime() }"),
 	insertAfter("syscall/syscall_linux.go", "func RawSyscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {",
 		"if trap == SYS_CLOCK_GETTIME && a1 != 0 && simulationReadClock(a2) { return 0, 0, 0 }"),

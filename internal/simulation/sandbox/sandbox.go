@@ -5,7 +5,7 @@
 // Environment. The overlay extends the bubble of testing/synctest with a seeded scheduler and with processes that have
 // their own clocks, and replaces the sockets of package net. Run replaces Pebble's vfs.Default.
 //
-// One goroutine runs at a time, until it blocks or calls sync.Mutex.Lock. This package therefore needs no locks. Only
+// One goroutine runs at a time, until it blocks or locks a mutex. This package therefore needs no locks. Only
 // the goroutine that Run starts may inject faults.
 package sandbox
 
@@ -29,8 +29,9 @@ var processes []*Process
 
 // Run calls main on a machine of its own, which no fault affects, and exits with its result.
 func Run(seed uint64, main func() (exitCode int)) {
-	yieldPercent := []uint32{0, 2, 20}[rand.New(rand.NewPCG(seed, 0)).IntN(3)]
-	runBubble(seed, yieldPercent, func() {
+	random := rand.New(rand.NewPCG(seed, 0))
+	yieldsPerMillion, stallsPerMillion := []uint32{0, 20_000, 200_000}[random.IntN(3)], []uint32{0, 1000, 10_000}[random.IntN(3)]
+	runBubble(seed, yieldsPerMillion, stallsPerMillion, func() {
 		time.Sleep(time.Until(startTime))
 		processes = []*Process{{machine: NewMachine("")}}
 		vfs.Default = mountTable{vfs.NewMem()}
@@ -149,7 +150,7 @@ func (m *Machine) stopProcess() {
 // These functions are defined in runtime.go.txt.
 
 //go:linkname runBubble runtime.simulationRun
-func runBubble(seed uint64, yieldPercent uint32, main func())
+func runBubble(seed uint64, yieldsPerMillion, stallsPerMillion uint32, main func())
 
 //go:linkname waitUntilIdle runtime.simulationWait
 func waitUntilIdle()
