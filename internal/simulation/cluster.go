@@ -32,7 +32,10 @@ type server struct {
 
 func (s *server) isStore() bool   { return s.HasRole(config.RoleStore) }
 func (s *server) isGateway() bool { return s.HasRole(config.RoleGateway) }
-func (s *server) String() string  { return s.Name }
+func (s *server) truncatesLog() bool {
+	return s.Raft.RetainedLogSize < config.DefaultNode().Raft.RetainedLogSize
+}
+func (s *server) String() string { return s.Name }
 
 // createServers chooses the layout and the settings of the cluster, and writes its certificates and configurations.
 func (r *run) createServers() error {
@@ -83,7 +86,9 @@ func chooseSettings() config.Node {
 	// The machines share the kernel of the simulation, but not its clocks.
 	settings.Gateway.TrustSameHostCallers = true
 	settings.Raft.SegmentSize = 64 * config.KiB
-	settings.Raft.RetainedLogSize = pick([]config.ByteSize{64 * config.KiB, 512 * config.KiB, 64 * config.MiB})
+	if hasChance(50) {
+		settings.Raft.RetainedLogSize = pick([]config.ByteSize{64 * config.KiB, 512 * config.KiB})
+	}
 	settings.Store.BlockCacheSize, settings.Store.MemtableSize = 4*config.MiB, 256*config.KiB
 	settings.Store.FlushInterval.Duration = pick([]time.Duration{time.Second, 3 * time.Second, 30 * time.Second})
 	settings.Placement.ReplaceStoreAfter.Duration = pick([]time.Duration{time.Second, 5 * time.Minute})

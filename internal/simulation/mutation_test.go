@@ -3,6 +3,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,6 +51,46 @@ var mutants = []mutant{
 	{
 		"rule 13, one reply suffices", "partition,failovers", checker.Revocation,
 		replace("freshness/probe.go", "count > len(voters)/2", "count > 0"),
+	},
+	{
+		"log frame not synced", "power-cycle", checker.Linearizability,
+		replace("raftlog/blockwriter.go", "return w.file.SyncData()", "return nil"),
+	},
+	{
+		"older disk votes at once", "older-majority", checker.Revocation,
+		replace("multiraft/inquiry.go", "return q.round == inquiryRoundCount", "return true"),
+	},
+	{
+		"voter verified below a vote floor", "older-majority,kill", checker.Availability,
+		replace("multiraft/tailcopy.go", "q.tail.isAbandoned ||", "true ||"),
+	},
+	{
+		"store leads although it cannot apply", "slow-apply,restart", checker.Availability,
+		slices.Concat(
+			replace("store/store.go", "s.MeasureApplyLag() > maxApplyLag", "false"),
+			replace("multiraft/election.go", "isBlocker && blocker.IsBlocked()", "isBlocker && blocker == nil"),
+		),
+	},
+	{
+		"trusted disk continues the history, and gateways compare only sequences", "trust-disk", checker.Revocation,
+		slices.Concat(
+			replace("node/clusterservice.go", "return s.node.recovery.TrustDisks(",
+				"if s.node.host.TrustDisk() { return &tessalyv1.ForceVerificationResponse{}, nil }; return s.node.recovery.TrustDisks("),
+			replace("multiraft/verification.go", "", `func (h *Host) TrustDisk() bool {
+				for _, r := range h.Replicas() {
+					if r.mutex.Lock(); r.inquiry != nil {
+						r.inquiry.newestPosition = raftlog.Position{}
+						r.storeVerification()
+					}
+					r.mutex.Unlock()
+				}
+				return true
+			}`),
+			replace("store/follow/subscription.go", "s.hasDiverged = hash != s.unverifiedHash;", "s.hasDiverged = hash != hash;"),
+			replace("store/follow/subscription.go", "s.sent > p.getProposedSequence()", "false"),
+			// The run ends here, since the absent voter and the leader would exchange appends until the memory limit.
+			replace("simulation/sequences.go", "bringBack()\n\treturn isTrusted", "return isTrusted && bringBack == nil"),
+		),
 	},
 }
 

@@ -41,13 +41,18 @@ func (r *run) connectOperator(profile client.Options) (err error) {
 
 // runCommand runs the command line with the operator's profile.
 func (r *run) runCommand(ctx context.Context, arguments ...string) error {
+	_, err := r.readCommandOutput(ctx, arguments...)
+	return err
+}
+
+func (r *run) readCommandOutput(ctx context.Context, arguments ...string) ([]byte, error) {
 	var output bytes.Buffer
 	exitCode := cli.Run(ctx, append(arguments, "--config", r.directory.ProfileFile()), strings.NewReader(""), &output, &output)
 	r.logger.Info("ran a command", "arguments", arguments, "exit_code", exitCode, "output", output.String())
 	if exitCode != 0 {
-		return fmt.Errorf("tessaly %s: exit_code=%d: %s", strings.Join(arguments, " "), exitCode, &output)
+		return nil, fmt.Errorf("tessaly %s: exit_code=%d: %s", strings.Join(arguments, " "), exitCode, &output)
 	}
-	return nil
+	return output.Bytes(), nil
 }
 
 // callTestingService ignores a failure, after which the fault is merely absent.
@@ -94,15 +99,24 @@ func (r *run) findLeader(shard uint32) *server {
 	return leader.store
 }
 
-// waitUntilVoting waits until each of the zones has a verified voter of every group that has applied minIndexes[group].
+// waitUntilVoting waits until each of the zones has a voter of every group, and those voters are verified and have
+// applied minIndexes[group].
 func (r *run) waitUntilVoting(ctx context.Context, zones []string, minIndexes []uint64) error {
 	return pollUntilSuccess(ctx, func() error {
 		for group, replicas := range r.listReplicas() {
+			// A replica on an older disk may have an outdated configuration.
+			var newest replicaStatus
+			for _, replica := range replicas {
+				if replica.AppliedIndex >= newest.GetAppliedIndex() {
+					newest = replica
+				}
+			}
 			for _, zone := range zones {
-				if !slices.ContainsFunc(replicas, func(replica replicaStatus) bool {
-					return replica.store.Zone == zone && replica.Verified && slices.Contains(replica.Voters, replica.store.Name) &&
-						(minIndexes == nil || replica.AppliedIndex >= minIndexes[group])
-				}) {
+				voters := filter(r.selectStores(zone), func(store *server) bool { return slices.Contains(newest.GetVoters(), store.Name) })
+				readyVoters := filter(replicas, func(replica replicaStatus) bool {
+					return slices.Contains(voters, replica.store) && replica.Verified && (minIndexes == nil || replica.AppliedIndex >= minIndexes[group])
+				})
+				if len(voters) == 0 || len(readyVoters) < len(voters) {
 					return fmt.Errorf("group=%d has no verified voter in zone=%s with applied_indexes=%v: %v", group, zone, minIndexes, replicas)
 				}
 			}

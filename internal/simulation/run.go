@@ -61,9 +61,9 @@ type run struct {
 	origin history.Time
 	// exits holds an event for each process that has exited unasked.
 	exits []*history.Event
-	// dataLoss spans the command after which acknowledged writes may be missing. It is zero if there was none.
-	dataLoss history.Interval
 
+	// zoneAhead is one whose logs a fault has left longer than the others. It is the hardest one to do without.
+	zoneAhead string
 	// repairs are called once all faults have ended.
 	repairs       []func()
 	hasWrongClock bool
@@ -118,11 +118,7 @@ func (r *run) chooseFaults() error {
 		}
 	}
 	if len(r.options.Faults) == 0 {
-		// The excluded faults still expose defects: an unreachable vote floor.
-		candidates := filter(faults, func(candidate fault) bool {
-			return !slices.Contains([]string{"reboot", "power-cycle", "older-disk", "older-majority"}, candidate.name)
-		})
-		r.faults = shuffle(candidates)[:2+rand.IntN(len(candidates)-1)]
+		r.faults = shuffle(faults)[:2+rand.IntN(len(faults)-1)]
 	}
 	return nil
 }
@@ -161,8 +157,8 @@ func (r *run) runRounds() bool {
 			return false
 		}
 	}
-	if slices.Contains(r.options.Faults, trustDiskFault) {
-		return r.waitForRecovery() && r.trustOlderDisk()
+	if slices.Contains(r.options.Faults, trustDiskFault) || len(r.options.Faults) == 0 && hasChance(10) {
+		return r.trustOlderDisk()
 	}
 	return true
 }
@@ -181,10 +177,10 @@ func (r *run) injectFaults(count int, minScope scope, candidates []*server) (end
 		r.logger.Info("injecting a fault", "fault", injected.name, "target", target)
 		endFault := injected.inject(r, target)
 		ends = append(ends, func() {
+			pauseBriefly()
 			r.logger.Info("ending a fault", "fault", injected.name, "target", target)
 			endFault()
 			r.recorder.Add(event)
-			pauseBriefly()
 		})
 		pauseBriefly()
 	}
@@ -211,9 +207,17 @@ func (r *run) runRepairs() {
 // runLivenessPhase starts as soon as the majority has verified voters, whatever else the earlier faults have left behind.
 func (r *run) runLivenessPhase() bool {
 	order := shuffle(zones)
+	if index := slices.Index(order, r.zoneAhead); index >= 0 && hasChance(75) {
+		order[0], order[index] = order[index], order[0]
+	}
+	r.zoneAhead = ""
 	minority := r.selectZone(order[0])
 	// The status does not show a joint configuration, whose old half has lost the erased voter. The second wait outlasts it.
 	if r.hasErasedDisk && (!r.waitForRecovery() || !r.waitForRecovery()) {
+		return false
+	}
+	// An older disk that needs a snapshot is verified before it has the lost entries, which only the minority may hold.
+	if r.hasLostDisk && minority[0].truncatesLog() && !r.waitForRecovery() {
 		return false
 	}
 	if !r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error { return r.waitUntilVoting(ctx, order[1:], nil) }) {
@@ -248,22 +252,4 @@ func (r *run) recordWait(kind history.Kind, bound time.Duration, wait func(conte
 	r.recorder.AddResult(event, err)
 	r.logger.Info("finished a wait", "kind", kind, "duration", time.Duration(event.End-event.Start), "error", err)
 	return err == nil
-}
-
-// trustOlderDisk makes the cluster forget acknowledged writes, as an operator's mistake would.
-func (r *run) trustOlderDisk() bool {
-	older := r.selectStores(pick(zones))
-	restart := r.hideWrites(older)
-	defer restart()
-	time.Sleep(time.Second)
-	r.dataLoss.Start = r.recorder.Now()
-	isTrusted := r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) (err error) {
-		for _, trusted := range older {
-			err = errors.Join(err, r.runCommand(ctx, "cluster", "trust-disk", trusted.Name, "--yes", "--endpoint", trusted.Listen.GRPCAddress))
-		}
-		return err
-	})
-	r.dataLoss.End = r.recorder.Now()
-	time.Sleep(drawDuration(time.Second, 4*time.Second))
-	return isTrusted
 }

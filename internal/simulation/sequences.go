@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"time"
 
@@ -10,8 +12,13 @@ import (
 
 // The faults of this file take several steps, which random faults would rarely combine.
 
-// commandTimeout limits a command that changes the membership during other faults.
-const commandTimeout = 5 * time.Second
+const (
+	// commandTimeout limits a command that changes the membership during other faults.
+	commandTimeout = 5 * time.Second
+	// outageTime passes before the operator trusts a disk. It exceeds the timeout of a write, so that no acknowledgement
+	// of the abandoned history arrives after the command.
+	outageTime = 2 * time.Second
+)
 
 // pauseForWrites lets some requests pass.
 func pauseForWrites() { time.Sleep(drawDuration(100*time.Millisecond, 1500*time.Millisecond)) }
@@ -116,7 +123,7 @@ func (r *run) rollBackMajority(target *server) func() {
 }
 
 // hideWrites lets two zones commit without the third. Then the older stores return on disks from before those writes,
-// and the third zone's stores rejoin. The one zone that has the writes stays down until the result is called.
+// and the third zone's stores rejoin. The one zone that has the writes stays away until the result is called.
 func (r *run) hideWrites(older []*server) func() {
 	otherZones := shuffle(filter(zones, func(zone string) bool { return zone != older[0].Zone }))
 	rollBack := takeSnapshots(older)
@@ -127,7 +134,13 @@ func (r *run) hideWrites(older []*server) func() {
 		rejoin = r.takeDown(lagging, (*server).Kill)
 	}
 	time.Sleep(drawDuration(time.Second, 3*time.Second))
-	restart := r.takeDown(r.selectStores(otherZones[1]), (*server).Kill)
+	r.zoneAhead = otherZones[1]
+	var restart func()
+	if hasChance(70) {
+		restart = r.takeDown(r.selectStores(otherZones[1]), (*server).Kill)
+	} else {
+		restart = r.isolateServers(r.selectZone(otherZones[1]))
+	}
 	r.logger.Info("rolling disks back", "nodes", older)
 	rollBack()
 	r.startServers(older...)
@@ -135,11 +148,49 @@ func (r *run) hideWrites(older []*server) func() {
 	return restart
 }
 
+// trustOlderDisk makes the cluster forget acknowledged writes, as an operator's mistake would, and reports whether the
+// commands have succeeded. The gateways without a store keep what they have received.
+func (r *run) trustOlderDisk() bool {
+	event := &history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDiskFault}}
+	if !r.waitForRecovery() {
+		return false
+	}
+	defer r.recorder.Add(event)
+	older := r.selectStores(pick(zones))
+	bringBack := r.hideWrites(older)
+	time.Sleep(outageTime)
+	event.Fault.Loss = &history.Interval{Start: event.Start, End: r.recorder.Now()}
+	isTrusted := r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		return pollUntilSuccess(ctx, func() error { return r.trustDisks(ctx, older[0].Listen.GRPCAddress) })
+	})
+	time.Sleep(drawDuration(time.Second, 3*time.Second))
+	bringBack()
+	return isTrusted
+}
+
+// trustDisks runs the command on the node at endpoint, and ends any quarantine that results.
+func (r *run) trustDisks(ctx context.Context, endpoint string) error {
+	if err := r.runCommand(ctx, "cluster", "trust-disk", "--yes", "--endpoint", endpoint); err != nil {
+		return err
+	}
+	output, err := r.readCommandOutput(ctx, "recovery", "status", "--json", "--endpoint", endpoint)
+	if err != nil || !bytes.Contains(output, []byte(`"quarantined"`)) {
+		return err
+	}
+	var status struct {
+		MissingSince string `json:"missing_since"`
+	}
+	if err := json.Unmarshal(output, &status); err != nil {
+		return err
+	}
+	return r.runCommand(ctx, "recovery", "accept", "--missing-since", status.MissingSince, "--yes", "--endpoint", endpoint)
+}
+
 // cutAllPower reboots every machine, usually while the target has entries that no other store has.
 func (r *run) cutAllPower(target *server) func() {
 	heal := doNothing
 	if hasChance(75) {
-		heal = r.isolateFromStores(target)
+		heal, r.zoneAhead = r.isolateFromStores(target), target.Zone
 		time.Sleep(drawDuration(50*time.Millisecond, 400*time.Millisecond))
 	}
 	defer heal()
