@@ -51,7 +51,8 @@ func (r *run) createServers() error {
 		r.servers = append(r.servers, added)
 	}
 	for _, zone := range zones {
-		if hasChance(60) {
+		// Only a gateway without a store outlives the history that an older disk replaces.
+		if hasChance(60) && !slices.Contains(r.options.Faults, trustDiskFault) {
 			addServer(zone, both)
 		} else {
 			addServer(zone, store)

@@ -86,7 +86,7 @@ var mutants = []mutant{
 				}
 				return true
 			}`),
-			replace("store/follow/subscription.go", "s.hasDiverged = hash != s.unverifiedHash;", "s.hasDiverged = hash != hash;"),
+			replace("store/follow/subscription.go", "hash != s.unverifiedHash", "hash != hash"),
 			replace("store/follow/subscription.go", "s.sent > p.getProposedSequence()", "false"),
 			// The run ends here, since the absent voter and the leader would exchange appends until the memory limit.
 			replace("simulation/sequences.go", "bringBack()\n\treturn isTrusted", "return isTrusted && bringBack == nil"),

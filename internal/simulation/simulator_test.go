@@ -46,7 +46,7 @@ func buildSimulator(t *testing.T, patches ...sandbox.Patch) simulator {
 	overlay, err := sandbox.WriteOverlay(directory, strings.TrimSpace(string(goRoot)), patches)
 	require.NoError(t, err)
 	path := filepath.Join(directory, "simulator")
-	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", path, "-overlay", overlay, "-tags", "simulation", "-vet=off", "-ldflags=-w", ".")
+	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", path, "-overlay", overlay, "-tags", "simulation", "-vet=off", "-ldflags=-s", ".")
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -1,0 +1,67 @@
+# Simulating whole nodes
+
+## Problem
+
+The Raft simulation reimplemented the host around the real `inquiry`, and no simulation ran the store, placement or the gateway.
+Three defects of the first release lay in the code between those parts: a trusted older disk continued a history that gateways had
+seen otherwise, two verified voters could not elect a leader, and a store that could not apply kept winning elections. Fault tests on
+real processes run in real time, so they try few schedules and cannot repeat one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `testing/synctest` as it is, with a file system, dialer and clock passed through every options struct | Not built. Reading the runtime showed four obstacles. A goroutine that waits for a mutex is not idle, so time stops for good when the holder sleeps in a simulated fsync. `select`, map order and the run queue are not seeded. A goroutine cannot be paused or killed, so a crash would run the shutdown code. All goroutines share one clock and one set of timers. Every later use of `net` or `time` would also need its seam. |
+| Rewriting the source of all dependencies onto a simulated runtime | Exact, but a compiler-sized tool. Not built. |
+| A build overlay on the standard library, on top of the synctest bubble | Chosen. About 30 one-line patches and one added file in `runtime`. No production file changed, and the quorum barrier, which was written at the same time, ran in it without a change. The cost is a dependence on the Go version, and a second compilation of everything. |
+| Real files, with `fsync` intercepted | One disk model for `vfs` and `os`, but free space, inode numbers and directory order would come from the host. Not built; the few files written through `os` are atomic and durable, and are copied with the disk. |
+
+A killed process is one that is paused for ever: the scheduler never picks its goroutines again. That leaks them, so each seed is an
+operating system process.
+
+## Making the replay exact
+
+Each row is the same seeds run twice, comparing a digest of the history with its times in nanoseconds.
+
+| State | Seeds that differed |
+|---|---|
+| Seeded scheduler, `select`, timers, maps and `crypto/rand`; no preemption; one explicit collection per round | 13 of 60 |
+| No collection, and no draw while the runtime creates a thread | 26 of 80 |
+| Pointers are hashed by the order of their first use, not their address | 3 of 100 |
+| A timer draws its tie-break when it is created, and package initializers read a constant time | 0 of 150 |
+
+The collector was the first guess, and wrong. The differences began at graceful stops: `context` cancels its children in the order of a
+map keyed by pointers, and addresses shift with the runtime's own allocations. The last cause was found by logging the stack of every
+draw in two runs and comparing the logs. A timer drew a number when it entered the heap, and whether a stopped timer was still in the heap
+differed. The two changes of that row were made together, so which one sufficed is not known.
+
+## What the first runs showed
+
+- The first run hung: the public listener's poller blocked the only thread in `epoll_wait`. `epoll_create1` now fails with `ENOSYS`, which
+  selects the portable path.
+- Before their fixes, the simulation found all three defects unaided. In 200 seeds, 6 had no service after a reboot or an older disk. `slow-apply,restart`
+  failed 2 of 40 seeds. `trust-disk` gave wrong answers in 3 of 200 seeds, of which a tenth had that fault.
+- It also showed something new about the last: when the absent voter returned with its longer committed log, it and the leader exchanged
+  appends until memory ran out. The new epoch removed that too.
+- Most other early failures were the simulation demanding service that the guarantees exclude: a reboot while an erased store is still a voter,
+  a joint configuration whose old half has lost that voter, and a voter judged by the outdated configuration on an older disk.
+- One is a real limit. An older disk whose missing entries the others have truncated counts as verified before its snapshot arrives. If
+  the only voter with those entries fails in between, the shard waits for it (4 of 400 seeds). No rule could serve there, since the entries
+  exist nowhere else, so runs that truncate their logs wait for the copy before a liveness phase.
+
+## The workload
+
+The workload of `tessaly verify` is sized for real time. The simulation pays CPU for each request and nothing for a pause, so
+`RunRaces` sends a few hundred per second, and puts the checks where a stale answer can show: within 8 ms of sending a write, at the
+first answer that reveals it, and at its acknowledgement, each on every gateway. Requests do not wait for each other, so a paused
+gateway has fresh ones queued when it resumes.
+
+A liveness phase first started up to 800 ms after the last fault, and chose its minority at random. It now starts at once, and usually
+removes the zone whose logs are longest. With that the vote floor's mutant fails about one seed in four.
+
+## What replaced the old simulation
+
+Its random schedules found the removal of the inquiry, the vote floor, the heartbeat check and the term restart. The host's tests of older
+disks and the mutants cover these now. Its scripted schedules for the second round, the last voter and the spent vote are now tests of `inquiry`,
+and `TestCandidateRequestsVotesOnlyOnceItsTermIsDurable` covers the durable term. Those tests pin each rule, but no longer show the
+divergence that follows without it. Groups of five voters, which placement never forms, are no longer simulated.
