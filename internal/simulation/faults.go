@@ -128,7 +128,8 @@ func (r *run) stepClock(target *server) func() {
 	if r.hasWrongClock {
 		return doNothing
 	}
-	offset := pick([]time.Duration{-1, 1}) * drawDuration(0, pick([]time.Duration{200 * time.Millisecond, 2 * time.Second, 40 * time.Second}))
+	maxOffset := pick([]time.Duration{200 * time.Millisecond, 2 * time.Second, 40 * time.Second})
+	offset := drawDuration(-maxOffset, maxOffset)
 	r.logger.Info("stepping a clock", "offset", offset)
 	endClockFault := r.startClockFault(target)
 	target.SetClockOffset(offset)

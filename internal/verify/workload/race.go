@@ -65,7 +65,7 @@ func (r *races) repeat(ctx context.Context, stop <-chan struct{}, primary *gatew
 }
 
 // runRace issues a token, or invalidates a spare one, while every gateway checks it.
-func (r *races) runRace(w *worker, ctx context.Context) { //nolint:revive // The signature is that of a worker's method.
+func (r *races) runRace(w *worker, ctx context.Context) {
 	token, hasToken := r.takeSpareToken(w)
 	kind := pick(w, []history.Kind{
 		history.RevokeToken, history.RevokeToken, history.RotateToken, history.DeleteToken,
@@ -131,7 +131,7 @@ func (r *races) checkEverywhere(ctx context.Context, token credential, maxDelay 
 	}
 }
 
-func (r *races) checkRecentToken(w *worker, ctx context.Context) { //nolint:revive // The signature is that of a worker's method.
+func (r *races) checkRecentToken(w *worker, ctx context.Context) {
 	r.mutex.Lock()
 	recent := r.recent
 	r.mutex.Unlock()
