@@ -61,7 +61,7 @@ removes the zone whose logs are longest. With that the vote floor's mutant fails
 
 ## What replaced the old simulation
 
-Its random schedules found the removal of the inquiry, the vote floor, the heartbeat check and the term restart. The host's tests of older
-disks and the mutants cover these now. Its scripted schedules for the second round, the last voter and the spent vote are now tests of `inquiry`,
+Its random schedules found the removal of the inquiry, the vote floor, the heartbeat check and the term restart. The mutants and the host's
+tests of older disks cover these now, except the heartbeat check, whose removal they missed; it has a test of its own. Its scripted schedules for the second round, the last voter and the spent vote are now tests of `inquiry`,
 and `TestCandidateRequestsVotesOnlyOnceItsTermIsDurable` covers the durable term. Those tests pin each rule, but no longer show the
 divergence that follows without it. Groups of five voters, which placement never forms, are no longer simulated.

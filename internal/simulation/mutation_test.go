@@ -86,10 +86,10 @@ var mutants = []mutant{
 				}
 				return true
 			}`),
-			replace("store/follow/subscription.go", "hash != s.unverifiedHash", "hash != hash"),
+			replace("store/follow/subscription.go", "request.GetReceivedHash()", "0"),
 			replace("store/follow/subscription.go", "s.sent > p.getProposedSequence()", "false"),
 			// The run ends here, since the absent voter and the leader would exchange appends until the memory limit.
-			replace("simulation/sequences.go", "bringBack()\n\treturn isTrusted", "return isTrusted && bringBack == nil"),
+			replace("simulation/sequences.go", "bringBack()\n\treturn isServing", "return isServing && bringBack == nil"),
 		),
 	},
 }

@@ -149,7 +149,7 @@ func (r *run) hideWrites(older []*server) func() {
 }
 
 // trustOlderDisk makes the cluster forget acknowledged writes, as an operator's mistake would, and reports whether the
-// commands have succeeded. The gateways without a store keep what they have received.
+// other two zones serve afterwards. The gateways without a store keep what they have received.
 func (r *run) trustOlderDisk() bool {
 	event := &history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDiskFault}}
 	if !r.waitForRecovery() {
@@ -160,12 +160,15 @@ func (r *run) trustOlderDisk() bool {
 	bringBack := r.hideWrites(older)
 	time.Sleep(outageTime)
 	event.Fault.Loss = &history.Interval{Start: event.Start, End: r.recorder.Now()}
-	isTrusted := r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
-		return pollUntilSuccess(ctx, func() error { return r.trustDisks(ctx, older[0].Listen.GRPCAddress) })
+	isServing := r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		if err := pollUntilSuccess(ctx, func() error { return r.trustDisks(ctx, older[0].Listen.GRPCAddress) }); err != nil {
+			return err
+		}
+		return r.workload.WaitUntilAnswering(ctx, listNames(r.selectZone(r.zoneAhead)))
 	})
 	time.Sleep(drawDuration(time.Second, 3*time.Second))
 	bringBack()
-	return isTrusted
+	return isServing
 }
 
 // trustDisks runs the command on the node at endpoint, and ends any quarantine that results.
