@@ -43,8 +43,9 @@ operation at a time and kills nodes in an order that makes the loss exact, so it
 | 67ce6ce | `--faults trust-disk --gateways-per-zone 1 --duration 2s --seed 2` | `revocation`: 1,472 violations |
 | ff38280, which is 67ce6ce plus the key for a wrong clock | `--faults wrong-clock-start --duration 20s --seed 1` | `expiry`: 33 violations |
 
-A second run of the `trust-disk` row never reached its fault, because the stuck restore came first. Both binaries also fail
-`linearizability`, since they ignore required scopes.
+A second run of the `trust-disk` row never reached its fault, because the stuck restore came first. On 80666e7, which adds only the
+restore's fix, one run had 289 valid answers for tokens that were revoked after the command, 283 of them from gateways without a store. Three others
+stalled before the fault's end; in the one that I examined, the untouched store waited for its peers too. All these binaries also fail `linearizability`, since they ignore required scopes.
 
 ## The released data
 
@@ -66,3 +67,16 @@ node's clock three years ahead the test passed too. Before the fix for compressi
 
 A copy that lacked an epoch boundary signed a gap up to the first image that it got, then took a peer's earlier image and listed times
 inside that gap as restorable. `vault_completeness` reported it in the first run with a forced recovery without the vault.
+
+With seed 502, two copies refilled from empty disks after several accepted epochs, while the third was complete. One lost its peer, took a
+store's image, raised `fork` and stopped; so did the other. Neither asked the third, and at the next recovery both signed a permanent gap over
+history that it had. `vault_immutability` reported the alarm. This was open when this entry was written.
+
+In a cluster with a new vault and old stores, a restore after a forced recovery waits until the stores are upgraded
+(`kind=0x2 is not restorable`). It then finishes.
+
+## Runs
+
+At d9a8f17, on a machine with a load average of 40 to 160: seeds 501 (7 minutes) and 503 (6 minutes, two stores per zone) passed with the
+default faults, and 502 (7 minutes) failed as described. The life cycle passed 17 seeds on earlier commits. Without the model's rule for revocations that only the vault has,
+both default seeds fail, so they do exercise it.

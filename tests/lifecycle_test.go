@@ -29,8 +29,6 @@ const (
 	lifeCycleAccountCount = 16
 	// lifeCycleWriteCount writes precede each event.
 	lifeCycleWriteCount = 20
-	// lifeCycleTimeout replaces testTimeout, because each of three recoveries waits for the old leases to end.
-	lifeCycleTimeout = 2 * testTimeout
 )
 
 // lifeCycle runs a seeded sequence of writes and events, one at a time.
@@ -58,7 +56,7 @@ func startLifeCycle(t *testing.T, seed uint64) *lifeCycle {
 	overrides := buildShortLogOverrides()
 	overrides["testing.watermark_lag"] = "1s"
 	base := startClusterWithVault(t, devcluster.Options{ConfigOverrides: overrides, VaultConfigOverrides: map[string]any{"flush_interval": "50ms"}})
-	base.extendTimeout(lifeCycleTimeout)
+	base.extendTimeout(modelTestTimeout)
 	c := &lifeCycle{
 		modelCluster: newModelCluster(base, newRegistryModel()),
 		random:       rand.New(rand.NewPCG(seed, 0)), generator: dataset.Generator{Seed: seed, Prefix: lifeCyclePrefix},
