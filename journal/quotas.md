@@ -69,3 +69,8 @@ sizes and no rejected requests. It does not extrapolate from less than an hour, 
 The reserve has two halves. Restores and an operator's deletes may use the first, and only revocations and restore steps of at most 1 KiB on average the second. Other callers' deletes
 are refused, because each rejected one stores a result. [The state database](state-database.md#freeing-space-on-a-full-disk) then has to give the space back.
 The tests raise `store.minimum_free_space` instead of filling a disk.
+
+## The default limits under the benchmarks
+
+On a machine with 125 GiB, nothing was refused for a quota in a load of 30 million uniform tokens, in 300,000 deletes with their restore, or in 70 s of 6,000 varied writes per second from
+one admin token. 30 million varied tokens were not loaded.

@@ -19,11 +19,16 @@ func (s *shard) measureIndexUsage() *nodepb.IndexUsage {
 func (g *Gateway) releaseRevokedLists() {
 	limitBytes := g.options.Topology.GetShardIndexLimit()
 	for _, searched := range g.getShards() {
-		searched.mutex.Lock()
-		if searched.index != nil {
-			searched.index.ReleaseRevokedLists(limitBytes > 0 && int64(searched.index.GetChargedBytes()) >= limitBytes/2)
+		searched.mutex.RLock()
+		isDue := limitBytes > 0 && searched.index != nil && searched.index.NeedsListRelease(int(limitBytes/2))
+		searched.mutex.RUnlock()
+		if isDue {
+			searched.mutex.Lock()
+			if searched.index != nil {
+				searched.index.ReleaseRevokedLists()
+			}
+			searched.mutex.Unlock()
 		}
-		searched.mutex.Unlock()
 	}
 }
 

@@ -133,7 +133,7 @@ func TestIndexMatchesModel(t *testing.T) {
 				before[number], dependencies[number] = rows.lookUp(number), index.Lookup(&id, new(Record))
 			}
 			change := rows.applyRandomChange(t, index, 1<<40+uint64(step))
-			index.ReleaseRevokedLists(true)
+			index.ReleaseRevokedLists()
 			for number := range modelTokenCount {
 				var actual Record
 				id, expected := buildID(number), rows.lookUp(number)

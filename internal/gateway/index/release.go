@@ -26,11 +26,16 @@ func (x *Index) releaseProfile(reference *profileReference) {
 	*reference = 0
 }
 
+// NeedsListRelease reports whether a pass is running, or is due in an index that is charged at least minBytes.
+func (x *Index) NeedsListRelease(minBytes int) bool {
+	return x.listSearch.remainingCount > 0 || x.listSearch.isDue && x.GetChargedBytes() >= minBytes
+}
+
 // ReleaseRevokedLists takes a bounded step of a pass that releases the lists of the tokens that were revoked by name
-// or prefix. It finishes a running pass, and starts one only if mayStart is true. A revocation by ID releases at once.
-func (x *Index) ReleaseRevokedLists(mayStart bool) {
+// or prefix. A revocation by ID releases at once.
+func (x *Index) ReleaseRevokedLists() {
 	search := &x.listSearch
-	if mayStart && search.isDue && search.remainingCount == 0 {
+	if search.isDue && search.remainingCount == 0 {
 		*search = listSearch{remainingCount: len(x.tokens.partitions)}
 	}
 	for visitedCount := 0; search.remainingCount > 0 && visitedCount < releaseStepEntries; {

@@ -72,7 +72,7 @@ func TestRevocationReleasesOnlyTheListsThatItCovers(t *testing.T) {
 		applyEstimatedPut(t, x, key, &logentry.RevocationRow{Sequence: 3})
 		applyEstimatedPut(t, x, logentry.NameKey(logentry.KindAccount, name), &logentry.AccountRow{Uid: 2, Scopes: []string{"new"}, CreatedSequence: 4})
 		applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, name, 2, laterID), &logentry.TokenRow{Scopes: []string{"new"}, CreatedSequence: 5})
-		x.ReleaseRevokedLists(true)
+		x.ReleaseRevokedLists()
 
 		var record Record
 		x.Lookup(&revokedID, &record)
