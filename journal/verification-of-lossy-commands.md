@@ -72,6 +72,10 @@ With seed 502, two copies refilled from empty disks after several accepted epoch
 store's image, raised `fork` and stopped; so did the other. Neither asked the third, and at the next recovery both signed a permanent gap over
 history that it had. `vault_immutability` reported the alarm. This was open when this entry was written.
 
+The third copy had itself been refilled, and such a copy labels an epoch boundary `entries_missing`. That seems to be the cause. With copy a down: force a recovery
+without the vault, open the epoch on b and c, refill b from an empty disk, then refill c. Copy c raises `fork` and stops, although b is complete. With peers that
+were never refilled, three similar sequences ended without an alarm.
+
 In a cluster with a new vault and old stores, a restore after a forced recovery waits until the stores are upgraded
 (`kind=0x2 is not restorable`). It then finishes.
 
