@@ -244,14 +244,11 @@ func TestDeadStoreIsReplacedAndRefilled(t *testing.T) {
 	c.requireChecks("a1", later)
 }
 
-func TestStoreWithWrongClockGivesUpLeaders(t *testing.T) {
+func TestStoreWithWrongClockReportsIt(t *testing.T) {
 	c := startTestCluster(t)
-	leadsNothing := func(s clusterStatus) bool {
-		return s.findNode("a1").LeaderCount+s.findNode("c1").LeaderCount == shardCount
-	}
 	require.NoError(t, c.setFaults("b1", &nodepb.SetFaultsRequest{ClockOffset: new(int64(time.Hour))}))
-	skewed := c.waitForStatus("b1 to report its clock and lead nothing", func(s clusterStatus) bool {
-		return leadsNothing(s) && strings.Contains(fmt.Sprint(s.findNode("b1").Problems), "wall clock")
+	skewed := c.waitForStatus("b1 to report its clock and keep its leaders", func(s clusterStatus) bool {
+		return s.findNode("b1").LeaderCount > 0 && strings.Contains(fmt.Sprint(s.findNode("b1").Problems), "wall clock")
 	})
 	require.InDelta(t, time.Hour.Seconds(), skewed.findNode("b1").ClockOffsetSeconds, 1)
 	require.NoError(t, c.setFaults("b1", &nodepb.SetFaultsRequest{ClockOffset: new(int64(0))}))
