@@ -36,6 +36,9 @@ type callMetadata struct {
 // Checks carry theirs in the request.
 func (b callMetadata) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
 	values := map[string]string{tessalyv1.BootIDMetadataKey: clock.GetBootID()}
+	if b.client.options.CheckOnly {
+		values[tessalyv1.CheckOnlyMetadataKey] = "true"
+	}
 	if b.client.options.AdminToken == "" {
 		return values, nil
 	}

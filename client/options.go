@@ -56,9 +56,12 @@ type Options struct {
 	// MaxOutstandingChecks bounds unanswered checks. Further ones fail with ReasonOverloaded.
 	MaxOutstandingChecks int
 	// OmitSendTime keeps gateways from answering under their leases, so that every check waits for a
-	// quorum round and correctness depends on no clock. It costs up to two round trips between zones
+	// quorum round and correctness depends on no clock. It costs a round trip between zones
 	// per check. Set it if the caller's wall clock may stop together with a gateway's.
 	OmitSendTime bool
+	// CheckOnly makes gateways deny the checks of a credential that can also read, write or revoke. Set it in a
+	// process that runs on many hosts, so that such a credential is never left there by mistake.
+	CheckOnly bool
 
 	// Logger receives a warning if a profile's files cannot be reloaded, or if the clock seems to be slow.
 	// Nil selects slog.Default.

@@ -24,10 +24,9 @@ import (
 // kubernetesScope must not become the group of that name.
 const kubernetesScope = "system:masters"
 
-// listWebhookFlags returns the shipped flags, with the shipped kubeconfig pointed at address and requiring kubernetesScope.
-func (c *testCluster) listWebhookFlags(address string) (flags []string) {
-	kubeconfig := writeFile(c.t, c.t.TempDir(), "webhook.kubeconfig", readDeployFile(c.t, "kubernetes/webhook.kubeconfig",
-		append(c.listCredentialReplacements(), "10.0.1.1:7401/v1/tokenreview", address+"/v1/tokenreview/scope="+kubernetesScope)...))
+// listWebhookFlags returns the shipped flags, for a kubeconfig with the given content.
+func (c *testCluster) listWebhookFlags(content string) (flags []string) {
+	kubeconfig := writeFile(c.t, c.t.TempDir(), "webhook.kubeconfig", content)
 	var kubeadm struct {
 		APIServer struct {
 			ExtraArgs []struct{ Name, Value string } `yaml:"extraArgs"`
@@ -40,9 +39,15 @@ func (c *testCluster) listWebhookFlags(address string) (flags []string) {
 	return flags
 }
 
-// startAPIServer returns a user of a kube-apiserver. It borrows c1's certificate and key, for TLS and for
+// startAPIServer uses the shipped kubeconfig, pointed at address and requiring kubernetesScope.
+func (c *testCluster) startAPIServer(address string) protocolCaller {
+	return c.runAPIServer(readDeployFile(c.t, "kubernetes/webhook.kubeconfig",
+		append(c.listCredentialReplacements(), "10.0.1.1:7401/v1/tokenreview", address+"/v1/tokenreview/scope="+kubernetesScope)...))
+}
+
+// runAPIServer returns a user of a kube-apiserver. It borrows c1's certificate and key, for TLS and for
 // service accounts.
-func (c *testCluster) startAPIServer(webhookAddress string) protocolCaller {
+func (c *testCluster) runAPIServer(kubeconfig string) protocolCaller {
 	etcdURL, peerURL := "http://"+loopbacktest.ReserveAddress(c.t), "http://"+loopbacktest.ReserveAddress(c.t)
 	address := loopbacktest.ReserveAddress(c.t)
 	c.startServer("etcd", "--data-dir", c.t.TempDir(), "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL,
@@ -50,7 +55,7 @@ func (c *testCluster) startAPIServer(webhookAddress string) protocolCaller {
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(c.t, err)
 	keyPair := filepath.Join(filepath.Dir(c.getNode("c1").LogFile), "node")
-	c.startServer("kube-apiserver", append(c.listWebhookFlags(webhookAddress),
+	c.startServer("kube-apiserver", append(c.listWebhookFlags(kubeconfig),
 		"--etcd-servers="+etcdURL, "--bind-address="+host, "--advertise-address="+host, "--secure-port="+port,
 		"--endpoint-reconciler-type=none", "--service-cluster-ip-range=192.0.2.0/24", "--authorization-mode=RBAC",
 		"--tls-cert-file="+keyPair+".crt", "--tls-private-key-file="+keyPair+".key", "--service-account-issuer="+kubernetesAudience,

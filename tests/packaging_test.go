@@ -25,7 +25,7 @@ func TestSystemdUnits(t *testing.T) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	directory := t.TempDir()
-	for _, name := range []string{"tessaly.service", "tessaly-vault.service"} {
+	for _, name := range []string{"tessaly.service", "tessaly-vault.service", "tessaly-agent.service"} {
 		unit := writeFile(t, directory, name, readDeployFile(t, "systemd/"+name, "/usr/local/bin/tessaly", executable))
 		// An unknown key is only a warning, with exit code 0.
 		require.NotContains(t, runProgram(t, directory, "systemd-analyze", "verify", unit), name)

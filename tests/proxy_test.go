@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,12 +62,18 @@ func (c *testCluster) startNginx(first, second, third string) protocolCaller {
 }
 
 func (c *testCluster) startNginxAt(first, second, third string) protocolCaller {
-	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
+	directory := c.t.TempDir()
 	// systemd would turn "$$" into "$", and two backslashes into one.
 	_, script, _ := strings.Cut(readDeployFile(c.t, "nginx/tessaly-boot-id.service.conf", "/run/", directory+"/", "$$", "$", `\\`, `\`), "ExecStartPre=")
 	runProgram(c.t, directory, "sh", "-c", script)
-	shipped := writeFile(c.t, directory, "tessaly.conf", readDeployFile(c.t, "nginx/tessaly.conf", append(c.listCredentialReplacements(),
-		"/run/", directory+"/", "127.0.0.1:8000", address, "127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", first, "10.0.2.1:7401", second, "10.0.3.1:7401", third)...))
+	return c.runNginx("nginx/tessaly.conf", append(c.listCredentialReplacements(),
+		"/run/", directory+"/", "10.0.1.1:7401", first, "10.0.2.1:7401", second, "10.0.3.1:7401", third)...)
+}
+
+// runNginx runs a shipped file with the given replacements.
+func (c *testCluster) runNginx(name string, replacements ...string) protocolCaller {
+	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
+	shipped := writeFile(c.t, directory, "tessaly.conf", readDeployFile(c.t, name, append(replacements, "127.0.0.1:8000", address, "127.0.0.1:8080", startApplication(c.t))...))
 	// As root, nginx looks up its workers' group even without workers, and Debian lacks the default one.
 	group, err := osuser.LookupGroupId(strconv.Itoa(os.Getgid()))
 	require.NoError(c.t, err)
@@ -78,9 +85,13 @@ func (c *testCluster) startNginxAt(first, second, third string) protocolCaller {
 }
 
 func (c *testCluster) startTraefik(gatewayAddress string) protocolCaller {
+	return c.runTraefik("traefik/tessaly.yaml", append(c.listCredentialReplacements(), "10.0.1.1:7401", gatewayAddress)...)
+}
+
+// runTraefik runs a shipped file with the given replacements.
+func (c *testCluster) runTraefik(name string, replacements ...string) protocolCaller {
 	directory, address := c.t.TempDir(), loopbacktest.ReserveAddress(c.t)
-	dynamic := writeFile(c.t, directory, "tessaly.yaml", readDeployFile(c.t, "traefik/tessaly.yaml", append(c.listCredentialReplacements(),
-		"127.0.0.1:8080", startApplication(c.t), "10.0.1.1:7401", gatewayAddress)...))
+	dynamic := writeFile(c.t, directory, "tessaly.yaml", readDeployFile(c.t, name, append(replacements, "127.0.0.1:8080", startApplication(c.t))...))
 	static := writeFile(c.t, directory, "traefik.yaml", readDeployFile(c.t, "traefik/traefik.yaml", "127.0.0.1:8000", address, "/etc/traefik/tessaly.yaml", dynamic))
 	c.startServer("traefik", "--configFile="+static)
 	return c.waitForProxy(address)
@@ -133,7 +144,7 @@ func (c *testCluster) requireFailClosed(user protocolCaller) {
 func (c *testCluster) requireRoutesAndHeaders(user protocolCaller, secret string) {
 	t := c.t
 	// The largest permitted response.
-	account, scopes, audiences := strings.Repeat("n", 255), []string{"application:admin"}, []string{}
+	account, scopes, audiences := fmt.Sprintf("%0255d", time.Now().UnixNano()), []string{"application:admin"}, []string{}
 	for index := range 63 {
 		scopes = append(scopes, fmt.Sprintf("%0255d", index))
 	}

@@ -21,7 +21,8 @@ import (
 )
 
 // Services is the public API of one node. Each service takes the caller's identity from the gRPC peer and
-// metadata in its context. A node without a gateway sets only Cluster and Recovery.
+// metadata in its context. A node without a gateway sets only Cluster and Recovery, and the agent only Check
+// and NewConnectionChecker.
 type Services struct {
 	Cluster  tessalyv1.ClusterServiceServer
 	Recovery tessalyv1.RecoveryServiceServer
@@ -43,7 +44,7 @@ type ConnectionChecker interface {
 		requirement registry.Requirement, storage *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error)
 }
 
-// RegisterHTTP makes server, which must use TLS, serve mux with the HTTP protocols added under /v1/ and /oauth2/.
+// RegisterHTTP makes server serve mux with the HTTP protocols added under /v1/ and /oauth2/.
 func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	server.ConnContext, server.Handler = s.attachPeer, s.chargeRequests(mux)
 	jsonAPI, err := s.newJSONHandler()
@@ -62,7 +63,9 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	mux.HandleFunc("POST "+tokenReviewPath, handleTokenReview)
 	mux.HandleFunc("POST "+tokenReviewPath+"/", handleTokenReview)
 	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
-	mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
+	if s.Registry != nil {
+		mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
+	}
 	server.Handler = s.chargeRequests(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..".
 		if strings.HasPrefix(request.URL.Path, subrequestPath+"/") {

@@ -59,7 +59,9 @@ func (s *Services) attachPeer(ctx context.Context, connection net.Conn) context.
 func completePeer(request *http.Request) *connectionPeer {
 	remote := request.Context().Value(connectionPeerKey{}).(*connectionPeer)
 	remote.completion.Do(func() {
-		remote.AuthInfo = credentials.TLSInfo{State: *request.TLS}
+		if request.TLS != nil {
+			remote.AuthInfo = credentials.TLSInfo{State: *request.TLS}
+		}
 		if remote.services.Check != nil {
 			remote.checker = remote.services.NewConnectionChecker(request.Context())
 		}

@@ -37,12 +37,16 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 		runtime.WithRoutingErrorHandler(writeRoutingError),
 	)
 	ctx := context.Background()
-	err := errors.Join(handlers.RegisterClusterServiceHandlerServer(ctx, routes, s.Cluster), handlers.RegisterRecoveryServiceHandlerServer(ctx, routes, s.Recovery))
+	var err error
+	if s.Cluster != nil {
+		err = errors.Join(handlers.RegisterClusterServiceHandlerServer(ctx, routes, s.Cluster), handlers.RegisterRecoveryServiceHandlerServer(ctx, routes, s.Recovery))
+	}
 	if s.Check != nil {
+		err = errors.Join(err, handlers.RegisterCheckServiceHandlerServer(ctx, routes, s.Check))
+	}
+	if s.Registry != nil {
 		err = errors.Join(err,
-			handlers.RegisterCheckServiceHandlerServer(ctx, routes, s.Check),
-			handlers.RegisterRegistryServiceHandlerServer(ctx, routes, s.Registry),
-			handlers.RegisterRestoreServiceHandlerServer(ctx, routes, s.Restore))
+			handlers.RegisterRegistryServiceHandlerServer(ctx, routes, s.Registry), handlers.RegisterRestoreServiceHandlerServer(ctx, routes, s.Restore))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("register the HTTP/JSON routes: %w", err)

@@ -70,6 +70,7 @@ Exit codes:
 		newAccountCommand(app),
 		newTokenCommand(app),
 		newServeCommand(app),
+		newAgentCommand(app),
 		newClusterCommand(app),
 		newVaultCommand(app),
 		newRestoreCommand(app),

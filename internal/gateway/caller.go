@@ -35,6 +35,8 @@ type caller struct {
 	// hasOwnAddress is true if the connection comes from the gateway's host, and hasOtherKernel if the caller's boot ID
 	// says that it runs elsewhere.
 	hasOwnAddress, hasOtherKernel bool
+	// isCheckOnly is set if the caller has asked to be denied a credential with other permissions.
+	isCheckOnly bool
 	// lastAuthorization is shared by the requests of one connection, or nil.
 	lastAuthorization *atomic.Pointer[certificateAuthorization]
 }
@@ -50,6 +52,7 @@ func (g *Gateway) identifyGRPCCaller(ctx context.Context) (*caller, error) {
 
 func (c *caller) readContext(ctx context.Context) error {
 	c.readPeer(ctx)
+	c.isCheckOnly = len(metadata.ValueFromIncomingContext(ctx, tessalyv1.CheckOnlyMetadataKey)) > 0
 	c.readBootID(metadata.ValueFromIncomingContext(ctx, tessalyv1.BootIDMetadataKey))
 	return c.readAuthorization(metadata.ValueFromIncomingContext(ctx, "authorization"))
 }
@@ -282,6 +285,10 @@ func (c *caller) authorizeToken(finished *check) (*registry.Access, error) {
 }
 
 func (c *caller) requireCheckPermission(access *registry.Access) error {
+	if c.isCheckOnly && !access.AllowsOnly(registry.PermissionCheck) {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+			"principal=%q can do more than check, expected a credential with only the scope %s", access.GetPrincipalName(), registry.PermissionCheck)
+	}
 	if access.AllowsAny(registry.PermissionCheck) {
 		return nil
 	}

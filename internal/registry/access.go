@@ -73,6 +73,16 @@ func (a *Access) AllowsAny(permission Permission) bool {
 	return a.AllowsAll(permission) || len(a.prefixes[permission]) > 0
 }
 
+// AllowsOnly reports whether the principal has no other permission.
+func (a *Access) AllowsOnly(permission Permission) bool {
+	for other := range Permission(permissionCount) {
+		if other != permission && a.AllowsAny(other) {
+			return false
+		}
+	}
+	return true
+}
+
 // Allows reports whether the permission covers the account name.
 func (a *Access) Allows(permission Permission, name string) bool {
 	return a.AllowsAll(permission) ||

@@ -1,0 +1,64 @@
+package agent
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// checkService forwards checks. The client reads the send time after a check has arrived, so a caller's own is not needed.
+type checkService struct {
+	tessalyv1.UnimplementedCheckServiceServer
+	client *client.Client
+}
+
+func (s *checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
+	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
+	return s.forwardCheck(ctx, request.GetToken(), requirement, new(tessalyv1.CheckResponse))
+}
+
+// forwardCheck retains no argument, and returns storage.
+func (s *checkService) forwardCheck(ctx context.Context, tokenString string, requirement registry.Requirement,
+	storage *tessalyv1.CheckResponse,
+) (*tessalyv1.CheckResponse, error) {
+	if err := requirement.Validate(); err != nil {
+		return nil, err
+	}
+	// A hedged copy of the check can outlive the call.
+	result, err := s.client.Check(ctx, strings.Clone(tokenString))
+	switch {
+	case err != nil:
+		return nil, apierror.New(client.ReasonOf(err), "%w", err)
+	case result.Valid:
+		*storage = tessalyv1.CheckResponse{
+			Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: result.Account, AccountUid: result.AccountUID,
+			Scopes: result.Scopes, Audiences: result.Audiences, ExpireTimeUnixSeconds: result.ExpireTime.Unix(),
+		}
+	default:
+		*storage = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, InvalidReason: result.Reason}
+	}
+	requirement.Apply(storage)
+	return storage, nil
+}
+
+// probe checks an expired token, which takes an accepted credential and a fresh gateway. A quarantine does not affect it.
+func (s *checkService) probe(ctx context.Context) error {
+	secret, _ := token.Generate(0, token.ExpiryAt(time.Unix(1, 0)))
+	_, err := s.client.Check(ctx, secret)
+	return err
+}
+
+// httpChecker implements adapter.ConnectionChecker. The agent's credential replaces the caller's.
+type httpChecker struct{ *checkService }
+
+func (c httpChecker) Check(ctx context.Context, _, _ []string, tokenString string, _ int64, requirement registry.Requirement,
+	storage *tessalyv1.CheckResponse,
+) (*tessalyv1.CheckResponse, error) {
+	return c.forwardCheck(ctx, tokenString, requirement, storage)
+}
