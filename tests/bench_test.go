@@ -45,7 +45,7 @@ func TestBenchReusesDatasetsAndMergesWorkers(t *testing.T) {
 		}
 		runner.runText(exitSuccess, buildArgs("bench load --tokens 3000 --dataset "+[]string{"uniform", "varied"}[workerIndex])...)
 		var report benchmark.Report
-		for _, protocol := range []string{"client --require-scopes", "grpc", "http --require-scopes", "fleet --connections 20"} {
+		for _, protocol := range []string{"client --require-scopes", "grpc", "http --require-scopes", "agent --require-scopes", "fleet --connections 20"} {
 			runner.decodeJSON(&report, exitSuccess, buildArgs("bench check --duration 1s --protocol "+protocol+smallLoadFlags)...)
 			requireVerifiedTraffic(t, &report)
 		}

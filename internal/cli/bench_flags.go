@@ -46,9 +46,9 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.StringVar(&s.startAt, "start-at", "", "RFC 3339 `time` at which the warm-up starts")
 
 	callers := &options.Callers
-	flags.StringVar((*string)(&callers.Protocol), "protocol", string(callers.Protocol), "client, grpc, http or fleet")
+	flags.StringVar((*string)(&callers.Protocol), "protocol", string(callers.Protocol), "client, grpc, http, agent or fleet")
 	flags.BoolVar(&options.Workload.RequireScopes, "require-scopes", false, "make every check name a scope (default true for fleet; the first release needs false)")
-	flags.IntVar(&callers.ConnectionCount, "connections", 0, "check connections in total (default: grpc 8 and http 512 per gateway, fleet 10000)")
+	flags.IntVar(&callers.ConnectionCount, "connections", 0, "check connections in total (default: grpc 8, http and agent 512 per gateway, fleet 10000)")
 	flags.StringVar((*string)(&callers.Path), "path", string(callers.Path), "lease, or barrier for a quorum round per check")
 	flags.BoolVar(&callers.Failover, "failover", false, "let the Go client send checks to other gateways")
 	flags.BoolVar(&callers.UseProfileIdentity, "profile-identity", false, "send the load as the profile's identity instead of a new admin token")

@@ -19,13 +19,18 @@ import (
 const httpBufferBytes = 512
 
 // OpenHTTPChecker returns a checker that sends one GET /v1/auth per check over HTTP/1.1, with one
-// request at a time on each connection, as a reverse proxy does. options.TLS needs a client certificate.
+// request at a time on each connection, as a reverse proxy does. options.TLS needs a client certificate;
+// if it is nil, options.Address is the path of an agent's Unix socket.
 // It does not use http.Transport, which reuses the most recent connection and so leaves most of a pool idle.
 func OpenHTTPChecker(ctx context.Context, options UnaryOptions) (Pool, error) {
 	return OpenPool(ctx, PoolOptions{
 		ConnectionCount: options.ConnectionCount, Concurrency: options.ConnectionCount, BatchSize: 1, CheckRate: options.CheckRate,
-		Dial: func(ctx context.Context, _ int) (net.Conn, Session, error) {
-			socket, err := options.DialTLS(ctx, "http/1.1")
+		Dial: func(ctx context.Context, _ int) (socket net.Conn, _ Session, err error) {
+			if options.TLS == nil {
+				socket, err = new(net.Dialer).DialContext(ctx, "unix", options.Address)
+			} else {
+				socket, err = options.DialTLS(ctx, "http/1.1")
+			}
 			return socket, &httpSession{options: &options, reader: bufio.NewReaderSize(socket, httpBufferBytes)}, err
 		},
 	})
@@ -39,7 +44,7 @@ type httpSession struct {
 
 func (s *httpSession) AppendRequests(buffer []byte, checks []*Check) ([]byte, error) {
 	for _, check := range checks {
-		buffer = fmt.Appendf(buffer, "GET /v1/auth?trust_send_time=true HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", s.options.Address, check.Token)
+		buffer = fmt.Appendf(buffer, "GET /v1/auth?trust_send_time=true HTTP/1.1\r\nHost: tessaly\r\nAuthorization: Bearer %s\r\n", check.Token)
 		if check.Scope != "" {
 			buffer = fmt.Appendf(buffer, "Tessaly-Required-Scope: %s\r\n", check.Scope)
 		}

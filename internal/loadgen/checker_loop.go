@@ -134,7 +134,7 @@ func (l *eventLoop) dial(ctx context.Context, index int, timeout time.Duration) 
 	}
 	secure, isSecure := socket.(*secureSocket)
 	if !isSecure {
-		err = fmt.Errorf("socket=%T, expected one from UnaryOptions.DialTLS", socket)
+		err = fmt.Errorf("socket=%T, expected one from UnaryOptions.DialTLS: %w", socket, errors.ErrUnsupported)
 	} else if err = secure.transport.detach(); err == nil {
 		l.dialed <- &loopConnection{index: index, socket: secure, session: session}
 		return nil

@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,8 +18,9 @@ import (
 // defaultConnectionsPerGateway applies when CallerOptions.ConnectionCount is zero. The Go client opens its
 // own as it needs them.
 var defaultConnectionsPerGateway = map[Protocol]int{
-	ProtocolGRPC: 8,
-	ProtocolHTTP: 512,
+	ProtocolGRPC:  8,
+	ProtocolHTTP:  512,
+	ProtocolAgent: 512,
 }
 
 // fleetConnectionCount is the default total of ProtocolFleet.
@@ -34,7 +36,9 @@ type CallerSet struct {
 
 	target       *Target
 	adminAccount string
-	closers      []io.Closer
+	// checkToken is a token of adminAccount that can only check, or empty.
+	checkToken string
+	closers    []io.Closer
 }
 
 // OpenCallers connects the callers for a dataset. Unless options say otherwise, they authenticate with
@@ -77,6 +81,11 @@ func (s *CallerSet) createAdminIdentity(ctx context.Context, prefix string) (cli
 	issued, err := s.target.control.Write(ctx, client.IssueToken{
 		Account: name, Scopes: scopes, TTL: 3 * MaxDuration, RevocationsPerMinute: math.MaxInt32,
 	})
+	if err != nil {
+		return client.Options{}, err
+	}
+	checkOnly, err := s.target.control.Write(ctx, client.IssueToken{Account: name, Scopes: scopes[:1], TTL: 3 * MaxDuration})
+	s.checkToken = checkOnly.Token
 	anonymousTLS := s.target.profile.TLS.Clone()
 	anonymousTLS.Certificates, anonymousTLS.GetClientCertificate = nil, nil
 	return client.Options{TLS: anonymousTLS, AdminToken: issued.Token}, err
@@ -125,6 +134,10 @@ func (s *CallerSet) openChecker(
 		clientOptions = buildClientOptions(identity, gateway.Zone, s.target.endpoints...)
 	}
 	clientOptions.CheckTimeout, clientOptions.OmitSendTime = loadgen.RequestTimeout, unary.OmitSendTime
+	if options.Protocol == ProtocolAgent {
+		clientOptions.AdminToken = cmp.Or(s.checkToken, clientOptions.AdminToken)
+		return openAgentChecker(ctx, clientOptions, unary)
+	}
 	checker, err := client.New(clientOptions)
 	return loadgen.ClientChecker{Client: checker}, err
 }

@@ -22,6 +22,7 @@ const (
 	ProtocolClient Protocol = "client" // The Go client's batched streams.
 	ProtocolGRPC   Protocol = "grpc"   // One unary call per check.
 	ProtocolHTTP   Protocol = "http"   // One GET /v1/auth per check.
+	ProtocolAgent  Protocol = "agent"  // One GET /v1/auth per check, to an agent.
 	ProtocolFleet  Protocol = "fleet"  // Separate callers with one check at a time: half unary calls, half streams.
 )
 
@@ -152,16 +153,16 @@ func (o *Options) Validate() error {
 
 func (o CallerOptions) validate() error {
 	switch {
-	case !slices.Contains([]Protocol{ProtocolClient, ProtocolGRPC, ProtocolHTTP, ProtocolFleet}, o.Protocol):
-		return fmt.Errorf("protocol=%q, expected client, grpc, http or fleet", o.Protocol)
+	case !slices.Contains([]Protocol{ProtocolClient, ProtocolGRPC, ProtocolHTTP, ProtocolAgent, ProtocolFleet}, o.Protocol):
+		return fmt.Errorf("protocol=%q, expected client, grpc, http, agent or fleet", o.Protocol)
 	case o.Path != PathLease && o.Path != PathBarrier:
 		return fmt.Errorf("path=%q, expected lease or barrier", o.Path)
 	case o.ConnectionCount < 0 || o.ConnectionCount > MaxConnectionCount:
 		return fmt.Errorf("connections=%d, expected 0 to %d", o.ConnectionCount, MaxConnectionCount)
 	case o.ConnectionCount != 0 && o.Protocol == ProtocolClient:
-		return fmt.Errorf("connections=%d requires protocol grpc, http or fleet; the Go client opens connections as it needs them", o.ConnectionCount)
-	case o.Failover && o.Protocol != ProtocolClient:
-		return fmt.Errorf("protocol=%s, expected client for failover", o.Protocol)
+		return fmt.Errorf("connections=%d requires protocol grpc, http, agent or fleet; the Go client opens connections as it needs them", o.ConnectionCount)
+	case o.Failover && o.Protocol != ProtocolClient && o.Protocol != ProtocolAgent:
+		return fmt.Errorf("protocol=%s, expected client or agent for failover", o.Protocol)
 	}
 	return nil
 }
