@@ -25,10 +25,15 @@ func (r *Replica) Inspect() *nodepb.InspectedReplica {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	last := r.log.LastPosition()
+	// A restart can take the state machine back to an earlier configuration, where it stays until the replica is verified.
+	configuration := r.applied.Configuration
+	if recorded := r.record.AppliedVoters; recorded.GetIndex() > r.applied.Index && !recorded.Joint {
+		configuration = Configuration{Voters: recorded.StoreIds}
+	}
 	return &nodepb.InspectedReplica{
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
 		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
-		Voters: r.applied.Configuration.Voters, OutgoingVoters: r.applied.Configuration.OutgoingVoters,
+		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters,
 		FloorTerm: r.record.FloorTerm, FloorIndex: r.record.FloorIndex, OlderCopy: r.inquiry != nil && r.host.mark.isOlderCopy.Load(),
 	}
 }
