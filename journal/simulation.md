@@ -49,6 +49,16 @@ differed. The two changes of that row were made together, so which one sufficed 
   the only voter with those entries fails in between, the shard waits for it (4 of 400 seeds). No rule could serve there, since the entries
   exist nowhere else, so runs that truncate their logs wait for the copy before a liveness phase.
 
+## 2,500 seeds with the quorum barrier
+
+No seed gave a wrong answer. Five lacked service:
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 3 | `trust-disk` skipped a shard and exited with 0. The shard's replica had moved, and a crash had taken the state machine back to the earlier configuration, so the replaced voter counted as absent. | Fixed: `Inspect` reports the recorded voters. The three seeds then passed. A recorded configuration that is joint is still not used, because the record does not keep its two halves. |
+| 1 | A disk was rolled back while a rebooted store was being verified against it, so no log met the vote floor. | Documented as needing an operator. The simulation now loses a disk only while every voter is verified. |
+| 1 | After a reboot, a voter counted as verified while its log lacked reported entries, and the zone that had reported them was then cut off. No disk was older. The zone with the third voter had two stores. | Open, and left visible. Why the entries were not copied was not traced; a log that starts at a snapshot is the likely cause. |
+
 ## The workload
 
 The workload of `tessaly verify` is sized for real time. The simulation pays CPU for each request and nothing for a pause, so

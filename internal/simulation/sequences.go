@@ -75,18 +75,20 @@ func (r *run) rejoinStore(*server) func() {
 	return doNothing
 }
 
-// claimDiskLoss reports whether a disk may lose data now. The guarantees allow one such disk at a time.
+// claimDiskLoss reports whether a disk may lose data now. The guarantees allow one such disk at a time. An operator is
+// also needed if the loss takes a report, or the reported entries, from a store that is still being verified.
 func (r *run) claimDiskLoss() bool {
-	isAllowed := !r.hasLostDisk
-	r.hasLostDisk = true
-	return isAllowed
-}
-
-// eraseDisk waits for a moment at which no store needs the target's report, which it could then never get.
-func (r *run) eraseDisk(target *server) func() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	if r.waitUntilVoting(ctx, zones, nil) != nil || !r.claimDiskLoss() {
+	if r.hasLostDisk || r.waitUntilVoting(ctx, zones, nil) != nil {
+		return false
+	}
+	r.hasLostDisk = true
+	return true
+}
+
+func (r *run) eraseDisk(target *server) func() {
+	if !r.claimDiskLoss() {
 		return doNothing
 	}
 	r.hasErasedDisk = true
