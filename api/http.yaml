@@ -16,11 +16,17 @@ http:
     - {selector: tessaly.v1.RegistryService.RevokeAccountTokens, post: "/v1/accounts/{account=**}:revokeTokens", body: "*"}
     - {selector: tessaly.v1.RegistryService.IssueToken, post: /v1/tokens, body: "*"}
     - {selector: tessaly.v1.RegistryService.ListTokens, get: /v1/tokens}
-    - {selector: tessaly.v1.RegistryService.GetToken, get: "/v1/tokens/{token_id}"}
+    - selector: tessaly.v1.RegistryService.GetToken
+      get: "/v1/tokens/{token_id}"
+      additional_bindings: [{post: "/v1/tokens:getImported", body: "*"}]
     - {selector: tessaly.v1.RegistryService.UpdateToken, patch: "/v1/tokens/{token_id}", body: "*"}
     - {selector: tessaly.v1.RegistryService.DeleteToken, delete: "/v1/tokens/{token_id}"}
     - {selector: tessaly.v1.RegistryService.RotateToken, post: "/v1/tokens/{token_id}:rotate", body: "*"}
-    - {selector: tessaly.v1.RegistryService.RevokeToken, post: "/v1/tokens/{token_id}:revoke", body: "*"}
+    - selector: tessaly.v1.RegistryService.RevokeToken
+      post: "/v1/tokens/{token_id}:revoke"
+      body: "*"
+      additional_bindings: [{post: "/v1/tokens:revokeImported", body: "*"}]
+    - {selector: tessaly.v1.RegistryService.ImportTokens, post: "/v1/tokens:import", body: "*"}
     - {selector: tessaly.v1.RegistryService.RevokePrefix, post: "/v1/tokens:revokePrefix", body: "*"}
     - {selector: tessaly.v1.RegistryService.BatchWrite, post: /v1/batch, body: "*"}
 

@@ -358,7 +358,10 @@ func TestEveryUnaryMethodHasARoute(t *testing.T) {
 	var routed, expected []string
 	for _, operations := range document.Paths {
 		for _, operation := range operations {
-			routed = append(routed, "tessaly.v1."+operation.OperationID)
+			// A method's second route has the suffix 2.
+			if !strings.HasSuffix(operation.OperationID, "2") {
+				routed = append(routed, "tessaly.v1."+operation.OperationID)
+			}
 		}
 	}
 	for _, service := range []grpc.ServiceDesc{

@@ -90,6 +90,8 @@ const (
 	OperationType_OPERATION_TYPE_SWEEP                 OperationType = 12
 	OperationType_OPERATION_TYPE_RESTORE               OperationType = 13
 	OperationType_OPERATION_TYPE_ACCEPT_LOSS           OperationType = 14
+	// The first write of an import. The second is an issuance, on the account's shard.
+	OperationType_OPERATION_TYPE_BIND_ALIAS OperationType = 15
 )
 
 // Enum value maps for OperationType.
@@ -110,6 +112,7 @@ var (
 		12: "OPERATION_TYPE_SWEEP",
 		13: "OPERATION_TYPE_RESTORE",
 		14: "OPERATION_TYPE_ACCEPT_LOSS",
+		15: "OPERATION_TYPE_BIND_ALIAS",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":           0,
@@ -127,6 +130,7 @@ var (
 		"OPERATION_TYPE_SWEEP":                 12,
 		"OPERATION_TYPE_RESTORE":               13,
 		"OPERATION_TYPE_ACCEPT_LOSS":           14,
+		"OPERATION_TYPE_BIND_ALIAS":            15,
 	}
 )
 
@@ -1414,7 +1418,7 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\fMutationType\x12\x15\n" +
 	"\x11MUTATION_TYPE_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_TYPE_DELETE\x10\x01\x12\x1e\n" +
-	"\x1aMUTATION_TYPE_DELETE_RANGE\x10\x02*\x81\x04\n" +
+	"\x1aMUTATION_TYPE_DELETE_RANGE\x10\x02*\xa0\x04\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dOPERATION_TYPE_CREATE_ACCOUNT\x10\x01\x12!\n" +
@@ -1431,7 +1435,8 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\x1cOPERATION_TYPE_REVOKE_PREFIX\x10\v\x12\x18\n" +
 	"\x14OPERATION_TYPE_SWEEP\x10\f\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10\r\x12\x1e\n" +
-	"\x1aOPERATION_TYPE_ACCEPT_LOSS\x10\x0eB/Z-github.com/tessaly/registry/internal/logentryb\x06proto3"
+	"\x1aOPERATION_TYPE_ACCEPT_LOSS\x10\x0e\x12\x1d\n" +
+	"\x19OPERATION_TYPE_BIND_ALIAS\x10\x0fB/Z-github.com/tessaly/registry/internal/logentryb\x06proto3"
 
 var (
 	file_internal_logentry_entry_proto_rawDescOnce sync.Once

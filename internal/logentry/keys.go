@@ -30,6 +30,9 @@ const (
 	KindToken Kind = 0x07
 	// KindRecovery has no further key bytes and holds a RecoveryRow once the shard has been recovered.
 	KindRecovery Kind = 0x08
+	// KindAlias is keyed by the digest ID of an imported secret, and holds the expiry and slot of its token's ID. It is on
+	// the shard of the digest, and is never changed or removed.
+	KindAlias Kind = 0x09
 
 	// KindAccountDocument is keyed by owner and holds a compressed document.
 	KindAccountDocument Kind = 0x10
@@ -161,7 +164,7 @@ func ParseKey(encoded []byte) (Key, error) {
 	switch key.Kind {
 	case KindPrefixRevocation, KindAccountRevocation, KindAccountTokensRevocation, KindAccount:
 		key.Name = rest
-	case KindTokenRevocation, KindTokenMarker:
+	case KindTokenRevocation, KindTokenMarker, KindAlias:
 		ok = copy(key.TokenID[:], rest) == token.IDSize && len(rest) == token.IDSize
 	case KindAccountDocument:
 		ok = key.parseOwner(rest)

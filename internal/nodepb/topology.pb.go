@@ -123,8 +123,10 @@ type Node struct {
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The bytes that a gateway's index may take, or zero. The lowest one limits the rows of the cluster.
 	IndexMemoryLimit uint64 `protobuf:"varint,9,opt,name=index_memory_limit,json=indexMemoryLimit,proto3" json:"index_memory_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The logentry.FormatLevel of the node's release.
+	FormatLevel   uint32 `protobuf:"varint,10,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -216,6 +218,13 @@ func (x *Node) GetDraining() bool {
 func (x *Node) GetIndexMemoryLimit() uint64 {
 	if x != nil {
 		return x.IndexMemoryLimit
+	}
+	return 0
+}
+
+func (x *Node) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
 	}
 	return 0
 }
@@ -372,7 +381,7 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"shardCount\x12+\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.tessaly.node.v1.NodeR\x05nodes\x127\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1f.tessaly.node.v1.GroupPlacementR\x06shards\x12;\n" +
-	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\"\x96\x02\n" +
+	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\"\xb9\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -382,7 +391,9 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x06 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12,\n" +
-	"\x12index_memory_limit\x18\t \x01(\x04R\x10indexMemoryLimit\"\xb1\x01\n" +
+	"\x12index_memory_limit\x18\t \x01(\x04R\x10indexMemoryLimit\x12!\n" +
+	"\fformat_level\x18\n" +
+	" \x01(\rR\vformatLevel\"\xb1\x01\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +

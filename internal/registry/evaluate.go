@@ -64,7 +64,8 @@ type effect struct {
 	name          string
 	uid           uint64
 	// hasRevision is true if a record was created or updated.
-	hasRevision bool
+	hasRevision   bool
+	importOutcome tessalyv1.ImportOutcome
 }
 
 // Evaluate turns a request whose operations went through PrepareOperation into one entry. Each
@@ -78,7 +79,7 @@ func Evaluate(reader Reader, environment Environment, request *nodepb.WriteReque
 	// A principal that can write nothing is refused the same way each time, and gets no request row.
 	if request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)) {
 		outcome = e.evaluateOperations(request.GetOperations())
-		outcome.NeedsNoEntry = areAllRefused(outcome.Results)
+		outcome.NeedsNoEntry = areAllRefused(outcome.Results) || isImport(request) && len(e.mutations) == 0
 	} else {
 		outcome = e.evaluateOnce(request)
 	}
@@ -100,7 +101,7 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation) Outcom
 			result.Error = apierror.ToProto(err)
 			continue
 		}
-		result.CommitTime, result.AccountUid = commitTime, committed.uid
+		result.CommitTime, result.AccountUid, result.ImportOutcome = commitTime, committed.uid, committed.importOutcome
 		result.TokenId, _ = getNewTokenID(operation)
 		if committed.hasRevision {
 			result.Revision = e.Sequence
@@ -143,6 +144,8 @@ func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, e
 		return e.revokeAccountTokens(kind.RevokeAccountTokens)
 	case *tessalyv1.Operation_RevokePrefix:
 		return e.revokePrefix(kind.RevokePrefix)
+	case *tessalyv1.Operation_ImportStep:
+		return e.evaluateImportStep(kind.ImportStep)
 	default:
 		return effect{}, errEmptyOperation
 	}

@@ -108,11 +108,14 @@ func PrepareOperation(operation *tessalyv1.Operation, now time.Time) (Prepared, 
 	case operation.GetDeleteToken() != nil:
 		return routeByTokenID(operation.GetDeleteToken().GetTokenId())
 	case operation.GetRevokeToken() != nil:
-		return routeByTokenID(operation.GetRevokeToken().GetTokenId())
+		id, err := SelectTokenID(operation.GetRevokeToken().GetTokenId(), operation.GetRevokeToken().GetImportedSha256())
+		return Prepared{Slot: id.Slot()}, err
 	case operation.GetRevokeAccountTokens() != nil:
 		return routeByName(operation.GetRevokeAccountTokens().GetAccount())
 	case operation.GetRevokePrefix() != nil:
 		return Prepared{AllShards: true}, ValidatePrefix(operation.GetRevokePrefix().GetPrefix())
+	case operation.GetImportStep() != nil:
+		return Prepared{}, newArgumentError("import_step is not allowed from a caller; call ImportTokens")
 	default:
 		return Prepared{}, errEmptyOperation
 	}

@@ -20,7 +20,7 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	if err != nil {
 		return effect{}, err
 	}
-	if err := e.access.RequireAny(PermissionRevoke); err != nil {
+	if err := cmp.Or(e.access.RequireAny(PermissionRevoke), e.checkNotImported(id)); err != nil {
 		return effect{}, err
 	}
 	marker := e.getMarker(id)

@@ -21,10 +21,8 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	if err := e.checkIssuable(name, account, request.GetScopes()); err != nil {
 		return effect{}, err
 	}
-	for _, scope := range request.GetScopes() {
-		if _, found := slices.BinarySearch(account.row.GetScopes(), scope); !found {
-			return effect{}, newPreconditionError("scope=%q is not a scope of account=%q", scope, name)
-		}
+	if err := checkAccountScopes(name, account.row, request.GetScopes()); err != nil {
+		return effect{}, err
 	}
 	id, err := e.checkNewID("token_id", request.GetTokenId())
 	if err != nil {
@@ -35,8 +33,18 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
 		row.WriteBytesPerMinute = cmp.Or(request.GetWriteBytesPerMinute(), DefaultWriteBytesPerMinute)
 	}
-	e.createToken(&tokenRecord{id: id, account: name, uid: account.row.GetUid(), row: row}, request.GetDocument())
+	e.createToken(&tokenRecord{id: id, account: name, uid: account.row.GetUid(), row: row}, e.Sequence, request.GetDocument())
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN, name: name, uid: account.row.GetUid(), hasRevision: true}, nil
+}
+
+// checkAccountScopes checks that a new token names only scopes of its account.
+func checkAccountScopes(name string, account *logentry.AccountRow, tokenScopes []string) error {
+	for _, scope := range tokenScopes {
+		if _, found := slices.BinarySearch(account.GetScopes(), scope); !found {
+			return newPreconditionError("scope=%q is not a scope of account=%q", scope, name)
+		}
+	}
+	return nil
 }
 
 // checkIssuable checks that an existing account may receive a token with the given scopes.
@@ -92,9 +100,9 @@ func (e *evaluator) isAtOrBelowWatermark(id token.ID) bool {
 	return id.Expiry().Time().UnixNano() <= e.CommitTime && id.Expiry() <= e.getWatermark()
 }
 
-func (e *evaluator) createToken(record *tokenRecord, document []byte) {
+func (e *evaluator) createToken(record *tokenRecord, createdSequence uint64, document []byte) {
 	e.recordFencedIssuance(record)
-	record.row.CreatedSequence, record.row.Revision, record.row.CreateTime = e.Sequence, e.Sequence, e.CommitTime
+	record.row.CreatedSequence, record.row.Revision, record.row.CreateTime = createdSequence, e.Sequence, e.CommitTime
 	e.putRow(record.buildKey(logentry.KindToken), record.row)
 	e.putRow(logentry.IDKey(logentry.KindTokenMarker, record.id), &logentry.TokenMarkerRow{Account: record.account, AccountUid: record.uid})
 	if len(document) > 0 {
@@ -136,7 +144,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
 	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, old.id))
-	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, document)
+	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil
 }
 

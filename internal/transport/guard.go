@@ -36,9 +36,10 @@ const (
 
 // maxRequestBytesByMethod lists the methods whose limit is not defaultMaxRequestBytes.
 var maxRequestBytesByMethod = map[string]int{
-	tessalyv1.CheckService_Check_FullMethodName:         64 << 10,
-	tessalyv1.CheckService_CheckStream_FullMethodName:   1 << 20,
-	tessalyv1.RegistryService_BatchWrite_FullMethodName: maxPublicRequestBytes,
+	tessalyv1.CheckService_Check_FullMethodName:           64 << 10,
+	tessalyv1.CheckService_CheckStream_FullMethodName:     1 << 20,
+	tessalyv1.RegistryService_BatchWrite_FullMethodName:   maxPublicRequestBytes,
+	tessalyv1.RegistryService_ImportTokens_FullMethodName: maxPublicRequestBytes,
 }
 
 func getMaxRequestBytes(serviceName, methodName string) int {

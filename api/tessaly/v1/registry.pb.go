@@ -177,6 +177,68 @@ func (RecordState) EnumDescriptor() ([]byte, []int) {
 	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{1}
 }
 
+type ImportOutcome int32
+
+const (
+	ImportOutcome_IMPORT_OUTCOME_UNSPECIFIED ImportOutcome = 0
+	ImportOutcome_IMPORT_OUTCOME_IMPORTED    ImportOutcome = 1
+	// An earlier call or attempt has imported the same token.
+	ImportOutcome_IMPORT_OUTCOME_EXISTING ImportOutcome = 2
+	// A revocation of the secret, its ID, its account's name or a prefix covers it. It is never valid.
+	ImportOutcome_IMPORT_OUTCOME_REVOKED ImportOutcome = 3
+	// expire_time has passed, and nothing was written.
+	ImportOutcome_IMPORT_OUTCOME_EXPIRED ImportOutcome = 4
+	// It was imported, and it or its account has since been deleted. Only a restore brings it back.
+	ImportOutcome_IMPORT_OUTCOME_DELETED ImportOutcome = 5
+)
+
+// Enum value maps for ImportOutcome.
+var (
+	ImportOutcome_name = map[int32]string{
+		0: "IMPORT_OUTCOME_UNSPECIFIED",
+		1: "IMPORT_OUTCOME_IMPORTED",
+		2: "IMPORT_OUTCOME_EXISTING",
+		3: "IMPORT_OUTCOME_REVOKED",
+		4: "IMPORT_OUTCOME_EXPIRED",
+		5: "IMPORT_OUTCOME_DELETED",
+	}
+	ImportOutcome_value = map[string]int32{
+		"IMPORT_OUTCOME_UNSPECIFIED": 0,
+		"IMPORT_OUTCOME_IMPORTED":    1,
+		"IMPORT_OUTCOME_EXISTING":    2,
+		"IMPORT_OUTCOME_REVOKED":     3,
+		"IMPORT_OUTCOME_EXPIRED":     4,
+		"IMPORT_OUTCOME_DELETED":     5,
+	}
+)
+
+func (x ImportOutcome) Enum() *ImportOutcome {
+	p := new(ImportOutcome)
+	*p = x
+	return p
+}
+
+func (x ImportOutcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ImportOutcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_tessaly_v1_registry_proto_enumTypes[2].Descriptor()
+}
+
+func (ImportOutcome) Type() protoreflect.EnumType {
+	return &file_api_tessaly_v1_registry_proto_enumTypes[2]
+}
+
+func (x ImportOutcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ImportOutcome.Descriptor instead.
+func (ImportOutcome) EnumDescriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{2}
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reason  ErrorReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=tessaly.v1.ErrorReason" json:"reason,omitempty"`
@@ -1107,11 +1169,14 @@ func (x *DeleteTokenRequest) GetExpectedRevision() uint64 {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	TokenId       string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	TokenId   string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Instead of token_id: the SHA-256 of a secret of another system, as in ImportedToken. If the secret is not imported
+	// yet, it never can be. The digest of a native token revokes nothing.
+	ImportedSha256 string `protobuf:"bytes,3,opt,name=imported_sha256,json=importedSha256,proto3" json:"imported_sha256,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevokeTokenRequest) Reset() {
@@ -1154,6 +1219,13 @@ func (x *RevokeTokenRequest) GetRequestId() string {
 func (x *RevokeTokenRequest) GetTokenId() string {
 	if x != nil {
 		return x.TokenId
+	}
+	return ""
+}
+
+func (x *RevokeTokenRequest) GetImportedSha256() string {
+	if x != nil {
+		return x.ImportedSha256
 	}
 	return ""
 }
@@ -1274,7 +1346,9 @@ type WriteResult struct {
 	// The secret, if the server generated it. It is returned once and never stored.
 	Token string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Set only inside a batch, for an operation that was rejected or whose outcome is unknown.
-	Error         *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// Set only by ImportTokens.
+	ImportOutcome ImportOutcome `protobuf:"varint,7,opt,name=import_outcome,json=importOutcome,proto3,enum=tessaly.v1.ImportOutcome" json:"import_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,6 +1425,262 @@ func (x *WriteResult) GetError() *Error {
 	return nil
 }
 
+func (x *WriteResult) GetImportOutcome() ImportOutcome {
+	if x != nil {
+		return x.ImportOutcome
+	}
+	return ImportOutcome_IMPORT_OUTCOME_UNSPECIFIED
+}
+
+// ImportedToken is a token whose secret another system generated.
+type ImportedToken struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The SHA-256 of the secret exactly as callers present it, in hexadecimal or Base64.
+	Sha256 string `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// A subset of the account's scopes, without a reserved one.
+	Scopes    []string `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	Audiences []string `protobuf:"bytes,4,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	// Rounded down to a second. Absent means no expiry, which reads report as 2106-02-07T06:28:14Z.
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Document      []byte                 `protobuf:"bytes,6,opt,name=document,proto3" json:"document,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportedToken) Reset() {
+	*x = ImportedToken{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportedToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportedToken) ProtoMessage() {}
+
+func (x *ImportedToken) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportedToken.ProtoReflect.Descriptor instead.
+func (*ImportedToken) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ImportedToken) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ImportedToken) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+func (x *ImportedToken) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *ImportedToken) GetAudiences() []string {
+	if x != nil {
+		return x.Audiences
+	}
+	return nil
+}
+
+func (x *ImportedToken) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
+func (x *ImportedToken) GetDocument() []byte {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
+type ImportTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000 tokens and 8 MiB. One malformed token rejects the whole request.
+	Tokens []*ImportedToken `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// Changes nothing. Each result is what importing that token alone would give.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportTokensRequest) Reset() {
+	*x = ImportTokensRequest{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportTokensRequest) ProtoMessage() {}
+
+func (x *ImportTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportTokensRequest.ProtoReflect.Descriptor instead.
+func (*ImportTokensRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ImportTokensRequest) GetTokens() []*ImportedToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ImportTokensRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type ImportTokensResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// results[i] belongs to tokens[i], and has either an error or an import_outcome.
+	Results       []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportTokensResponse) Reset() {
+	*x = ImportTokensResponse{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportTokensResponse) ProtoMessage() {}
+
+func (x *ImportTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportTokensResponse.ProtoReflect.Descriptor instead.
+func (*ImportTokensResponse) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ImportTokensResponse) GetResults() []*WriteResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// ImportStep is one step of ImportTokens between a gateway and a store. Gateways refuse it from callers.
+type ImportStep struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TokenId []byte                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Absent in the step that binds the secret to token_id.
+	Token         *ImportedToken `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	DryRun        bool           `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportStep) Reset() {
+	*x = ImportStep{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportStep) ProtoMessage() {}
+
+func (x *ImportStep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
+func (*ImportStep) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ImportStep) GetTokenId() []byte {
+	if x != nil {
+		return x.TokenId
+	}
+	return nil
+}
+
+func (x *ImportStep) GetToken() *ImportedToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *ImportStep) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1366,6 +1696,7 @@ type Operation struct {
 	//	*Operation_RevokeToken
 	//	*Operation_RevokeAccountTokens
 	//	*Operation_RevokePrefix
+	//	*Operation_ImportStep
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1373,7 +1704,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1716,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1729,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -1507,6 +1838,15 @@ func (x *Operation) GetRevokePrefix() *RevokePrefixRequest {
 	return nil
 }
 
+func (x *Operation) GetImportStep() *ImportStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ImportStep); ok {
+			return x.ImportStep
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1556,6 +1896,11 @@ type Operation_RevokePrefix struct {
 	RevokePrefix *RevokePrefixRequest `protobuf:"bytes,11,opt,name=revoke_prefix,json=revokePrefix,proto3,oneof"`
 }
 
+type Operation_ImportStep struct {
+	// Not allowed from callers.
+	ImportStep *ImportStep `protobuf:"bytes,12,opt,name=import_step,json=importStep,proto3,oneof"`
+}
+
 func (*Operation_CreateAccount) isOperation_Kind() {}
 
 func (*Operation_UpdateAccount) isOperation_Kind() {}
@@ -1578,6 +1923,8 @@ func (*Operation_RevokeAccountTokens) isOperation_Kind() {}
 
 func (*Operation_RevokePrefix) isOperation_Kind() {}
 
+func (*Operation_ImportStep) isOperation_Kind() {}
+
 type BatchWriteRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1589,7 +1936,7 @@ type BatchWriteRequest struct {
 
 func (x *BatchWriteRequest) Reset() {
 	*x = BatchWriteRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1948,7 @@ func (x *BatchWriteRequest) String() string {
 func (*BatchWriteRequest) ProtoMessage() {}
 
 func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1961,7 @@ func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
 func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BatchWriteRequest) GetRequestId() string {
@@ -1640,7 +1987,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1999,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +2012,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WriteStreamRequest) GetCalls() []*WriteCall {
@@ -1694,7 +2041,7 @@ type WriteCall struct {
 
 func (x *WriteCall) Reset() {
 	*x = WriteCall{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +2053,7 @@ func (x *WriteCall) String() string {
 func (*WriteCall) ProtoMessage() {}
 
 func (x *WriteCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +2066,7 @@ func (x *WriteCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
 func (*WriteCall) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteCall) GetCallId() uint64 {
@@ -1766,7 +2113,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +2125,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +2138,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteStreamResponse) GetReplies() []*WriteReply {
@@ -1812,7 +2159,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2171,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2184,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteReply) GetCallId() uint64 {
@@ -1864,7 +2211,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2223,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2236,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -1911,7 +2258,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2270,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2283,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyRange) GetPrefix() string {
@@ -1970,7 +2317,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2329,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2342,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetAccountRequest) GetName() string {
@@ -2026,7 +2373,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2385,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2398,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAccountsRequest) GetRange() *KeyRange {
@@ -2093,7 +2440,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2452,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2465,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -2141,14 +2488,16 @@ type GetTokenRequest struct {
 	AllowStale bool                   `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	// Returns only the ID and the times, and requires the permissions of a rotation instead of tessaly:read. It is for
 	// a caller that generates the replacement itself.
-	TimesOnly     bool `protobuf:"varint,3,opt,name=times_only,json=timesOnly,proto3" json:"times_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimesOnly bool `protobuf:"varint,3,opt,name=times_only,json=timesOnly,proto3" json:"times_only,omitempty"`
+	// Instead of token_id: the SHA-256 of an imported secret.
+	ImportedSha256 string `protobuf:"bytes,4,opt,name=imported_sha256,json=importedSha256,proto3" json:"imported_sha256,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTokenRequest) Reset() {
 	*x = GetTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2509,7 @@ func (x *GetTokenRequest) String() string {
 func (*GetTokenRequest) ProtoMessage() {}
 
 func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2522,7 @@ func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTokenRequest.ProtoReflect.Descriptor instead.
 func (*GetTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetTokenRequest) GetTokenId() string {
@@ -2197,6 +2546,13 @@ func (x *GetTokenRequest) GetTimesOnly() bool {
 	return false
 }
 
+func (x *GetTokenRequest) GetImportedSha256() string {
+	if x != nil {
+		return x.ImportedSha256
+	}
+	return ""
+}
+
 // ListTokensRequest lists the tokens of the account that currently has the name.
 type ListTokensRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2210,7 +2566,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2578,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2591,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTokensRequest) GetAccount() string {
@@ -2276,7 +2632,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2644,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2657,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2413,11 +2769,12 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12+\n" +
-	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\"N\n" +
+	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\"w\n" +
 	"\x12RevokeTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenId\"U\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12'\n" +
+	"\x0fimported_sha256\x18\x03 \x01(\tR\x0eimportedSha256\"U\n" +
 	"\x1aRevokeAccountTokensRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -2425,7 +2782,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokePrefixRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xe1\x01\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xa3\x02\n" +
 	"\vWriteResult\x12;\n" +
 	"\vcommit_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12\x1a\n" +
@@ -2434,7 +2791,26 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"accountUid\x12\x19\n" +
 	"\btoken_id\x18\x04 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12'\n" +
-	"\x05error\x18\x06 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"\xbb\x06\n" +
+	"\x05error\x18\x06 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12@\n" +
+	"\x0eimport_outcome\x18\a \x01(\x0e2\x19.tessaly.v1.ImportOutcomeR\rimportOutcome\"\xd0\x01\n" +
+	"\rImportedToken\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x16\n" +
+	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x12\x1c\n" +
+	"\taudiences\x18\x04 \x03(\tR\taudiences\x12;\n" +
+	"\vexpire_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\x12\x1a\n" +
+	"\bdocument\x18\x06 \x01(\fR\bdocument\"a\n" +
+	"\x13ImportTokensRequest\x121\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x19.tessaly.v1.ImportedTokenR\x06tokens\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"I\n" +
+	"\x14ImportTokensResponse\x121\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\"q\n" +
+	"\n" +
+	"ImportStep\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12/\n" +
+	"\x05token\x18\x02 \x01(\v2\x19.tessaly.v1.ImportedTokenR\x05token\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xf6\x06\n" +
 	"\tOperation\x12I\n" +
 	"\x0ecreate_account\x18\x01 \x01(\v2 .tessaly.v1.CreateAccountRequestH\x00R\rcreateAccount\x12I\n" +
 	"\x0eupdate_account\x18\x02 \x01(\v2 .tessaly.v1.UpdateAccountRequestH\x00R\rupdateAccount\x12I\n" +
@@ -2448,7 +2824,9 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\frevoke_token\x18\t \x01(\v2\x1e.tessaly.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12\\\n" +
 	"\x15revoke_account_tokens\x18\n" +
 	" \x01(\v2&.tessaly.v1.RevokeAccountTokensRequestH\x00R\x13revokeAccountTokens\x12F\n" +
-	"\rrevoke_prefix\x18\v \x01(\v2\x1f.tessaly.v1.RevokePrefixRequestH\x00R\frevokePrefixB\x06\n" +
+	"\rrevoke_prefix\x18\v \x01(\v2\x1f.tessaly.v1.RevokePrefixRequestH\x00R\frevokePrefix\x129\n" +
+	"\vimport_step\x18\f \x01(\v2\x16.tessaly.v1.ImportStepH\x00R\n" +
+	"importStepB\x06\n" +
 	"\x04kind\"i\n" +
 	"\x11BatchWriteRequest\x12\x1d\n" +
 	"\n" +
@@ -2489,13 +2867,14 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"allowStale\"o\n" +
 	"\x14ListAccountsResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"l\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x95\x01\n" +
 	"\x0fGetTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
 	"allowStale\x12\x1d\n" +
 	"\n" +
-	"times_only\x18\x03 \x01(\bR\ttimesOnly\"\x8a\x01\n" +
+	"times_only\x18\x03 \x01(\bR\ttimesOnly\x12'\n" +
+	"\x0fimported_sha256\x18\x04 \x01(\tR\x0eimportedSha256\"\x8a\x01\n" +
 	"\x11ListTokensRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -2529,7 +2908,14 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x14RECORD_STATE_REVOKED\x10\x03\x12\x18\n" +
 	"\x14RECORD_STATE_EXPIRED\x10\x04\x12 \n" +
 	"\x1cRECORD_STATE_ACCOUNT_DELETED\x10\x05\x12\x1c\n" +
-	"\x18RECORD_STATE_QUARANTINED\x10\x062\x88\n" +
+	"\x18RECORD_STATE_QUARANTINED\x10\x06*\xbd\x01\n" +
+	"\rImportOutcome\x12\x1e\n" +
+	"\x1aIMPORT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17IMPORT_OUTCOME_IMPORTED\x10\x01\x12\x1b\n" +
+	"\x17IMPORT_OUTCOME_EXISTING\x10\x02\x12\x1a\n" +
+	"\x16IMPORT_OUTCOME_REVOKED\x10\x03\x12\x1a\n" +
+	"\x16IMPORT_OUTCOME_EXPIRED\x10\x04\x12\x1a\n" +
+	"\x16IMPORT_OUTCOME_DELETED\x10\x052\xdb\n" +
 	"\n" +
 	"\x0fRegistryService\x12J\n" +
 	"\rCreateAccount\x12 .tessaly.v1.CreateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
@@ -2545,7 +2931,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokeAccountTokens\x12&.tessaly.v1.RevokeAccountTokensRequest\x1a\x17.tessaly.v1.WriteResult\x12H\n" +
 	"\fRevokePrefix\x12\x1f.tessaly.v1.RevokePrefixRequest\x1a\x17.tessaly.v1.WriteResult\x12K\n" +
 	"\n" +
-	"BatchWrite\x12\x1d.tessaly.v1.BatchWriteRequest\x1a\x1e.tessaly.v1.BatchWriteResponse\x12R\n" +
+	"BatchWrite\x12\x1d.tessaly.v1.BatchWriteRequest\x1a\x1e.tessaly.v1.BatchWriteResponse\x12Q\n" +
+	"\fImportTokens\x12\x1f.tessaly.v1.ImportTokensRequest\x1a .tessaly.v1.ImportTokensResponse\x12R\n" +
 	"\vWriteStream\x12\x1e.tessaly.v1.WriteStreamRequest\x1a\x1f.tessaly.v1.WriteStreamResponse(\x010\x01\x12@\n" +
 	"\n" +
 	"GetAccount\x12\x1d.tessaly.v1.GetAccountRequest\x1a\x13.tessaly.v1.Account\x12Q\n" +
@@ -2566,116 +2953,129 @@ func file_api_tessaly_v1_registry_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_v1_registry_proto_rawDescData
 }
 
-var file_api_tessaly_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_tessaly_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(ErrorReason)(0),                   // 0: tessaly.v1.ErrorReason
 	(RecordState)(0),                   // 1: tessaly.v1.RecordState
-	(*Error)(nil),                      // 2: tessaly.v1.Error
-	(*Account)(nil),                    // 3: tessaly.v1.Account
-	(*Token)(nil),                      // 4: tessaly.v1.Token
-	(*ScopeList)(nil),                  // 5: tessaly.v1.ScopeList
-	(*CreateAccountRequest)(nil),       // 6: tessaly.v1.CreateAccountRequest
-	(*UpdateAccountRequest)(nil),       // 7: tessaly.v1.UpdateAccountRequest
-	(*DeleteAccountRequest)(nil),       // 8: tessaly.v1.DeleteAccountRequest
-	(*RevokeAccountRequest)(nil),       // 9: tessaly.v1.RevokeAccountRequest
-	(*IssueTokenRequest)(nil),          // 10: tessaly.v1.IssueTokenRequest
-	(*RotateTokenRequest)(nil),         // 11: tessaly.v1.RotateTokenRequest
-	(*UpdateTokenRequest)(nil),         // 12: tessaly.v1.UpdateTokenRequest
-	(*DeleteTokenRequest)(nil),         // 13: tessaly.v1.DeleteTokenRequest
-	(*RevokeTokenRequest)(nil),         // 14: tessaly.v1.RevokeTokenRequest
-	(*RevokeAccountTokensRequest)(nil), // 15: tessaly.v1.RevokeAccountTokensRequest
-	(*RevokePrefixRequest)(nil),        // 16: tessaly.v1.RevokePrefixRequest
-	(*WriteResult)(nil),                // 17: tessaly.v1.WriteResult
-	(*Operation)(nil),                  // 18: tessaly.v1.Operation
-	(*BatchWriteRequest)(nil),          // 19: tessaly.v1.BatchWriteRequest
-	(*WriteStreamRequest)(nil),         // 20: tessaly.v1.WriteStreamRequest
-	(*WriteCall)(nil),                  // 21: tessaly.v1.WriteCall
-	(*WriteStreamResponse)(nil),        // 22: tessaly.v1.WriteStreamResponse
-	(*WriteReply)(nil),                 // 23: tessaly.v1.WriteReply
-	(*BatchWriteResponse)(nil),         // 24: tessaly.v1.BatchWriteResponse
-	(*KeyRange)(nil),                   // 25: tessaly.v1.KeyRange
-	(*GetAccountRequest)(nil),          // 26: tessaly.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),        // 27: tessaly.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 28: tessaly.v1.ListAccountsResponse
-	(*GetTokenRequest)(nil),            // 29: tessaly.v1.GetTokenRequest
-	(*ListTokensRequest)(nil),          // 30: tessaly.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 31: tessaly.v1.ListTokensResponse
-	(*timestamppb.Timestamp)(nil),      // 32: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 33: google.protobuf.Duration
+	(ImportOutcome)(0),                 // 2: tessaly.v1.ImportOutcome
+	(*Error)(nil),                      // 3: tessaly.v1.Error
+	(*Account)(nil),                    // 4: tessaly.v1.Account
+	(*Token)(nil),                      // 5: tessaly.v1.Token
+	(*ScopeList)(nil),                  // 6: tessaly.v1.ScopeList
+	(*CreateAccountRequest)(nil),       // 7: tessaly.v1.CreateAccountRequest
+	(*UpdateAccountRequest)(nil),       // 8: tessaly.v1.UpdateAccountRequest
+	(*DeleteAccountRequest)(nil),       // 9: tessaly.v1.DeleteAccountRequest
+	(*RevokeAccountRequest)(nil),       // 10: tessaly.v1.RevokeAccountRequest
+	(*IssueTokenRequest)(nil),          // 11: tessaly.v1.IssueTokenRequest
+	(*RotateTokenRequest)(nil),         // 12: tessaly.v1.RotateTokenRequest
+	(*UpdateTokenRequest)(nil),         // 13: tessaly.v1.UpdateTokenRequest
+	(*DeleteTokenRequest)(nil),         // 14: tessaly.v1.DeleteTokenRequest
+	(*RevokeTokenRequest)(nil),         // 15: tessaly.v1.RevokeTokenRequest
+	(*RevokeAccountTokensRequest)(nil), // 16: tessaly.v1.RevokeAccountTokensRequest
+	(*RevokePrefixRequest)(nil),        // 17: tessaly.v1.RevokePrefixRequest
+	(*WriteResult)(nil),                // 18: tessaly.v1.WriteResult
+	(*ImportedToken)(nil),              // 19: tessaly.v1.ImportedToken
+	(*ImportTokensRequest)(nil),        // 20: tessaly.v1.ImportTokensRequest
+	(*ImportTokensResponse)(nil),       // 21: tessaly.v1.ImportTokensResponse
+	(*ImportStep)(nil),                 // 22: tessaly.v1.ImportStep
+	(*Operation)(nil),                  // 23: tessaly.v1.Operation
+	(*BatchWriteRequest)(nil),          // 24: tessaly.v1.BatchWriteRequest
+	(*WriteStreamRequest)(nil),         // 25: tessaly.v1.WriteStreamRequest
+	(*WriteCall)(nil),                  // 26: tessaly.v1.WriteCall
+	(*WriteStreamResponse)(nil),        // 27: tessaly.v1.WriteStreamResponse
+	(*WriteReply)(nil),                 // 28: tessaly.v1.WriteReply
+	(*BatchWriteResponse)(nil),         // 29: tessaly.v1.BatchWriteResponse
+	(*KeyRange)(nil),                   // 30: tessaly.v1.KeyRange
+	(*GetAccountRequest)(nil),          // 31: tessaly.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),        // 32: tessaly.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 33: tessaly.v1.ListAccountsResponse
+	(*GetTokenRequest)(nil),            // 34: tessaly.v1.GetTokenRequest
+	(*ListTokensRequest)(nil),          // 35: tessaly.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 36: tessaly.v1.ListTokensResponse
+	(*timestamppb.Timestamp)(nil),      // 37: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 38: google.protobuf.Duration
 }
 var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	0,  // 0: tessaly.v1.Error.reason:type_name -> tessaly.v1.ErrorReason
 	1,  // 1: tessaly.v1.Account.state:type_name -> tessaly.v1.RecordState
-	32, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
-	32, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
+	37, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
+	37, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: tessaly.v1.Token.state:type_name -> tessaly.v1.RecordState
-	32, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	32, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	5,  // 7: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
-	33, // 8: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	33, // 9: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	32, // 10: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
-	2,  // 11: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
-	6,  // 12: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
-	7,  // 13: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
-	8,  // 14: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
-	9,  // 15: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
-	10, // 16: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
-	11, // 17: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
-	12, // 18: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
-	13, // 19: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
-	14, // 20: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
-	15, // 21: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
-	16, // 22: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
-	18, // 23: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	21, // 24: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
-	18, // 25: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
-	23, // 26: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
-	17, // 27: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
-	17, // 28: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	25, // 29: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
-	3,  // 30: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	4,  // 31: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	6,  // 32: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	7,  // 33: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	8,  // 34: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	9,  // 35: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	10, // 36: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	11, // 37: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	12, // 38: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	13, // 39: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	14, // 40: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	15, // 41: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	16, // 42: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	19, // 43: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	20, // 44: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
-	26, // 45: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	27, // 46: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	29, // 47: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	30, // 48: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	17, // 49: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	17, // 50: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	17, // 51: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	17, // 52: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	17, // 53: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	17, // 54: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	17, // 55: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	17, // 56: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	17, // 57: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	17, // 58: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	17, // 59: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	24, // 60: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	22, // 61: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
-	3,  // 62: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	28, // 63: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	4,  // 64: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	31, // 65: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	49, // [49:66] is the sub-list for method output_type
-	32, // [32:49] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	37, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	37, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	6,  // 7: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
+	38, // 8: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
+	38, // 9: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	37, // 10: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	3,  // 11: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
+	2,  // 12: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
+	37, // 13: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
+	19, // 14: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
+	18, // 15: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
+	19, // 16: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
+	7,  // 17: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
+	8,  // 18: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
+	9,  // 19: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
+	10, // 20: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
+	11, // 21: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
+	12, // 22: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
+	13, // 23: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
+	14, // 24: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
+	15, // 25: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
+	16, // 26: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 27: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
+	22, // 28: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
+	23, // 29: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
+	26, // 30: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	23, // 31: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	28, // 32: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	18, // 33: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	18, // 34: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	30, // 35: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	4,  // 36: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
+	5,  // 37: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
+	7,  // 38: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	8,  // 39: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	9,  // 40: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	10, // 41: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	11, // 42: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	12, // 43: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	13, // 44: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	14, // 45: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	15, // 46: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	16, // 47: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 48: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	24, // 49: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	20, // 50: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
+	25, // 51: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	31, // 52: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	32, // 53: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	34, // 54: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	35, // 55: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	18, // 56: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 57: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 58: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	18, // 59: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	18, // 60: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	18, // 61: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	18, // 62: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	18, // 63: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	18, // 64: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	18, // 65: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	18, // 66: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	29, // 67: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	21, // 68: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
+	27, // 69: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	4,  // 70: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	33, // 71: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	5,  // 72: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	36, // 73: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	56, // [56:74] is the sub-list for method output_type
+	38, // [38:56] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_registry_proto_init() }
@@ -2685,7 +3085,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 	}
 	file_api_tessaly_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[16].OneofWrappers = []any{
+	file_api_tessaly_v1_registry_proto_msgTypes[20].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_UpdateAccount)(nil),
 		(*Operation_DeleteAccount)(nil),
@@ -2697,14 +3097,15 @@ func file_api_tessaly_v1_registry_proto_init() {
 		(*Operation_RevokeToken)(nil),
 		(*Operation_RevokeAccountTokens)(nil),
 		(*Operation_RevokePrefix)(nil),
+		(*Operation_ImportStep)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_registry_proto_rawDesc), len(file_api_tessaly_v1_registry_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   30,
+			NumEnums:      3,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	RegistryService_RevokeAccountTokens_FullMethodName = "/tessaly.v1.RegistryService/RevokeAccountTokens"
 	RegistryService_RevokePrefix_FullMethodName        = "/tessaly.v1.RegistryService/RevokePrefix"
 	RegistryService_BatchWrite_FullMethodName          = "/tessaly.v1.RegistryService/BatchWrite"
+	RegistryService_ImportTokens_FullMethodName        = "/tessaly.v1.RegistryService/ImportTokens"
 	RegistryService_WriteStream_FullMethodName         = "/tessaly.v1.RegistryService/WriteStream"
 	RegistryService_GetAccount_FullMethodName          = "/tessaly.v1.RegistryService/GetAccount"
 	RegistryService_ListAccounts_FullMethodName        = "/tessaly.v1.RegistryService/ListAccounts"
@@ -74,6 +75,9 @@ type RegistryServiceClient interface {
 	RevokePrefix(ctx context.Context, in *RevokePrefixRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// BatchWrite runs independent operations. Those of one account run in order. It is not atomic.
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
+	// ImportTokens makes secrets of another system valid, given their SHA-256. It requires an operator certificate and is
+	// not atomic. It needs no request_id, because a repeat changes nothing that the first call did.
+	ImportTokens(ctx context.Context, in *ImportTokensRequest, opts ...grpc.CallOption) (*ImportTokensResponse, error)
 	// WriteStream carries concurrent writes at a lower cost than one call each. Every write is
 	// authenticated and run by itself, in no particular order. A write without a reply has an unknown outcome.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
@@ -211,6 +215,16 @@ func (c *registryServiceClient) BatchWrite(ctx context.Context, in *BatchWriteRe
 	return out, nil
 }
 
+func (c *registryServiceClient) ImportTokens(ctx context.Context, in *ImportTokensRequest, opts ...grpc.CallOption) (*ImportTokensResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportTokensResponse)
+	err := c.cc.Invoke(ctx, RegistryService_ImportTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *registryServiceClient) WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &RegistryService_ServiceDesc.Streams[0], RegistryService_WriteStream_FullMethodName, cOpts...)
@@ -300,6 +314,9 @@ type RegistryServiceServer interface {
 	RevokePrefix(context.Context, *RevokePrefixRequest) (*WriteResult, error)
 	// BatchWrite runs independent operations. Those of one account run in order. It is not atomic.
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error)
+	// ImportTokens makes secrets of another system valid, given their SHA-256. It requires an operator certificate and is
+	// not atomic. It needs no request_id, because a repeat changes nothing that the first call did.
+	ImportTokens(context.Context, *ImportTokensRequest) (*ImportTokensResponse, error)
 	// WriteStream carries concurrent writes at a lower cost than one call each. Every write is
 	// authenticated and run by itself, in no particular order. A write without a reply has an unknown outcome.
 	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
@@ -352,6 +369,9 @@ func (UnimplementedRegistryServiceServer) RevokePrefix(context.Context, *RevokeP
 }
 func (UnimplementedRegistryServiceServer) BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchWrite not implemented")
+}
+func (UnimplementedRegistryServiceServer) ImportTokens(context.Context, *ImportTokensRequest) (*ImportTokensResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ImportTokens not implemented")
 }
 func (UnimplementedRegistryServiceServer) WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
@@ -605,6 +625,24 @@ func _RegistryService_BatchWrite_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RegistryService_ImportTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegistryServiceServer).ImportTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RegistryService_ImportTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegistryServiceServer).ImportTokens(ctx, req.(*ImportTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RegistryService_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(RegistryServiceServer).WriteStream(&grpc.GenericServerStream[WriteStreamRequest, WriteStreamResponse]{ServerStream: stream})
 }
@@ -738,6 +776,10 @@ var RegistryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BatchWrite",
 			Handler:    _RegistryService_BatchWrite_Handler,
+		},
+		{
+			MethodName: "ImportTokens",
+			Handler:    _RegistryService_ImportTokens_Handler,
 		},
 		{
 			MethodName: "GetAccount",

@@ -632,6 +632,310 @@ func (x *KeyEvent) GetDocumentDigest() []byte {
 	return nil
 }
 
+type ListRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Such as "token:tid1_...".
+	Principal string `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	// The first and the last commit time.
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// Empty for the shard's first page.
+	PageToken     []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsRequest) Reset() {
+	*x = ListRevocationsRequest{}
+	mi := &file_api_tessaly_vault_v1_audit_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsRequest) ProtoMessage() {}
+
+func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_audit_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_audit_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListRevocationsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListRevocationsRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *ListRevocationsRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *ListRevocationsRequest) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
+func (x *ListRevocationsRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+type RevocationPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*RevokedRecord       `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Empty on the shard's last page.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	ShardCount    uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The shard is archived through this commit time.
+	ArchivedThrough *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=archived_through,json=archivedThrough,proto3" json:"archived_through,omitempty"`
+	// The shard's history does not cover the whole interval, so records may be missing.
+	HasGap        bool `protobuf:"varint,5,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationPage) Reset() {
+	*x = RevocationPage{}
+	mi := &file_api_tessaly_vault_v1_audit_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationPage) ProtoMessage() {}
+
+func (x *RevocationPage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_audit_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationPage.ProtoReflect.Descriptor instead.
+func (*RevocationPage) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_audit_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RevocationPage) GetRecords() []*RevokedRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *RevocationPage) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+func (x *RevocationPage) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *RevocationPage) GetArchivedThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ArchivedThrough
+	}
+	return nil
+}
+
+func (x *RevocationPage) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
+}
+
+// RevokedRecord is an account or a token as it was just before a revocation covered it. An account precedes its tokens.
+type RevokedRecord struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RevokeTime *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=revoke_time,json=revokeTime,proto3" json:"revoke_time,omitempty"`
+	// Such as "revoke_account_tokens".
+	Operation string `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Empty for an ID or a secret that was revoked before it had a token.
+	Account    string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	AccountUid uint64 `protobuf:"fixed64,4,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
+	// Empty for an account.
+	TokenId              string                 `protobuf:"bytes,5,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Scopes               []string               `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	Audiences            []string               `protobuf:"bytes,7,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	Disabled             bool                   `protobuf:"varint,8,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	Document             []byte                 `protobuf:"bytes,9,opt,name=document,proto3" json:"document,omitempty"`
+	CreateTime           *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	RevocationsPerMinute uint32                 `protobuf:"varint,11,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
+	WriteBytesPerMinute  uint64                 `protobuf:"varint,12,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
+	// Why the record should not be reissued, or empty: "deleted", "expired" or "never_issued" at revoke_time, or
+	// "revoked_by_others" if a revocation that is not among those listed covers it too.
+	SkipReason    string `protobuf:"bytes,13,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedRecord) Reset() {
+	*x = RevokedRecord{}
+	mi := &file_api_tessaly_vault_v1_audit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedRecord) ProtoMessage() {}
+
+func (x *RevokedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_audit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedRecord.ProtoReflect.Descriptor instead.
+func (*RevokedRecord) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_audit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RevokedRecord) GetRevokeTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RevokeTime
+	}
+	return nil
+}
+
+func (x *RevokedRecord) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *RevokedRecord) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *RevokedRecord) GetAccountUid() uint64 {
+	if x != nil {
+		return x.AccountUid
+	}
+	return 0
+}
+
+func (x *RevokedRecord) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *RevokedRecord) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *RevokedRecord) GetAudiences() []string {
+	if x != nil {
+		return x.Audiences
+	}
+	return nil
+}
+
+func (x *RevokedRecord) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
+func (x *RevokedRecord) GetDocument() []byte {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
+func (x *RevokedRecord) GetCreateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreateTime
+	}
+	return nil
+}
+
+func (x *RevokedRecord) GetRevocationsPerMinute() uint32 {
+	if x != nil {
+		return x.RevocationsPerMinute
+	}
+	return 0
+}
+
+func (x *RevokedRecord) GetWriteBytesPerMinute() uint64 {
+	if x != nil {
+		return x.WriteBytesPerMinute
+	}
+	return 0
+}
+
+func (x *RevokedRecord) GetSkipReason() string {
+	if x != nil {
+		return x.SkipReason
+	}
+	return ""
+}
+
 var File_api_tessaly_vault_v1_audit_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
@@ -683,7 +987,41 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\x06scopes\x18\n" +
 	" \x03(\tR\x06scopes\x12\x1a\n" +
 	"\bdisabled\x18\v \x01(\bR\bdisabled\x12'\n" +
-	"\x0fdocument_digest\x18\f \x01(\fR\x0edocumentDigest*\xd5\x01\n" +
+	"\x0fdocument_digest\x18\f \x01(\fR\x0edocumentDigest\"\xdd\x01\n" +
+	"\x16ListRevocationsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x129\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\fR\tpageToken\"\xf4\x01\n" +
+	"\x0eRevocationPage\x129\n" +
+	"\arecords\x18\x01 \x03(\v2\x1f.tessaly.vault.v1.RevokedRecordR\arecords\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12\x1f\n" +
+	"\vshard_count\x18\x03 \x01(\rR\n" +
+	"shardCount\x12E\n" +
+	"\x10archived_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0farchivedThrough\x12\x17\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\xf7\x03\n" +
+	"\rRevokedRecord\x12;\n" +
+	"\vrevoke_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"revokeTime\x12\x1c\n" +
+	"\toperation\x18\x02 \x01(\tR\toperation\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1f\n" +
+	"\vaccount_uid\x18\x04 \x01(\x06R\n" +
+	"accountUid\x12\x19\n" +
+	"\btoken_id\x18\x05 \x01(\tR\atokenId\x12\x16\n" +
+	"\x06scopes\x18\x06 \x03(\tR\x06scopes\x12\x1c\n" +
+	"\taudiences\x18\a \x03(\tR\taudiences\x12\x1a\n" +
+	"\bdisabled\x18\b \x01(\bR\bdisabled\x12\x1a\n" +
+	"\bdocument\x18\t \x01(\fR\bdocument\x12;\n" +
+	"\vcreate_time\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"createTime\x124\n" +
+	"\x16revocations_per_minute\x18\v \x01(\rR\x14revocationsPerMinute\x123\n" +
+	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\x12\x1f\n" +
+	"\vskip_reason\x18\r \x01(\tR\n" +
+	"skipReason*\xd5\x01\n" +
 	"\aRowType\x12\x18\n" +
 	"\x14ROW_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ROW_TYPE_ACCOUNT\x10\x01\x12\x12\n" +
@@ -691,10 +1029,11 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\x19ROW_TYPE_TOKEN_REVOCATION\x10\x03\x12\x1f\n" +
 	"\x1bROW_TYPE_ACCOUNT_REVOCATION\x10\x04\x12&\n" +
 	"\"ROW_TYPE_ACCOUNT_TOKENS_REVOCATION\x10\x05\x12\x1e\n" +
-	"\x1aROW_TYPE_PREFIX_REVOCATION\x10\x062\xb6\x01\n" +
+	"\x1aROW_TYPE_PREFIX_REVOCATION\x10\x062\x95\x02\n" +
 	"\fAuditService\x12O\n" +
 	"\vGetTimeline\x12$.tessaly.vault.v1.GetTimelineRequest\x1a\x1a.tessaly.vault.v1.Timeline\x12U\n" +
-	"\rGetKeyHistory\x12&.tessaly.vault.v1.GetKeyHistoryRequest\x1a\x1c.tessaly.vault.v1.KeyHistoryB:Z8github.com/tessaly/registry/api/tessaly/vault/v1;vaultv1b\x06proto3"
+	"\rGetKeyHistory\x12&.tessaly.vault.v1.GetKeyHistoryRequest\x1a\x1c.tessaly.vault.v1.KeyHistory\x12]\n" +
+	"\x0fListRevocations\x12(.tessaly.vault.v1.ListRevocationsRequest\x1a .tessaly.vault.v1.RevocationPageB:Z8github.com/tessaly/registry/api/tessaly/vault/v1;vaultv1b\x06proto3"
 
 var (
 	file_api_tessaly_vault_v1_audit_proto_rawDescOnce sync.Once
@@ -709,37 +1048,48 @@ func file_api_tessaly_vault_v1_audit_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_vault_v1_audit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tessaly_vault_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_tessaly_vault_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_tessaly_vault_v1_audit_proto_goTypes = []any{
-	(RowType)(0),                  // 0: tessaly.vault.v1.RowType
-	(*GetTimelineRequest)(nil),    // 1: tessaly.vault.v1.GetTimelineRequest
-	(*Timeline)(nil),              // 2: tessaly.vault.v1.Timeline
-	(*TimelineSeries)(nil),        // 3: tessaly.vault.v1.TimelineSeries
-	(*TimelineBucket)(nil),        // 4: tessaly.vault.v1.TimelineBucket
-	(*GetKeyHistoryRequest)(nil),  // 5: tessaly.vault.v1.GetKeyHistoryRequest
-	(*KeyHistory)(nil),            // 6: tessaly.vault.v1.KeyHistory
-	(*KeyEvent)(nil),              // 7: tessaly.vault.v1.KeyEvent
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(RowType)(0),                   // 0: tessaly.vault.v1.RowType
+	(*GetTimelineRequest)(nil),     // 1: tessaly.vault.v1.GetTimelineRequest
+	(*Timeline)(nil),               // 2: tessaly.vault.v1.Timeline
+	(*TimelineSeries)(nil),         // 3: tessaly.vault.v1.TimelineSeries
+	(*TimelineBucket)(nil),         // 4: tessaly.vault.v1.TimelineBucket
+	(*GetKeyHistoryRequest)(nil),   // 5: tessaly.vault.v1.GetKeyHistoryRequest
+	(*KeyHistory)(nil),             // 6: tessaly.vault.v1.KeyHistory
+	(*KeyEvent)(nil),               // 7: tessaly.vault.v1.KeyEvent
+	(*ListRevocationsRequest)(nil), // 8: tessaly.vault.v1.ListRevocationsRequest
+	(*RevocationPage)(nil),         // 9: tessaly.vault.v1.RevocationPage
+	(*RevokedRecord)(nil),          // 10: tessaly.vault.v1.RevokedRecord
+	(*timestamppb.Timestamp)(nil),  // 11: google.protobuf.Timestamp
 }
 var file_api_tessaly_vault_v1_audit_proto_depIdxs = []int32{
 	3,  // 0: tessaly.vault.v1.Timeline.series:type_name -> tessaly.vault.v1.TimelineSeries
-	8,  // 1: tessaly.vault.v1.Timeline.history_start:type_name -> google.protobuf.Timestamp
-	8,  // 2: tessaly.vault.v1.Timeline.archived_through:type_name -> google.protobuf.Timestamp
+	11, // 1: tessaly.vault.v1.Timeline.history_start:type_name -> google.protobuf.Timestamp
+	11, // 2: tessaly.vault.v1.Timeline.archived_through:type_name -> google.protobuf.Timestamp
 	4,  // 3: tessaly.vault.v1.TimelineSeries.buckets:type_name -> tessaly.vault.v1.TimelineBucket
-	8,  // 4: tessaly.vault.v1.GetKeyHistoryRequest.end_time:type_name -> google.protobuf.Timestamp
+	11, // 4: tessaly.vault.v1.GetKeyHistoryRequest.end_time:type_name -> google.protobuf.Timestamp
 	7,  // 5: tessaly.vault.v1.KeyHistory.events:type_name -> tessaly.vault.v1.KeyEvent
-	8,  // 6: tessaly.vault.v1.KeyHistory.archived_through:type_name -> google.protobuf.Timestamp
-	8,  // 7: tessaly.vault.v1.KeyEvent.commit_time:type_name -> google.protobuf.Timestamp
+	11, // 6: tessaly.vault.v1.KeyHistory.archived_through:type_name -> google.protobuf.Timestamp
+	11, // 7: tessaly.vault.v1.KeyEvent.commit_time:type_name -> google.protobuf.Timestamp
 	0,  // 8: tessaly.vault.v1.KeyEvent.row_type:type_name -> tessaly.vault.v1.RowType
-	1,  // 9: tessaly.vault.v1.AuditService.GetTimeline:input_type -> tessaly.vault.v1.GetTimelineRequest
-	5,  // 10: tessaly.vault.v1.AuditService.GetKeyHistory:input_type -> tessaly.vault.v1.GetKeyHistoryRequest
-	2,  // 11: tessaly.vault.v1.AuditService.GetTimeline:output_type -> tessaly.vault.v1.Timeline
-	6,  // 12: tessaly.vault.v1.AuditService.GetKeyHistory:output_type -> tessaly.vault.v1.KeyHistory
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 9: tessaly.vault.v1.ListRevocationsRequest.start_time:type_name -> google.protobuf.Timestamp
+	11, // 10: tessaly.vault.v1.ListRevocationsRequest.end_time:type_name -> google.protobuf.Timestamp
+	10, // 11: tessaly.vault.v1.RevocationPage.records:type_name -> tessaly.vault.v1.RevokedRecord
+	11, // 12: tessaly.vault.v1.RevocationPage.archived_through:type_name -> google.protobuf.Timestamp
+	11, // 13: tessaly.vault.v1.RevokedRecord.revoke_time:type_name -> google.protobuf.Timestamp
+	11, // 14: tessaly.vault.v1.RevokedRecord.create_time:type_name -> google.protobuf.Timestamp
+	1,  // 15: tessaly.vault.v1.AuditService.GetTimeline:input_type -> tessaly.vault.v1.GetTimelineRequest
+	5,  // 16: tessaly.vault.v1.AuditService.GetKeyHistory:input_type -> tessaly.vault.v1.GetKeyHistoryRequest
+	8,  // 17: tessaly.vault.v1.AuditService.ListRevocations:input_type -> tessaly.vault.v1.ListRevocationsRequest
+	2,  // 18: tessaly.vault.v1.AuditService.GetTimeline:output_type -> tessaly.vault.v1.Timeline
+	6,  // 19: tessaly.vault.v1.AuditService.GetKeyHistory:output_type -> tessaly.vault.v1.KeyHistory
+	9,  // 20: tessaly.vault.v1.AuditService.ListRevocations:output_type -> tessaly.vault.v1.RevocationPage
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_audit_proto_init() }
@@ -753,7 +1103,7 @@ func file_api_tessaly_vault_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_audit_proto_rawDesc), len(file_api_tessaly_vault_v1_audit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AuditService_GetTimeline_FullMethodName   = "/tessaly.vault.v1.AuditService/GetTimeline"
-	AuditService_GetKeyHistory_FullMethodName = "/tessaly.vault.v1.AuditService/GetKeyHistory"
+	AuditService_GetTimeline_FullMethodName     = "/tessaly.vault.v1.AuditService/GetTimeline"
+	AuditService_GetKeyHistory_FullMethodName   = "/tessaly.vault.v1.AuditService/GetKeyHistory"
+	AuditService_ListRevocations_FullMethodName = "/tessaly.vault.v1.AuditService/ListRevocations"
 )
 
 // AuditServiceClient is the client API for AuditService service.
@@ -33,6 +34,8 @@ type AuditServiceClient interface {
 	GetTimeline(ctx context.Context, in *GetTimelineRequest, opts ...grpc.CallOption) (*Timeline, error)
 	// GetKeyHistory lists the archived writes to an account or a token, and the revocations that name it.
 	GetKeyHistory(ctx context.Context, in *GetKeyHistoryRequest, opts ...grpc.CallOption) (*KeyHistory, error)
+	// ListRevocations lists, for one shard, what a principal's revocations made invalid.
+	ListRevocations(ctx context.Context, in *ListRevocationsRequest, opts ...grpc.CallOption) (*RevocationPage, error)
 }
 
 type auditServiceClient struct {
@@ -63,6 +66,16 @@ func (c *auditServiceClient) GetKeyHistory(ctx context.Context, in *GetKeyHistor
 	return out, nil
 }
 
+func (c *auditServiceClient) ListRevocations(ctx context.Context, in *ListRevocationsRequest, opts ...grpc.CallOption) (*RevocationPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevocationPage)
+	err := c.cc.Invoke(ctx, AuditService_ListRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AuditServiceServer is the server API for AuditService service.
 // All implementations must embed UnimplementedAuditServiceServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type AuditServiceServer interface {
 	GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error)
 	// GetKeyHistory lists the archived writes to an account or a token, and the revocations that name it.
 	GetKeyHistory(context.Context, *GetKeyHistoryRequest) (*KeyHistory, error)
+	// ListRevocations lists, for one shard, what a principal's revocations made invalid.
+	ListRevocations(context.Context, *ListRevocationsRequest) (*RevocationPage, error)
 	mustEmbedUnimplementedAuditServiceServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedAuditServiceServer) GetTimeline(context.Context, *GetTimeline
 }
 func (UnimplementedAuditServiceServer) GetKeyHistory(context.Context, *GetKeyHistoryRequest) (*KeyHistory, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetKeyHistory not implemented")
+}
+func (UnimplementedAuditServiceServer) ListRevocations(context.Context, *ListRevocationsRequest) (*RevocationPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevocations not implemented")
 }
 func (UnimplementedAuditServiceServer) mustEmbedUnimplementedAuditServiceServer() {}
 func (UnimplementedAuditServiceServer) testEmbeddedByValue()                      {}
@@ -146,6 +164,24 @@ func _AuditService_GetKeyHistory_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AuditService_ListRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuditServiceServer).ListRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AuditService_ListRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuditServiceServer).ListRevocations(ctx, req.(*ListRevocationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AuditService_ServiceDesc is the grpc.ServiceDesc for AuditService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var AuditService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetKeyHistory",
 			Handler:    _AuditService_GetKeyHistory_Handler,
+		},
+		{
+			MethodName: "ListRevocations",
+			Handler:    _AuditService_ListRevocations_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

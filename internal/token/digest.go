@@ -1,0 +1,90 @@
+package token
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"unsafe"
+)
+
+const (
+	// MaxImportedLength is the length of the longest secret that a check hashes to find an imported token.
+	MaxImportedLength = 16 << 10
+	// NoExpiry is the expiry of an imported token that has none. It is in the year 2106.
+	NoExpiry Expiry = digestIDExpiry - 1
+
+	// digestIDExpiry is above every watermark, so no sweep removes a row of a digest ID.
+	digestIDExpiry Expiry = math.MaxUint32
+)
+
+// Digest is the first 16 bytes of the SHA-256 of a secret.
+type Digest [IDSize - digestOffset]byte
+
+var emptyDigest = computeDigest("")
+
+// ComputeImportedDigest returns the digest of a text that Parse rejects. isImportable is false if the text is never
+// valid: it is empty, too long, or starts with Prefix.
+func ComputeImportedDigest(text string) (digest Digest, isImportable bool) {
+	if text == "" || len(text) > MaxImportedLength || strings.HasPrefix(text, Prefix) {
+		return Digest{}, false
+	}
+	return computeDigest(text), true
+}
+
+func computeDigest(text string) Digest {
+	hash := sha256.Sum256(unsafe.Slice(unsafe.StringData(text), len(text)))
+	return Digest(hash[:])
+}
+
+// ParseSHA256 parses the SHA-256 of a secret: hexadecimal, also with PostgreSQL's prefix \x, or Base64 in either
+// alphabet. Its errors omit the text, which may be the secret itself.
+func ParseSHA256(text string) (Digest, error) {
+	var hash []byte
+	var err error
+	hexText, base64Text := strings.TrimPrefix(text, `\x`), strings.TrimSuffix(text, "=")
+	switch {
+	case len(hexText) == hex.EncodedLen(sha256.Size):
+		hash, err = hex.DecodeString(hexText)
+	case len(base64Text) != base64.RawStdEncoding.EncodedLen(sha256.Size):
+		return Digest{}, fmt.Errorf("length=%d, expected 64 hexadecimal digits or 44 Base64 characters", len(text))
+	case strings.ContainsAny(text, "-_"):
+		hash, err = base64.RawURLEncoding.Strict().DecodeString(base64Text)
+	default:
+		hash, err = base64.RawStdEncoding.Strict().DecodeString(base64Text)
+	}
+	if err != nil || len(hash) != sha256.Size {
+		return Digest{}, errors.New("the value is neither hexadecimal nor Base64")
+	}
+	if Digest(hash) == emptyDigest {
+		return Digest{}, errors.New("the value is the SHA-256 of the empty string")
+	}
+	return Digest(hash), nil
+}
+
+// BuildID returns the ID of an imported token.
+func (d Digest) BuildID(slot Slot, expiry Expiry) (id ID) {
+	binary.BigEndian.PutUint32(id[:], uint32(expiry))
+	binary.BigEndian.PutUint16(id[slotOffset:], uint16(slot))
+	copy(id[digestOffset:], d[:])
+	return id
+}
+
+// Slot returns the slot that holds the digest's alias and tombstone.
+func (d Digest) Slot() Slot { return Slot(binary.BigEndian.Uint16(d[:])) }
+
+// ID returns the digest ID, which names a secret whatever its account and expiry. It is the key of the secret's alias,
+// and its revocation is the secret's tombstone.
+func (d Digest) ID() ID { return d.BuildID(d.Slot(), digestIDExpiry) }
+
+// Digest returns the digest of the token's secret.
+func (id ID) Digest() Digest { return Digest(id[digestOffset:]) }
+
+// IsDigestID reports whether the ID is the result of Digest.ID.
+func (id ID) IsDigestID() bool {
+	return id.Expiry() == digestIDExpiry && id.Slot() == id.Digest().Slot()
+}
