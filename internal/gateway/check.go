@@ -13,6 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
 // check is the one path by which every protocol, and caller authentication, learns whether a token is
@@ -155,6 +156,7 @@ func (c *check) run(ctx context.Context, tokenString string) (*check, error) {
 	if !c.tryNow(tokenString, c.response) {
 		results := make(chan *check, 1)
 		c.submit(func(result *check) { results <- result })
+		grpcserver.ReleaseReader(ctx)
 		select {
 		case finished = <-results:
 		case <-ctx.Done():

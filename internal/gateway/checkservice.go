@@ -76,7 +76,13 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 		waitingSlots: semaphore.NewWeighted(maxWaitingChecks),
 		resultSignal: make(chan struct{}, 1),
 	}
-	go func() { cancel(served.receiveBatches(ctx)) }()
+	grpcserver.StartReceiving(ctx, func() bool {
+		err := served.receiveBatch(ctx)
+		if err != nil {
+			cancel(err)
+		}
+		return err == nil
+	})
 	err = served.sendDelayedResults(ctx)
 	served.sendMutex.Lock()
 	served.isClosed = true
@@ -87,14 +93,16 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 	return err
 }
 
-// checkStream serves one CheckStream call. The receiving goroutine answers what it can at once, without
-// a hand-off. The handler's goroutine sends the results of the checks that had to wait.
+// checkStream serves one CheckStream call. The connection's reader answers what it can at once, without
+// a hand-off, and is released before any wait. The handler's goroutine sends the results of the checks that had to wait.
 type checkStream struct {
 	gateway *Gateway
 	caller  *caller
 	stream  tessalyv1.CheckService_CheckStreamServer
 	end     context.CancelCauseFunc
 	charge  *connlimit.Charge
+	// request belongs to receiveBatch, which reuses its lists.
+	request tessalyv1.CheckStreamRequest
 
 	sendMutex sync.Mutex
 	isClosed  bool
@@ -158,27 +166,33 @@ func truncateForReuse[Element any](list []Element) []Element {
 	return list[:0]
 }
 
-// receiveBatches returns io.EOF once the caller has closed its side and every result is sent.
-func (s *checkStream) receiveBatches(ctx context.Context) error {
-	for request := new(tessalyv1.CheckStreamRequest); ; {
-		err := s.stream.RecvMsg(request)
-		if errors.Is(err, io.EOF) {
-			return errors.Join(err, s.waitingSlots.Acquire(ctx, maxWaitingChecks))
-		}
-		if err != nil {
-			return err
-		}
-		if err := validateCheckBatch(request); err != nil {
-			return err
-		}
-		request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
-		if err := s.serveBatch(ctx, request); err != nil {
-			return err
-		}
-		*request = tessalyv1.CheckStreamRequest{
-			Tokens: truncateForReuse(request.GetTokens()), Scopes: truncateForReuse(request.GetScopes()), Audiences: truncateForReuse(request.GetAudiences()),
-		}
+// receiveBatch returns io.EOF once the caller has closed its side and every result is sent.
+func (s *checkStream) receiveBatch(ctx context.Context) error {
+	request := &s.request
+	err := s.stream.RecvMsg(request)
+	if errors.Is(err, io.EOF) {
+		return errors.Join(err, s.acquireSlots(ctx, maxWaitingChecks))
 	}
+	if err != nil {
+		return err
+	}
+	if err := validateCheckBatch(request); err != nil {
+		return err
+	}
+	request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
+	err = s.serveBatch(ctx, request)
+	*request = tessalyv1.CheckStreamRequest{
+		Tokens: truncateForReuse(request.GetTokens()), Scopes: truncateForReuse(request.GetScopes()), Audiences: truncateForReuse(request.GetAudiences()),
+	}
+	return err
+}
+
+func (s *checkStream) acquireSlots(ctx context.Context, slotCount int64) error {
+	if s.waitingSlots.TryAcquire(slotCount) {
+		return nil
+	}
+	grpcserver.ReleaseReader(ctx)
+	return s.waitingSlots.Acquire(ctx, slotCount)
 }
 
 func validateCheckBatch(request *tessalyv1.CheckStreamRequest) error {
@@ -211,7 +225,7 @@ func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requireme
 // It then takes the lists out of request, which the caller may reuse.
 func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest) error {
 	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
-	if err := s.waitingSlots.Acquire(ctx, batch.slotCount); err != nil {
+	if err := s.acquireSlots(ctx, batch.slotCount); err != nil {
 		return err
 	}
 	sendTime := request.GetSendTimeUnixNanos()
@@ -319,7 +333,11 @@ func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
 		return nil
 	}
 	s.gateway.metrics.countChecks(message.GetResults()...)
-	s.sendMutex.Lock()
+	// The holder may be waiting for a window update, which only a reader can receive.
+	if !s.sendMutex.TryLock() {
+		grpcserver.ReleaseReader(s.stream.Context())
+		s.sendMutex.Lock()
+	}
 	defer s.sendMutex.Unlock()
 	if s.isClosed {
 		return errStopping

@@ -154,11 +154,8 @@ func (n *node) newNodeServer() *transport.NodeServer {
 }
 
 func (n *node) newPublicServer() *grpcserver.Server {
-	// A check waits only in a select on its context, and the health check never does.
-	inlineMethods := []string{
-		tessalyv1.CheckService_Check_FullMethodName, tessalyv1.CheckService_CheckStream_FullMethodName,
-		authv3.Authorization_Check_FullMethodName, healthpb.Health_Check_FullMethodName,
-	}
+	// A check releases the reader before it waits, and the health check never waits.
+	inlineMethods := []string{tessalyv1.CheckService_Check_FullMethodName, authv3.Authorization_Check_FullMethodName, healthpb.Health_Check_FullMethodName}
 	server := transport.Guard{
 		Server: transport.NewPublicServer(n.credentials, n.connections, inlineMethods...), RecognizeCaller: n.recognizeCaller, Authenticate: n.authenticateCaller,
 	}

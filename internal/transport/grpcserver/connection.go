@@ -66,8 +66,8 @@ type connection struct {
 	unstarted []*stream
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
-	// borrowerThread is set while a borrower reads.
-	borrowerThread *readerThread
+	// thread is set once the present reader has received a stream's message inline, among few connections.
+	thread *readerThread
 
 	// mutex guards the remaining fields, and the streams' state.
 	mutex sync.Mutex
@@ -78,7 +78,6 @@ type connection struct {
 	// sendWindow is the connection's window, and streamSendWindow that of a new stream.
 	sendWindow, streamSendWindow int64
 	output                       output
-	loan                         loan
 }
 
 // socket lies below TLS, where a read means that all buffered input has been handled.
@@ -95,7 +94,7 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 		return s.Connection.Read(buffer)
 	}
 	s.owner.prepareToBlock()
-	if thread := s.owner.borrowerThread; thread != nil {
+	if thread := s.owner.thread; thread != nil {
 		thread.waitForInput(s.owner)
 	}
 	size, err = s.Connection.Read(buffer)
@@ -182,30 +181,48 @@ func (c *connection) open(secure net.Conn) bool {
 // readFrames is the reader. It returns when the connection has closed, when an inline call has passed
 // the role to another goroutine, or when the poller will call it again.
 func (c *connection) readFrames() {
+	// After an inline call has passed the role on, c.thread is the next reader's.
+	var thread *readerThread
+	c.thread = nil
+	defer func() { thread.unbind() }()
 	for {
-		c.socket.BeginMessage()
-		frame, err := c.framer.ReadFrame()
-		if errors.Is(err, poller.ErrNoInput) {
+		ready, err := c.readFrame()
+		switch {
+		case errors.Is(err, poller.ErrNoInput):
 			if c.socket.Pause() {
 				return
 			}
-		} else if ready, isOpen := c.handleRead(frame, err); !isOpen || ready != nil && !ready.dispatch() {
+		case err != nil:
+			c.startHandlers()
+			c.closeWithError(err)
 			return
+		case ready == nil:
+		case !ready.dispatch():
+			return
+		case c.server.connectionCount.Load() < int64(c.server.options.MinPolledConnections):
+			if thread == nil && ready.isAlone && ready.method.handleUnary == nil {
+				thread = new(readerThread)
+				c.thread = thread
+			}
+		case ready.isAlone:
+			thread.unbind()
+			thread, c.thread = nil, nil
+			c.socket.SuggestDetach()
 		}
 	}
 }
 
-// handleRead takes the results of ReadFrame. It returns what handleFrame does, or closes the connection.
-func (c *connection) handleRead(frame http2.Frame, err error) (ready *stream, isOpen bool) {
+// readFrame returns what handleFrame does. An error other than poller.ErrNoInput must close the connection.
+func (c *connection) readFrame() (ready *stream, err error) {
+	c.socket.BeginMessage()
+	frame, err := c.framer.ReadFrame()
 	if err == nil {
 		ready, err = c.handleFrame(frame)
 	}
-	if err != nil && !c.handleStreamError(err) {
-		c.startHandlers()
-		c.closeWithError(err)
-		return nil, false
+	if err != nil && !errors.Is(err, poller.ErrNoInput) && c.handleStreamError(err) {
+		return nil, nil
 	}
-	return ready, true
+	return ready, err
 }
 
 // prepareToBlock sends the responses to the input so far in one write. It waits while too much output is

@@ -17,7 +17,7 @@ var (
 )
 
 // handleFrame returns the call whose request the frame completes, if its handler has not started, or the
-// call that has just borrowed the reader's role. The framer has validated the frame's size, padding and
+// stream whose next message the reader must receive. The framer has validated the frame's size, padding and
 // stream ID, and the order of CONTINUATION frames.
 func (c *connection) handleFrame(frame http2.Frame) (complete *stream, err error) {
 	switch frame := frame.(type) {
@@ -156,12 +156,17 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 	call.updateInputCharge()
 	call.isRequestEnded = frame.StreamEnded()
 	call.receiveSignal.notify()
-	if call.isAwaitingData && call.canBorrow() {
-		c.lendReader(call)
+	switch isAlone := len(c.streams) == 1; {
+	case call.isRequestEnded && !call.isStarted:
+		call.isAlone = isAlone && call.method.isInline
 		return call, nil
-	}
-	if call.isRequestEnded && !call.isStarted {
+	case !call.claimReceive():
+	case isAlone:
+		call.isAlone = true
 		return call, nil
+	default:
+		// A large message would delay the other calls.
+		c.server.workers.start(call.receiveOnWorker)
 	}
 	return nil, nil
 }

@@ -156,7 +156,7 @@ func TestCancelledCallsCountTowardMaxStreams(t *testing.T) {
 	entered, release := make(chan struct{}, 3), make(chan struct{})
 	defer close(release)
 	client := startServer(t, func(ctx context.Context) error {
-		ctx.Done()
+		ReleaseReader(ctx)
 		entered <- struct{}{}
 		<-release
 		return nil

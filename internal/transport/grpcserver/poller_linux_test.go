@@ -70,6 +70,44 @@ func TestPolledConnectionServesEveryKindOfCall(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(callEcho(t.Context(), client, nil)))
 }
 
+func TestPolledStreamNeedsNoReaderAndSurvivesAClosedWindow(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	server := startServer(t, nil)
+	client, _ := server.dial(t)
+	other, _ := server.dial(t)
+	stream, err := client.FullDuplexCall(t.Context())
+	require.NoError(t, err)
+	exchangeUntilPolled := func() {
+		require.Eventually(t, func() bool {
+			_ = stream.Send(&testpb.StreamingOutputCallRequest{}) // Recv reports the failure.
+			_, err := stream.Recv()
+			return err == nil && callEcho(t.Context(), other, nil) == nil && !hasReaderGoroutine() && countGoroutinesIn("(*stream).RecvMsg") == 0
+		}, testTimeout, pollInterval)
+	}
+	exchangeUntilPolled()
+
+	// The client reads none of these responses until the server has to wait for its window.
+	const messageCount = 2000
+	body := buildRandomBytes(1 << 10)
+	var sender errgroup.Group
+	sender.Go(func() (err error) {
+		for index := 0; index < messageCount && err == nil; index++ {
+			err = stream.Send(&testpb.StreamingOutputCallRequest{Payload: &testpb.Payload{Body: body}})
+		}
+		return err
+	})
+	require.Eventually(t, func() bool { return countGoroutinesIn("(*stream).acquireWindow") == 1 }, testTimeout, pollInterval)
+	require.NoError(t, callEcho(t.Context(), client, nil))
+	require.NoError(t, callEcho(t.Context(), other, nil))
+	for range messageCount {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Equal(t, body, response.GetPayload().GetBody())
+	}
+	require.NoError(t, sender.Wait())
+	exchangeUntilPolled()
+}
+
 func countFileDescriptors(t *testing.T) int {
 	entries, err := os.ReadDir("/proc/self/fd")
 	require.NoError(t, err)

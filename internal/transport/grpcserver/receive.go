@@ -68,7 +68,6 @@ func (b *receiveBuffer) release() {
 func (s *stream) RecvMsg(message any) error {
 	encoded, err := s.takeMessage()
 	if err != nil {
-		s.readerThread.unbind()
 		return err
 	}
 	defer encoded.release()
@@ -97,14 +96,8 @@ func (s *stream) takeMessage() (receiveBuffer, error) {
 		case s.isRequestEnded:
 			return receiveBuffer{}, status.Errorf(codes.Internal, "the request ends after %d bytes of a message, expected %d", available, size)
 		}
-		if s.extendWindow(size); s.connection.loan.borrower == s {
-			s.connection.readBorrowedFrame(&s.readerThread)
-			continue
-		}
-		s.readerThread.unbind()
-		s.isAwaitingData = true
-		err = s.waitFor(&s.receiveSignal)
-		if s.isAwaitingData = false; err != nil {
+		s.extendWindow(size)
+		if err := s.waitFor(&s.receiveSignal); err != nil {
 			return receiveBuffer{}, err
 		}
 	}

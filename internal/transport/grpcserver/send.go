@@ -127,11 +127,15 @@ func (s *stream) SetTrailer(values metadata.MD) {
 func (s *stream) SendMsg(message any) error {
 	err := s.queueMessage(message)
 	s.connection.mutex.Lock()
-	if s.connection.isFlushDeferred() {
-		s.connection.mutex.Unlock()
-	} else {
+	if !s.isReader.Load() {
 		s.connection.flushAndUnlock()
+		return err
 	}
+	// The reader flushes before it next reads from the socket, so requests that arrived together share one write.
+	if s.connection.output.size() > maxReaderWriteBytes {
+		s.connection.flushInBackground()
+	}
+	s.connection.mutex.Unlock()
 	return err
 }
 

@@ -1,9 +1,10 @@
 // Package grpcserver is a gRPC server for many connections that each carry few calls. It serves the code
 // that protoc-gen-go-grpc generates, with one goroutine per connection instead of grpc-go's three:
 //
-//   - A call that needs no wait runs on the goroutine that read it, and its response leaves in one write.
+//   - A call that needs no wait runs on the goroutine that read it, and its response leaves in one write. So does
+//     each message of a stream that uses StartReceiving.
 //   - Any other call runs on a worker, which writes its own frames unless a write is in progress.
-//   - Among many connections, one that carries only such inline calls has no goroutine: package poller reads it.
+//   - Among many connections, one that carries only such inline calls has no reader goroutine: package poller reads it.
 //   - An idle connection holds no output buffer, and a connection's HPACK state holds no pointer per entry.
 //
 // It has no interceptors, statistics handlers or compression, and a handler's context supports neither
@@ -32,12 +33,10 @@ const acceptRetryDelay = 50 * time.Millisecond
 // Options configures a Server. Every field but InlineMethods and Limiter is required.
 type Options struct {
 	Credentials credentials.TransportCredentials
-	// InlineMethods lists the full names of the unary methods that run on the connection's goroutine. Such a
-	// method must call its context's Done before it waits, which passes the connection to another goroutine.
-	// A streaming method in the list reads the connection inside RecvMsg, which it should call again promptly, and
-	// always from one goroutine.
+	// InlineMethods lists the full names of the unary methods that run on the connection's reader. Such a
+	// method must call ReleaseReader before it waits.
 	InlineMethods []string
-	// MinPolledConnections is the number of open connections from which those with only inline unary calls
+	// MinPolledConnections is the number of open connections from which those with one inline call at a time
 	// move to the poller. Fewer connections are served sooner by their own goroutines.
 	MinPolledConnections int
 
@@ -79,7 +78,7 @@ type Server struct {
 	connectionCount atomic.Int64
 	// waitingThreadCount counts the readers in readerThread.waitForInput.
 	waitingThreadCount atomic.Int32
-	// boundThreadCount counts the open streams whose readerThread is bound.
+	// boundThreadCount counts the readers whose readerThread is bound.
 	boundThreadCount atomic.Int32
 
 	mutex       sync.Mutex
@@ -109,7 +108,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	}
 	for _, streaming := range description.Streams {
 		name := prefix + streaming.StreamName
-		s.methods[name] = &method{service: service, handleStream: streaming.Handler, isInline: slices.Contains(s.options.InlineMethods, name)}
+		s.methods[name] = &method{service: service, handleStream: streaming.Handler}
 		info.Methods = append(info.Methods,
 			grpc.MethodInfo{Name: streaming.StreamName, IsClientStream: streaming.ClientStreams, IsServerStream: streaming.ServerStreams})
 	}

@@ -54,6 +54,7 @@ func (e *echoService) UnaryCall(ctx context.Context, request *testpb.SimpleReque
 	if string(request.GetPayload().GetBody()) == waitingPayload {
 		e.waitingCount.Add(1)
 		defer e.waitingCount.Add(-1)
+		ReleaseReader(ctx)
 		select {
 		case <-e.release:
 		case <-ctx.Done():
@@ -69,18 +70,27 @@ func (e *echoService) FullDuplexCall(stream testpb.TestService_FullDuplexCallSer
 	if err := stream.SetHeader(incoming); err != nil {
 		return err
 	}
-	for {
+	result := make(chan error, 1)
+	StartReceiving(stream.Context(), func() bool {
 		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
 		if err == nil {
 			err = stream.Send(&testpb.StreamingOutputCallResponse{Payload: request.GetPayload()})
 		}
 		if err != nil {
-			return err
+			result <- err
+			return false
 		}
 		e.sentCount.Add(1)
+		return true
+	})
+	select {
+	case err := <-result:
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	case <-stream.Context().Done():
+		return stream.Context().Err()
 	}
 }
 
@@ -111,7 +121,7 @@ type testServer struct {
 func newTestServer(service *echoService, adjust ...func(*Options)) *Server {
 	options := Options{
 		Credentials:   bufferingCredentials{insecure.NewCredentials()},
-		InlineMethods: []string{testpb.TestService_UnaryCall_FullMethodName, testpb.TestService_FullDuplexCall_FullMethodName},
+		InlineMethods: []string{testpb.TestService_UnaryCall_FullMethodName},
 		MaxStreams:    64, MaxHeaderBytes: 64 << 10, MaxRequestBytes: 3 << 20, StreamWindow: testWindow, ConnectionWindow: testWindow,
 		HandshakeTimeout: testTimeout, KeepaliveTimeout: testTimeout,
 	}
@@ -347,40 +357,4 @@ func TestGracefulStopFinishesRunningCalls(t *testing.T) {
 	close(server.service.release)
 	require.NoError(t, <-running)
 	<-stopped
-}
-
-// A stream that has exchanged messages alone on its connection is the connection's reader.
-func TestBorrowerReturnsTheConnection(t *testing.T) {
-	server := startServer(t, nil)
-	client, _ := server.dial(t)
-	hasBorrower := func() bool {
-		open := server.listConnections()[0]
-		open.mutex.Lock()
-		defer open.mutex.Unlock()
-		return open.loan.borrower != nil
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	stream, err := client.FullDuplexCall(ctx)
-	require.NoError(t, err)
-	exchangeUntilBorrowed := func() {
-		require.Eventually(t, func() bool {
-			_ = stream.Send(&testpb.StreamingOutputCallRequest{}) // Recv reports the failure.
-			_, err := stream.Recv()
-			return err == nil && hasBorrower()
-		}, testTimeout, pollInterval)
-	}
-
-	exchangeUntilBorrowed()
-	waiting := startWaitingCall(t.Context(), client)
-	server.waitForWaitingCount(t, 1)
-	require.NoError(t, callEcho(t.Context(), client, []byte("beside the stream")))
-	require.False(t, hasBorrower())
-	close(server.service.release)
-	require.NoError(t, <-waiting)
-
-	exchangeUntilBorrowed()
-	cancel()
-	require.NoError(t, callEcho(t.Context(), client, []byte("after the stream")))
-	require.False(t, hasBorrower())
 }

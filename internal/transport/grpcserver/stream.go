@@ -27,13 +27,13 @@ type stream struct {
 	// cancelable is created under the connection's mutex when it is first needed, so a call that never waits
 	// has no channel and no timer.
 	cancelable atomic.Pointer[cancelableContext]
-	// isReader is true while the handler runs on the connection's reader.
+	// isReader is true while the handler, or receive, runs on the connection's reader.
 	isReader atomic.Bool
 	id       uint32
-	// isStarted belongs to the reader. completeRequestBytes is set before the handler starts.
-	isStarted            bool
+	// isStarted and isAlone belong to the reader. isAlone is true if the call ran inline without another on its
+	// connection. completeRequestBytes is set before the handler starts.
+	isStarted, isAlone   bool
 	completeRequestBytes int
-	readerThread         readerThread
 	metadataBytes        int
 	charge               connlimit.Charge
 
@@ -52,12 +52,11 @@ type stream struct {
 	// isRequestEnded is true once the client has closed its side, and isClosed once no frame may be sent.
 	isRequestEnded, isClosed bool
 	hasSentHeader            bool
-	// isAwaitingData is true while RecvMsg waits for the reader.
-	isAwaitingData bool
+	// receive is nil until StartReceiving. isReceiving is true while a call of it is due or running, and after its last.
+	receive     func() (isOpen bool)
+	isReceiving bool
 	// isMessageIncomplete is true while only a part of a response message has been queued.
 	isMessageIncomplete bool
-	// wasLastCall is true if the connection had no other call when the handler returned.
-	wasLastCall bool
 }
 
 type cancelableContext struct {
@@ -100,14 +99,7 @@ func (s *stream) enforceUnreadLimit() {
 
 func (c *callContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
 
-// Done means that the handler is about to wait, so it must no longer be the connection's reader.
-func (c *callContext) Done() <-chan struct{} {
-	if c.isReader.CompareAndSwap(true, false) {
-		c.connection.socket.ReleaseRunner()
-		c.connection.server.workers.start(c.connection.readFrames)
-	}
-	return c.getCancelable().Done()
-}
+func (c *callContext) Done() <-chan struct{} { return c.getCancelable().Done() }
 
 func (c *callContext) Err() error { return c.getCancelable().Err() }
 
@@ -145,29 +137,6 @@ func (c *callContext) getCancelable() *cancelableContext {
 
 // Context implements grpc.ServerStream.
 func (s *stream) Context() context.Context { return (*callContext)(s) }
-
-// dispatch runs or starts the handler of a complete request, unless it is a borrower. It returns false if the
-// calling goroutine is no longer the connection's reader.
-func (s *stream) dispatch() (isStillReader bool) {
-	if s.isStarted {
-		return false
-	}
-	s.completeRequestBytes = len(s.received.unread)
-	if !s.method.isInline || s.method.handleUnary == nil {
-		s.start()
-		return true
-	}
-	s.isStarted = true
-	s.isReader.Store(true)
-	s.runHandler()
-	if !s.isReader.CompareAndSwap(true, false) {
-		return false
-	}
-	if c := s.connection; s.wasLastCall && c.server.connectionCount.Load() >= int64(c.server.options.MinPolledConnections) {
-		c.socket.SuggestDetach()
-	}
-	return true
-}
 
 func (s *stream) start() {
 	s.isStarted = true
@@ -219,8 +188,6 @@ func (s *stream) finish(result error) {
 	s.sendStatus(http.StatusOK, statusBlock)
 	s.received.release()
 	delete(c.streams, s.id)
-	s.wasLastCall = len(c.streams) == 0
-	c.recallReader()
 	c.finishIfUnused()
 	if s.isReader.Load() {
 		c.mutex.Unlock()
@@ -240,7 +207,6 @@ func (s *stream) reset(code http2.ErrCode) {
 // close cancels the handler's context, which ends its waits. The caller holds the mutex.
 func (s *stream) close() {
 	s.isClosed = true
-	s.readerThread.releaseCount()
 	if cancelable := s.cancelable.Load(); cancelable != nil {
 		cancelable.cancel()
 	}
@@ -263,10 +229,10 @@ func (s *stream) waitFor(event *signal) error {
 		*event = make(signal, 1)
 	}
 	notified, ctx := *event, s.Context()
-	s.connection.recallReader()
 	s.connection.flushInBackground()
 	s.connection.mutex.Unlock()
 	defer s.connection.mutex.Lock()
+	s.releaseReader()
 	select {
 	case <-notified:
 		return nil

@@ -23,13 +23,11 @@ const (
 // short. Input then wakes that very thread, and it preempts the compaction or collection that holds its core. The
 // runtime's poller would first need an idle thread, which may queue for a whole time slice. See journal/check-latency.md.
 //
-// Only the goroutine in the stream's RecvMsg uses it, except for releaseCount. If that goroutine ends while it is bound,
-// so does the thread.
+// It belongs to one goroutine, which must unbind it before it ends.
 type readerThread struct {
-	isBound      bool
 	lastReadTime time.Time
-	// countedIn is the counter that includes this thread, or nil.
-	countedIn atomic.Pointer[atomic.Int32]
+	// boundCount is the counter that includes this thread, or nil if the goroutine is not bound.
+	boundCount *atomic.Int32
 }
 
 // waitForInput may return before there is any. The goroutine is then not bound, since the runtime would wake two
@@ -53,32 +51,25 @@ func (t *readerThread) waitForInput(c *connection) {
 
 // tryBind returns false if boundCount has reached maxBoundThreads.
 func (t *readerThread) tryBind(boundCount *atomic.Int32) bool {
-	if t.isBound {
+	if t.boundCount != nil {
 		return true
 	}
 	if boundCount.Add(1) > maxBoundThreads {
 		boundCount.Add(-1)
 		return false
 	}
-	t.isBound = true
-	t.countedIn.Store(boundCount)
+	t.boundCount = boundCount
 	runtime.LockOSThread()
 	setTimeSlice(readerTimeSlice)
 	return true
 }
 
+// unbind accepts a nil receiver.
 func (t *readerThread) unbind() {
-	if t.isBound {
-		t.isBound = false
+	if t != nil && t.boundCount != nil {
 		setTimeSlice(0)
 		runtime.UnlockOSThread()
-		t.releaseCount()
-	}
-}
-
-// releaseCount is also called when the stream closes, because its goroutine may end without another RecvMsg.
-func (t *readerThread) releaseCount() {
-	if boundCount := t.countedIn.Swap(nil); boundCount != nil {
-		boundCount.Add(-1)
+		t.boundCount.Add(-1)
+		t.boundCount = nil
 	}
 }

@@ -56,11 +56,11 @@ func TestBusyStreamEndsInEveryWay(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorsPerWaitingThread))
 	for _, ending := range []string{"cancel", "disconnect", "stop", "drain"} {
 		t.Run(ending, func(t *testing.T) {
-			server := startServer(t, nil)
+			server := startServer(t, nil, func(options *Options) { options.MinPolledConnections = 2 })
 			client, connection := server.dial(t)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			defer time.AfterFunc(testTimeout, cancel).Stop() // A deadline would keep the stream from borrowing.
+			defer time.AfterFunc(testTimeout, cancel).Stop()
 			inputContext, endInput := context.WithCancel(t.Context())
 			defer endInput()
 			stream, err := client.FullDuplexCall(ctx)
@@ -115,7 +115,7 @@ func TestWaitingThreadsAreBoundedAndTimeOut(t *testing.T) {
 			for ; ctx.Err() == nil; time.Sleep(threadWaitTimeout / 10) {
 				thread := readerThread{lastReadTime: time.Now().Add(time.Hour)}
 				thread.waitForInput(reader)
-				assert.False(t, thread.isBound, "after a wait without input")
+				assert.Nil(t, thread.boundCount, "after a wait without input")
 			}
 		})
 	}
@@ -151,25 +151,29 @@ func TestBlockedReadersKeepABoundedNumberOfThreads(t *testing.T) {
 	reader := newConnection(server, accepted)
 	require.Eventually(t, func() bool { return reader.socket.WaitForInput(threadWaitTimeout) }, testTimeout, pollInterval)
 
-	// startReaders returns the streams whose goroutines are bound. Each goroutine ends with the test, without unbinding.
-	startReaders := func() (bound []*stream) {
+	// startReaders returns, for each goroutine that is bound, a channel that ends it when it is closed.
+	startReaders := func() (bound []chan struct{}) {
 		for range 2 * maxBoundThreads {
-			call := &stream{connection: reader, readerThread: readerThread{lastReadTime: time.Now().Add(time.Hour)}}
-			isBound := make(chan bool)
+			isBound, end := make(chan bool), make(chan struct{})
 			go func() {
-				call.readerThread.waitForInput(reader)
-				isBound <- call.readerThread.isBound
-				<-t.Context().Done()
+				thread := readerThread{lastReadTime: time.Now().Add(time.Hour)}
+				defer thread.unbind()
+				thread.waitForInput(reader)
+				isBound <- thread.boundCount != nil
+				select {
+				case <-end:
+				case <-t.Context().Done():
+				}
 			}()
 			if <-isBound {
-				bound = append(bound, call)
+				bound = append(bound, end)
 			}
 		}
 		return bound
 	}
 	bound := startReaders()
 	require.Len(t, bound, maxBoundThreads)
-	bound[0].close()
-	bound[0].close()
-	require.Len(t, startReaders(), 1, "after the end of one stream")
+	close(bound[0])
+	require.Eventually(t, func() bool { return server.boundThreadCount.Load() < maxBoundThreads }, testTimeout, pollInterval)
+	require.Len(t, startReaders(), 1, "after the end of one reader")
 }

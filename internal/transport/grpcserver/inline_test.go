@@ -18,7 +18,7 @@ import (
 func TestReaderRolePassesAmongConcurrentCalls(t *testing.T) {
 	server := startServer(t, nil)
 	ctx, cancel := context.WithCancel(t.Context())
-	defer time.AfterFunc(testTimeout, cancel).Stop() // A deadline would keep the streams from borrowing.
+	defer time.AfterFunc(testTimeout, cancel).Stop()
 	var callers errgroup.Group
 	for range 4 {
 		client, _ := server.dial(t)

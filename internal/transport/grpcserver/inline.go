@@ -1,0 +1,103 @@
+package grpcserver
+
+import "context"
+
+// An inline call runs on its connection's reader, which may be a goroutine that the poller shares among connections.
+// stream.isReader is true meanwhile. Whoever clears it decides who reads next: the reader itself when the call's
+// code has returned, or releaseReader, which starts another reader and leaves the first goroutine to the call.
+
+// ReleaseReader must precede every wait of an inline call other than those inside its stream's methods. The connection is
+// then read by another goroutine. It has no effect if ctx is not that of a call which occupies a reader.
+func ReleaseReader(ctx context.Context) {
+	if call, found := ctx.Value(streamKey{}).(*stream); found {
+		call.releaseReader()
+	}
+}
+
+// releaseReader may be called by any goroutine that does not hold the mutex.
+func (s *stream) releaseReader() {
+	if c := s.connection; s.isReader.CompareAndSwap(true, false) {
+		c.socket.ReleaseRunner()
+		c.server.workers.start(c.readFrames)
+	}
+}
+
+// runInline calls code on the reader. It returns false if the calling goroutine is no longer the reader.
+func (s *stream) runInline(code func()) (isStillReader bool) {
+	s.isReader.Store(true)
+	code()
+	return s.isReader.CompareAndSwap(true, false)
+}
+
+// StartReceiving replaces a goroutine that calls receive until it returns false. receive must call RecvMsg once, on the
+// stream whose context is ctx. Its calls never overlap, and each starts when a message or the request's end has arrived,
+// so an idle stream needs no goroutine for it. None need follow the end of ctx. receive may run inline: see ReleaseReader.
+func StartReceiving(ctx context.Context, receive func() (isOpen bool)) {
+	call, found := ctx.Value(streamKey{}).(*stream)
+	if !found {
+		go func() {
+			for isOpen := true; isOpen; {
+				isOpen = receive()
+			}
+		}()
+		return
+	}
+	call.connection.mutex.Lock()
+	defer call.connection.mutex.Unlock()
+	if call.receive = receive; call.claimReceive() {
+		call.connection.server.workers.start(call.receiveOnWorker)
+	}
+}
+
+// claimReceive returns true if the caller must call receive, and then finishReceive. It requires the mutex.
+func (s *stream) claimReceive() bool {
+	if s.receive == nil || s.isReceiving || s.isClosed {
+		return false
+	}
+	// A large message may need a larger window, which only RecvMsg grants.
+	size, err := s.getNextMessageSize()
+	s.isReceiving = err != nil || s.isRequestEnded || len(s.received.unread) >= size || size > s.connection.server.options.StreamWindow/2
+	return s.isReceiving
+}
+
+// finishReceive follows each call of receive, and returns the result of claimReceive.
+func (s *stream) finishReceive(isOpen bool) (hasMore bool) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.isReceiving = !isOpen
+	return s.claimReceive()
+}
+
+func (s *stream) receiveOnWorker() {
+	for hasMore := true; hasMore; {
+		hasMore = s.finishReceive(s.receive())
+	}
+}
+
+// receiveInline returns false if the calling goroutine is no longer the reader.
+func (s *stream) receiveInline() (isStillReader bool) {
+	for isOpen := true; ; {
+		isStillReader = s.runInline(func() { isOpen = s.receive() })
+		if !s.finishReceive(isOpen) {
+			return isStillReader
+		} else if !isStillReader {
+			s.receiveOnWorker()
+			return false
+		}
+	}
+}
+
+// dispatch serves a call that handleFrame has returned. It returns false if the calling goroutine is no longer the
+// connection's reader.
+func (s *stream) dispatch() (isStillReader bool) {
+	if s.isStarted {
+		return s.receiveInline()
+	}
+	s.completeRequestBytes = len(s.received.unread)
+	if !s.method.isInline {
+		s.start()
+		return true
+	}
+	s.isStarted = true
+	return s.runInline(s.runHandler)
+}
