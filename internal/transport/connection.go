@@ -37,9 +37,11 @@ type Connection struct {
 	*grpc.ClientConn
 	// socket is that of ClientConn. Each direct stream has its own.
 	socket            atomic.Pointer[nonblocking.Socket]
-	authority         string
+	name, authority   string
 	resolveAddress    func() (string, error)
 	directCredentials credentials.TransportCredentials
+	// multiplexer is that of the Pool, or nil.
+	multiplexer *Multiplexer
 	// unaryCallCount is the number of unary calls in progress. hasStreams is set by the first gRPC stream.
 	unaryCallCount atomic.Int64
 	hasStreams     atomic.Bool
@@ -53,7 +55,7 @@ type Connection struct {
 func Dial(identity *pki.Credentials, name string, resolveAddress func() (string, error)) (*Connection, error) {
 	directConfig := identity.ClientConfig(pki.RoleNode, name)
 	directConfig.NextProtos, directConfig.DynamicRecordSizingDisabled = []string{directProtocol}, true
-	c := &Connection{authority: "node." + name, resolveAddress: resolveAddress, directCredentials: identity.TransportCredentials(directConfig)}
+	c := &Connection{name: name, authority: "node." + name, resolveAddress: resolveAddress, directCredentials: identity.TransportCredentials(directConfig)}
 	var err error
 	c.ClientConn, err = grpc.NewClient("passthrough:///"+c.authority,
 		grpc.WithTransportCredentials(identity.TransportCredentials(identity.ClientConfig(pki.RoleNode, name))),

@@ -32,8 +32,14 @@ type directStreamOption struct{ grpc.EmptyCallOption }
 // IsWritable reports whether the next Send on a stream will return without waiting for the peer. It is
 // false for an HTTP/2 stream, whose context must not derive from that of a direct stream.
 func IsWritable(streamContext context.Context) bool {
-	stream, isDirect := streamContext.Value(directStreamKey{}).(*directStream)
-	return isDirect && stream.socket.IsDrained()
+	stream := findDirectStream(streamContext)
+	return stream != nil && stream.socket.IsDrained()
+}
+
+// findDirectStream returns nil for the context of another kind of stream.
+func findDirectStream(streamContext context.Context) *directStream {
+	stream, _ := streamContext.Value(directStreamKey{}).(*directStream)
+	return stream
 }
 
 type directStreamKey struct{}
@@ -54,8 +60,11 @@ const (
 	frameMessage
 	// frameEnd follows an end's last message. It holds a google.rpc.Status, which is empty from the client.
 	frameEnd
-	// frameProbe is empty, and is sent after a probeInterval without another frame.
+	// frameProbe is sent after a probeInterval without another frame. It is empty unless it offers a shared link.
 	frameProbe
+	// frameSharedCount holds the number of messages that the stream has sent on a shared link, all of which precede its
+	// next frame. It is sent only after an offer.
+	frameSharedCount
 )
 
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -72,11 +81,15 @@ type directStream struct {
 	sendMutex sync.Mutex
 	// hasSent is cleared once per probeInterval.
 	hasSent bool
+	shared  sharedSender
 
 	receiveMutex sync.Mutex
 	header       [frameHeaderSize]byte
 	// receiveErr is the result of every receive after the first that failed.
-	receiveErr error
+	receiveErr    error
+	receivedCount uint64
+	// inbox is set by ReceiveAll.
+	inbox *inbox
 }
 
 func newDirectStream(ctx context.Context, socket *nonblocking.Socket, connection net.Conn) *directStream {
@@ -121,6 +134,7 @@ func (s *directStream) monitorPeer() {
 			_ = s.fail(fmt.Errorf("nothing received for %s", maxSilentIntervals*probeInterval))
 		} else {
 			s.sendProbe()
+			s.attachLink()
 		}
 	}
 }
@@ -137,17 +151,38 @@ func (s *directStream) sendProbe() {
 	s.hasSent = false
 }
 
+// encodeFrame replaces the contents of buffer with frameHeaderSize unused bytes and the message.
+func encodeFrame(buffer *[]byte, message any) error {
+	frame, err := codec.AppendMessage(slices.Grow((*buffer)[:0], frameHeaderSize)[:frameHeaderSize], message)
+	if err != nil {
+		return status.Errorf(codes.Internal, "encode message: %v", err)
+	}
+	if size := len(frame) - frameHeaderSize; size > MaxMessageSize {
+		return status.Errorf(codes.ResourceExhausted, "message_size=%d, expected at most %d", size, MaxMessageSize)
+	}
+	*buffer = frame
+	return nil
+}
+
 func (s *directStream) sendMessage(kind frameKind, message any) error {
 	buffer := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buffer)
-	frame, err := codec.AppendMessage(slices.Grow((*buffer)[:0], frameHeaderSize)[:frameHeaderSize], message)
-	if err != nil {
-		return s.fail(status.Errorf(codes.Internal, "encode message: %v", err))
+	if err := encodeFrame(buffer, message); err != nil {
+		return s.fail(err)
 	}
-	if size := len(frame) - frameHeaderSize; size > MaxMessageSize {
-		return s.fail(status.Errorf(codes.ResourceExhausted, "message_size=%d, expected at most %d", size, MaxMessageSize))
+	if kind == frameMessage && s.trySendShared((*buffer)[frameHeaderSize:], time.Duration(s.shared.nextDelay.Swap(0))) {
+		return nil
 	}
-	*buffer = frame
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	if err := s.orderOwnFrame(); err != nil {
+		return err
+	}
+	return s.writeFrame(kind, *buffer)
+}
+
+// sendFrame is writeFrame for a caller without s.sendMutex.
+func (s *directStream) sendFrame(kind frameKind, frame []byte) error {
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
 	return s.writeFrame(kind, frame)
@@ -185,6 +220,7 @@ func (s *directStream) readFrame(buffer *[]byte) (frameKind, error) {
 		if kind != frameProbe {
 			return kind, nil
 		}
+		s.acceptOffer(*buffer)
 	}
 }
 
@@ -198,6 +234,11 @@ func (s *directStream) receiveMessage(message any, handleEnd func(payload []byte
 	buffer := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buffer)
 	kind, err := s.readFrame(buffer)
+	if err == nil && kind == frameSharedCount && len(*buffer) == 8 && s.inbox != nil {
+		if err = s.inbox.waitForRecords(binary.LittleEndian.Uint64(*buffer)); err == nil {
+			kind, err = s.readFrame(buffer)
+		}
+	}
 	switch {
 	case err != nil:
 	case kind == frameEnd:
@@ -205,6 +246,7 @@ func (s *directStream) receiveMessage(message any, handleEnd func(payload []byte
 	case kind != frameMessage:
 		err = s.fail(status.Errorf(codes.Internal, "frame_kind=%d, expected %d or %d", kind, frameMessage, frameEnd))
 	default:
+		s.receivedCount++
 		if err = codec.DecodeMessage(*buffer, message); err != nil {
 			err = s.fail(status.Errorf(codes.Internal, "decode message: %v", err))
 		}

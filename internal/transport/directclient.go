@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
 
@@ -31,6 +32,7 @@ func (c *Connection) NewStream(ctx context.Context, description *grpc.StreamDesc
 		}
 		return nil, status.Errorf(codes.Unavailable, "open direct stream: %v", err)
 	}
+	stream.enableSharing(c.multiplexer, pki.Identity{Role: pki.RoleNode, Name: c.name})
 	stopWatching := context.AfterFunc(c.ctx, func() { stream.cancel(status.Error(codes.Canceled, "the connection was closed")) })
 	err = stream.writeFrame(frameOpen, fmt.Appendf(make([]byte, frameHeaderSize), "%s %s", wireVersion, method))
 	go func() {

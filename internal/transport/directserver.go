@@ -31,6 +31,8 @@ type NodeServer struct {
 	credentials *pki.Credentials
 	// directHandlers is keyed by full method name, and does not change after Serve.
 	directHandlers map[string]func(grpc.ServerStream) error
+	// multiplexer is set by Multiplexer.RegisterService.
+	multiplexer *Multiplexer
 	// ctx is the parent of every direct stream.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -115,6 +117,11 @@ func (n *NodeServer) runDirectHandler(call *directServerStream) error {
 	if handler == nil {
 		return status.Errorf(codes.Unimplemented, "method=%q is not a bidirectional method of this server", method)
 	}
+	caller, err := n.credentials.IdentifyCaller(call.ctx)
+	if err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	call.stream.enableSharing(n.multiplexer, caller)
 	return handler(call)
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,6 +19,10 @@ type Pool struct {
 	credentials *pki.Credentials
 	topology    *topology.Cache
 	addresses   map[string]string
+	multiplexer *Multiplexer
+	// ctx ends on Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	mutex sync.RWMutex
 	// connections is nil once the pool is closed.
@@ -32,8 +37,14 @@ type connectionKey struct {
 // NewPool returns an empty pool. addresses maps node names to the addresses to dial; other nodes are
 // dialed at the node_address in the topology.
 func NewPool(credentials *pki.Credentials, cache *topology.Cache, addresses map[string]string) *Pool {
-	return &Pool{credentials: credentials, topology: cache, addresses: addresses, connections: map[connectionKey]*Connection{}}
+	p := &Pool{credentials: credentials, topology: cache, addresses: addresses, connections: map[connectionKey]*Connection{}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.multiplexer = newMultiplexer(p)
+	return p
 }
+
+// Multiplexer returns that of the pool's direct streams.
+func (p *Pool) Multiplexer() *Multiplexer { return p.multiplexer }
 
 // DialStore returns the connection to the node that has the store ID in the current topology.
 func (p *Pool) DialStore(storeID uint64, lane Lane) (grpc.ClientConnInterface, error) {
@@ -66,7 +77,7 @@ func (p *Pool) DialNode(name string, lane Lane) (grpc.ClientConnInterface, error
 	if err != nil {
 		return nil, err
 	}
-	p.connections[key] = connection
+	p.connections[key], connection.multiplexer = connection, p.multiplexer
 	return connection, nil
 }
 
@@ -99,6 +110,8 @@ func (p *Pool) Close() error {
 	p.connections = nil
 	p.mutex.Unlock()
 
+	p.cancel()
+	p.multiplexer.timer.Close()
 	var errs []error
 	for _, connection := range connections {
 		errs = append(errs, connection.Close())
