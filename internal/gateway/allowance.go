@@ -18,7 +18,7 @@ const (
 	// reservationDivisor makes one reservation a tenth of a second of a principal's rate. A principal with
 	// fewer than that many revocations per minute reserves nothing, and is charged for each.
 	reservationDivisor = 600
-	// reservationLifetime bounds how far reservations can postpone the use of an allowance.
+	// reservationLifetime is how long a reservation is kept without a revocation.
 	reservationLifetime = time.Second
 )
 
@@ -48,7 +48,7 @@ func (a *allowances) take(now time.Duration, principal string, count, reservatio
 		current.expiry = now + reservationLifetime
 	}
 	if isTaken = current.count >= count && now < current.expiry; isTaken {
-		current.count -= count
+		current.count, current.expiry = current.count-count, now+reservationLifetime
 	}
 	needsRefill = found && !current.isRefilling && current.count < reservationSize && a.pendingRefills[principal] == nil
 	if needsRefill {

@@ -32,6 +32,16 @@ func TestAllowanceSpendsOnlyWhatWasReserved(t *testing.T) {
 	require.Empty(t, reserved.byPrincipal)
 }
 
+func TestAllowanceLastsWhileItIsUsed(t *testing.T) {
+	var reserved allowances
+	reserved.refill(0, "token:a", 100)
+	for now := reservationLifetime / 2; now < 10*reservationLifetime; now += reservationLifetime / 2 {
+		reserved.removeExpired(now)
+		isTaken, _ := reserved.take(now, "token:a", 1, 10)
+		require.True(t, isTaken, "now=%s", now)
+	}
+}
+
 func TestRevocationsWaitForTheOneReservationInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reserved allowances
