@@ -2,10 +2,12 @@ package tests
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -179,14 +181,31 @@ func TestRevocationDuringZoneCutWaitsForIsolatedLeases(t *testing.T) {
 	c.requireInvalid(issued.Token, reasonRevoked)
 }
 
-// TestLeadersLeaveAZoneWithSlowLinks covers links that still carry every heartbeat, but whose round trip
-// exceeds the election timeout.
+// TestLeadersLeaveAZoneWithSlowLinks covers links that still carry every heartbeat, with a round trip below and above the
+// election timeout. The zone's gateway asks its callers to use another meanwhile.
 func TestLeadersLeaveAZoneWithSlowLinks(t *testing.T) {
-	c := startCluster(t, devcluster.Options{})
-	monitor, token := c.startMonitor(ledgerAccount)
-	c.pinLeader(ledgerAccount, "a1")
-	require.NoError(t, c.SetNetworkDelay("zone-a", 400*time.Millisecond))
-	c.waitForNoLeaders("a1")
-	monitor.revokeToken(token, "b1")
-	monitor.waitForAnswers("b1", "c1")
+	for _, delay := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := startCluster(t, devcluster.Options{})
+			monitor, token := c.startMonitor(ledgerAccount)
+			c.pinLeader(ledgerAccount, "a1")
+			require.NoError(t, c.SetNetworkDelay("zone-a", delay))
+			c.waitForNoLeaders("a1")
+			c.waitForPreference("a1", healthpb.HealthCheckResponse_NOT_SERVING)
+			c.waitForPreference("b1", healthpb.HealthCheckResponse_SERVING)
+			monitor.revokeToken(token, "b1")
+			monitor.waitForAnswers("b1", "c1")
+		})
+	}
+}
+
+func (c *testCluster) waitForPreference(name string, expected healthpb.HealthCheckResponse_ServingStatus) {
+	service := healthpb.NewHealthClient(c.dialGateway(name))
+	c.waitUntil(func() error {
+		response, err := service.Check(c.t.Context(), &healthpb.HealthCheckRequest{Service: tessalyv1.PreferenceHealthService})
+		if err == nil && response.GetStatus() != expected {
+			err = fmt.Errorf("gateway=%s has status=%s, expected %s", name, response.GetStatus(), expected)
+		}
+		return err
+	})
 }

@@ -47,9 +47,15 @@ func (h *Holder[Change]) NeedsRequest() bool { return !h.isClosed && h.grants.is
 func (h *Holder[Change]) CreateRequest(now Instant, leaseRequested bool) GrantRequest {
 	g := &h.grants
 	g.last, g.isDue = h.createSentRequest(now), false
+	request := GrantRequest{Holder: h.id, Number: g.last.number, LeaseRequested: leaseRequested}
+	if h.witness != nil {
+		// The term vouches only for the queries that arrived before it was read.
+		request.WitnessTerm = h.witness.ReadTerm()
+	}
+	g.last.isWitnessed = request.WitnessTerm != 0
 	g.outstanding = appendOutstanding(g.outstanding, g.last)
 	g.unansweredSince = min(g.unansweredSince, now.Monotonic)
-	return GrantRequest{Holder: h.id, Number: g.last.number, LeaseRequested: leaseRequested}
+	return request
 }
 
 // ReceiveGrant consumes a grant. leaderTime is the leader's time at the request's arrival.
@@ -68,7 +74,7 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 	g.sequence, g.sequenceSendTime = grant.Sequence, request.sendTime.Monotonic
 	g.hasCaughtUp = g.hasCaughtUp || grant.Sequence <= h.received && h.released >= h.snapshotSequence
 	g.renewalInterval = maxRenewalInterval
-	if grant.LeaseDuration > 0 && !h.isClosed {
+	if grant.LeaseDuration > 0 && !h.isClosed && (!request.isWitnessed || h.confirmLeader()) {
 		g.renewalInterval = min(grant.LeaseDuration/renewalsPerLease, maxRenewalInterval)
 		// Rule 12: the leader still counts what an earlier subscription has acknowledged.
 		g.nextLease = lease{sequence: max(grant.Sequence, g.acknowledged), end: Instant{
@@ -82,6 +88,13 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 		}
 	}
 	h.advance()
+}
+
+// confirmLeader implements rule 16 for a lease whose quorum may have been the leader and the witness. Confirming at the
+// request instead would postpone the end of the assumed leases for as long as requests go to a dead leader.
+func (h *Holder[Change]) confirmLeader() bool {
+	term := h.witness.ConfirmTerm()
+	return term != 0 && term <= h.term
 }
 
 func (h *Holder[Change]) advance() {

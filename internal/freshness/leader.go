@@ -79,21 +79,21 @@ type holderState struct {
 	returned    bool
 }
 
-// NewLeader starts a term. The caller won the election at or before electionTime and has since applied
-// its whole inherited log, which ends at sequence inherited and contains roster.
-func NewLeader(config LeaderConfig, electionTime time.Duration, inherited uint64, roster Roster) *Leader {
+// NewLeader starts a term. The caller has applied its whole inherited log, which ends at sequence inherited and
+// contains roster. No earlier leader was confirmed after confirmationTime (rule 16).
+func NewLeader(config LeaderConfig, now, confirmationTime time.Duration, inherited uint64, roster Roster) *Leader {
 	leader := &Leader{
 		config:          config,
 		inherited:       inherited,
 		committed:       inherited,
 		holders:         make(map[HolderID]*holderState),
 		roster:          roster,
-		assumedLeaseEnd: electionTime + roster.LeaseBound,
-		recentCommits:   []commitRecord{{inherited, electionTime}},
+		assumedLeaseEnd: confirmationTime + roster.LeaseBound,
+		recentCommits:   []commitRecord{{inherited, now}},
 	}
 	for _, id := range roster.Holders {
-		// Rule 7: an earlier leader may have given any roster member a lease just before the election.
-		leader.holders[id] = &holderState{leaseEnd: leader.assumedLeaseEnd, activeUntil: electionTime + idleTimeout}
+		// Rule 7: an earlier leader may have given any roster member a lease at its last confirmation.
+		leader.holders[id] = &holderState{leaseEnd: leader.assumedLeaseEnd, activeUntil: now + idleTimeout}
 	}
 	return leader
 }

@@ -56,6 +56,8 @@ var mutants = []mutant{
 	{"rule 13, pending changes ignored", "probe.go", "keys, 0, round.received)", "keys, 0, 0)"},
 	{"rule 13, another term's entries omitted", "protocol.go", "if lastTerm == p.Term {", "if true {"},
 	{"rule 13, floor from a later term", "probe.go", "if reply.LastTerm > h.term {", "if false {"},
+	{"rule 16, witnessed lease is no confirmation", "grant.go", "h.witness.ConfirmTerm()", "h.witness.ReadTerm()"},
+	{"rule 16, witnessed lease accepted after an election", "grant.go", "term != 0 && term <= h.term", "term != 0"},
 }
 
 // TestSimulationDetectsRemovedRules compiles the package with each mutant in a build overlay, and requires

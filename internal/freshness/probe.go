@@ -71,6 +71,9 @@ func (h *Holder[Change]) ReceiveProbeReply(reply ProbeReply[Change]) {
 	h.answerWaiters(func(candidate *waiter[Change]) bool {
 		return candidate.firstRequest <= round.number && h.tryReadAfterProbe(candidate, round)
 	})
+	for index := range h.waiters {
+		h.requestLowerFloor(&h.waiters[index])
+	}
 }
 
 // hasMajority counts the replies that name the same configuration as reference (rule 14).

@@ -31,6 +31,15 @@ type GrantRequest struct {
 	Holder         HolderID
 	Number         uint64
 	LeaseRequested bool
+	// WitnessTerm is the witness's term after the request was created, or zero.
+	WitnessTerm uint64
+}
+
+// Witness is the shard's replica in the holder's process. Its methods return its Raft term, or zero if it cannot vouch for one.
+type Witness interface {
+	ReadTerm() uint64
+	// ConfirmTerm also counts as a confirmation of the leader, for rule 16.
+	ConfirmTerm() uint64
 }
 
 // Grant states that no entry after Sequence had been released when the request was sent.

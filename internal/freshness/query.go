@@ -65,8 +65,8 @@ func (h *Holder[Change]) TryLease(now Instant, sendTime int64, query Query[Chang
 // Submit calls the query's Answer or Refuse exactly once, now or from a later call. arrival is any reading
 // taken after the query arrived.
 //
-// A query that waits for a release asks for a grant only at the next Tick, since the release usually comes
-// first. If a dead lease holder stalls it, the grant lowers the floor below the pending change.
+// A query that a pending change blocks asks for a grant at once. The release usually comes as soon, but if a dead lease
+// holder stalls it, the grant lowers the floor below the change.
 func (h *Holder[Change]) Submit(arrival Instant, sendTime int64, query Query[Change]) {
 	if candidate := h.newWaiter(arrival, sendTime, query, awaitsAnyProof); h.enqueue(arrival, &candidate) {
 		h.requestProof(&candidate)
@@ -118,9 +118,10 @@ func (h *Holder[Change]) newWaiter(arrival Instant, sendTime int64, query Query[
 	return created
 }
 
-// requestProof makes a request due unless the waiter has a floor, or one that can give it a floor is under way.
+// requestProof makes the request due that can give the waiter a floor or lower its floor, unless one is under way.
 func (h *Holder[Change]) requestProof(candidate *waiter[Change]) {
 	if candidate.floor != noFloor {
+		h.requestLowerFloor(candidate)
 		return
 	}
 	if candidate.kind == awaitsAnyProof && candidate.firstRequest > h.probes.lastNumber {
@@ -129,6 +130,10 @@ func (h *Holder[Change]) requestProof(candidate *waiter[Change]) {
 	if (candidate.kind == awaitsGrant || h.probes.isFailing) && candidate.firstRequest > h.grants.last.number {
 		h.grants.isDue = true
 	}
+}
+
+func (h *Holder[Change]) requestLowerFloor(candidate *waiter[Change]) {
+	h.grants.isDue = h.grants.isDue || candidate.blockedOn != 0 && candidate.firstRequest > h.grants.last.number
 }
 
 // enqueue answers, refuses or queues a query, and reports whether it was queued.

@@ -46,7 +46,7 @@ func (g *simulatedGateway) start() {
 	g.table, _ = g.world.history.buildState(sequence)
 	g.incarnation++
 	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table,
-		freshness.Position{Sequence: sequence, Hash: g.world.history.entries[sequence].hash})
+		freshness.Position{Sequence: sequence, Hash: g.world.history.entries[sequence].hash}, pickOne[freshness.Witness](g.world, nil, g.world))
 	g.leader = nil
 }
 
@@ -155,8 +155,11 @@ func (g *simulatedGateway) sendRequests() {
 	w, now := g.world, g.readClocks()
 	if g.holder.NeedsRequest() {
 		request := g.holder.CreateRequest(now, true)
-		witnessTerm := pickOne(w, 0, w.currentLeader().term)
-		g.send(func(leader *simulatedLeader) { leader.handleGrantRequest(g, request, witnessTerm) })
+		g.send(func(leader *simulatedLeader) { leader.handleGrantRequest(g, request) })
+		// The first grant after a long time without one races with an election. Random faults rarely hit that interval.
+		if g.leader == w.currentLeader() && w.now-w.confirmationTime > 300*time.Millisecond && w.now < faultPhase-10*time.Second && w.random.IntN(4) == 0 {
+			w.schedule(w.drawDuration(time.Millisecond), func() { w.cutZone(g, w.drawFaultDuration()) })
+		}
 	}
 	if !g.holder.NeedsProbe() {
 		return

@@ -31,6 +31,14 @@ type pendingWrite struct{ sequence, revealedAtStart uint64 }
 
 func (w *world) currentLeader() *simulatedLeader { return w.leaders[len(w.leaders)-1] }
 
+// ReadTerm and ConfirmTerm make the world every gateway's freshness.Witness.
+func (w *world) ReadTerm() uint64 { return w.currentLeader().term }
+
+func (w *world) ConfirmTerm() uint64 {
+	w.confirmationTime = w.now
+	return w.ReadTerm()
+}
+
 // electLeader starts a term. The previous leader keeps running for a while, but reaches no quorum.
 func (w *world) electLeader() {
 	if len(w.leaders) > 0 {
@@ -55,13 +63,13 @@ func (w *world) electLeader() {
 	}
 	w.leaders = append(w.leaders, elected)
 	w.replicateToMajority(elected, elected.committedCount)
-	electionTime := w.now
+	confirmationTime := w.confirmationTime
 	w.schedule(w.drawDelay(), func() {
 		if elected != w.currentLeader() {
 			return
 		}
 		_, roster := w.history.buildState(elected.applied)
-		elected.protocol = freshness.NewLeader(elected.config, electionTime, elected.applied, roster)
+		elected.protocol = freshness.NewLeader(elected.config, w.now, confirmationTime, elected.applied, roster)
 		w.repeat(30*time.Millisecond, elected.tick)
 	})
 }
@@ -195,7 +203,7 @@ func (l *simulatedLeader) acknowledge(id freshness.HolderID, received uint64) {
 // handleGrantRequest runs a quorum round, which succeeds only if no later leader exists when the peers
 // answer it. The answers may then be delayed past an election. A witness's term, which is the number of
 // leaders when the request was created, replaces the round however late it arrives.
-func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest, witnessTerm uint64) {
+func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest) {
 	w := l.world
 	arrivalTime := w.now
 	sendGrant := func() {
@@ -204,12 +212,12 @@ func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request 
 			gateway.deliver(l, func() { gateway.holder.ReceiveGrant(grant, wallOrigin+int64(arrivalTime)) })
 		}
 	}
-	if witnessTerm != 0 && witnessTerm <= l.term {
+	if request.WitnessTerm != 0 && request.WitnessTerm <= l.term {
 		sendGrant()
 		return
 	}
 	w.schedule(w.drawDelay(), func() {
-		if l == w.currentLeader() {
+		if w.ConfirmTerm() == l.term {
 			w.schedule(w.drawDelay(), sendGrant)
 		}
 	})

@@ -110,6 +110,8 @@ type world struct {
 	laggingVoter int
 	leaders      []*simulatedLeader
 	gateways     []*simulatedGateway
+	// confirmationTime is the latest over all voters.
+	confirmationTime time.Duration
 }
 
 func newWorld(seed uint64) *world {

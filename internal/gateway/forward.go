@@ -22,9 +22,21 @@ type LocalStore interface {
 	ID() uint64
 	// ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica.
 	ReadConfirmableTerm(shard uint32) uint64
+	// ConfirmTerm is ReadConfirmableTerm that the next leader counts as a confirmation of its predecessor.
+	ConfirmTerm(shard uint32) uint64
 	// StartWrite is ShardService.Write. It does not wait, and calls done once.
 	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
 }
+
+// shardWitness implements freshness.Witness.
+type shardWitness struct {
+	store LocalStore
+	shard uint32
+}
+
+func (w shardWitness) ReadTerm() uint64 { return w.store.ReadConfirmableTerm(w.shard) }
+
+func (w shardWitness) ConfirmTerm() uint64 { return w.store.ConfirmTerm(w.shard) }
 
 // newWriteClient returns the client of the stream that carries the small writes to one store.
 func newWriteClient(dialer Dialer, storeID uint64) *callstream.Client[*nodepb.WriteReply] {

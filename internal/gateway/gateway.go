@@ -133,6 +133,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 	shards := make([]*shard, current.GetShardCount())
 	for number := range shards {
 		shards[number] = newShard(uint32(number), &g.prober)
+		if local := g.options.LocalStore; local != nil {
+			shards[number].witness = shardWitness{local, uint32(number)}
+		}
 	}
 	g.shards.Store(&shards)
 
@@ -222,13 +225,26 @@ func (g *Gateway) tick() {
 }
 
 func (g *Gateway) publishHealth(isReady bool) {
-	status := healthpb.HealthCheckResponse_NOT_SERVING
-	if isReady {
-		status = healthpb.HealthCheckResponse_SERVING
-	}
+	statuses := map[bool]healthpb.HealthCheckResponse_ServingStatus{false: healthpb.HealthCheckResponse_NOT_SERVING, true: healthpb.HealthCheckResponse_SERVING}
 	for _, service := range []string{"", tessalyv1.CheckService_ServiceDesc.ServiceName, tessalyv1.RegistryService_ServiceDesc.ServiceName} {
-		g.health.SetServingStatus(service, status)
+		g.health.SetServingStatus(service, statuses[isReady])
 	}
+	g.health.SetServingStatus(tessalyv1.PreferenceHealthService, statuses[g.isPreferred()])
+}
+
+// isPreferred reports whether a majority of the zones has a store that is in contact with the gateway and does not have it
+// on probation. Otherwise its checks and writes are likely to be slower than another gateway's.
+func (g *Gateway) isPreferred() bool {
+	isPromptByZone, promptCount := make(map[string]bool), 0
+	for _, followed := range g.getSessions() {
+		isPromptByZone[followed.zone] = isPromptByZone[followed.zone] || followed.hasMessageWithin(contactTimeout) && !followed.isOnProbation.Load()
+	}
+	for _, isPrompt := range isPromptByZone {
+		if isPrompt {
+			promptCount++
+		}
+	}
+	return 2*promptCount > len(isPromptByZone)
 }
 
 func (g *Gateway) getShards() []*shard { return *g.shards.Load() }

@@ -17,7 +17,9 @@ import (
 
 const (
 	// silenceTimeout is several of the store's intervals between pings.
-	silenceTimeout    = 300 * time.Millisecond
+	silenceTimeout = 300 * time.Millisecond
+	// contactTimeout is the silence of the stores after which the gateway asks its callers to prefer another.
+	contactTimeout    = 120 * time.Millisecond
 	reconnectInterval = 50 * time.Millisecond
 	// maxUnsentProbes bounds the probes that wait for a store that does not read.
 	maxUnsentProbes = 1024
@@ -32,7 +34,9 @@ type session struct {
 	cancel  context.CancelFunc
 	// lastMessageTime is a monotonic time, or zero while there is no stream.
 	lastMessageTime atomic.Int64
-	writes          *callstream.Client[*nodepb.WriteReply]
+	// isOnProbation is the store's verdict at its last ping.
+	isOnProbation atomic.Bool
+	writes        *callstream.Client[*nodepb.WriteReply]
 
 	// sender is that of the current stream, or nil.
 	sender     atomic.Pointer[sessionSender]
@@ -98,9 +102,11 @@ func (s *session) sendProbes(probes []*nodepb.LogProbe) {
 }
 
 // isResponsive reports whether the store has sent a message recently.
-func (s *session) isResponsive() bool {
+func (s *session) isResponsive() bool { return s.hasMessageWithin(silenceTimeout) }
+
+func (s *session) hasMessageWithin(age time.Duration) bool {
 	last := time.Duration(s.lastMessageTime.Load())
-	return last != 0 && s.gateway.options.Clock.Monotonic()-last < silenceTimeout
+	return last != 0 && s.gateway.options.Clock.Monotonic()-last < age
 }
 
 func (s *session) dial(lane transport.Lane) (nodepb.ShardServiceClient, error) {
@@ -173,6 +179,7 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 	now := s.gateway.readClocks()
 	s.lastMessageTime.Store(int64(now.Monotonic))
 	if number := message.GetPingNumber(); number != 0 {
+		s.isOnProbation.Store(message.GetOnProbation())
 		s.mutex.Lock()
 		s.unsent.PingNumber = number
 		s.mutex.Unlock()

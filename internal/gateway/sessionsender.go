@@ -99,12 +99,8 @@ func (s *sessionSender) collectMessage(now freshness.Instant) *nodepb.FollowRequ
 			delete(s.shards, scheduled)
 		}
 	}
-	// A term must be read after its request was created: it vouches only for the checks that arrived before.
 	if witness := gateway.options.LocalStore; witness != nil && len(message.GetGrantRequests()) > 0 {
 		message.WitnessStoreId = witness.ID()
-		for _, request := range message.GetGrantRequests() {
-			request.WitnessTerm = witness.ReadConfirmableTerm(request.GetShard())
-		}
 	}
 	return message
 }

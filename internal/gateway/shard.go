@@ -27,6 +27,8 @@ type shard struct {
 	leader  atomic.Pointer[leadership]
 	backlog *shardBacklog
 	prober  *prober
+	// witness is nil if the process has no store.
+	witness freshness.Witness
 
 	mutex sync.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
@@ -233,7 +235,7 @@ func (s *shard) install(loaded *index.Index, id freshness.HolderID, position *lo
 		return fmt.Errorf("snapshot has epoch=%d, expected %d", loaded.GetEpoch(), s.epoch)
 	}
 	s.index = loaded
-	s.holder = freshness.NewHolder[*index.Change](id, loaded, freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())})
+	s.holder = freshness.NewHolder[*index.Change](id, loaded, freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())}, s.witness)
 	s.receivedHash = s.holder.Base().Hash
 	s.hasDiverged.Store(false)
 	if leader := s.leader.Load(); leader != nil {

@@ -74,7 +74,7 @@ func (h *Host) answerConfirmation(request *nodepb.ConfirmationRequest) (*nodepb.
 	}
 	response := &nodepb.ConfirmationResponse{Round: request.Round, Confirmed: make([]bool, len(request.Groups))}
 	for i, group := range request.Groups {
-		term := h.ReadConfirmableTerm(group)
+		term := h.ConfirmTerm(group)
 		response.Confirmed[i] = term != 0 && term <= request.Terms[i]
 	}
 	return response, nil
@@ -140,6 +140,7 @@ func (c *confirmer) startRound(claims []Claim, report func([]Confirmation)) ([]C
 	var outcomes []Confirmation
 	var undecided []pendingClaim
 	for i, claim := range claims {
+		h.ConfirmTerm(claim.Group)
 		pending := pendingClaim{Confirmation: Confirmation{Claim: claim, Index: i}, view: c.findLeaderView(claim)}
 		if pending.view != nil {
 			pending.confirmers = pending.getVoterBit(h.options.StoreID) | pending.getVoterBit(claim.WitnessID)

@@ -7,15 +7,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"go.etcd.io/raft/v3"
 )
 
 const (
 	// A leader hands over once its links or its disk have been slow for this long. A slow disk delays no commit,
 	// and fsyncs also seem slow while they wait for a CPU, so that delay is the longer one.
 	slowLinksDelayTicks = 2 * electionTicks
-	slowDiskDelayTicks  = 10 * electionTicks
+	slowDiskDelayTicks  = 5 * electionTicks
 	// blockedDelayTicks lets a Blocker recover that only waited for a CPU.
 	blockedDelayTicks = electionTicks / 2
 	// blockedLaggingTicks is how long a store counts as lagging after it has given up a blocked leadership.
@@ -26,6 +24,8 @@ const (
 	// maxLeaderlessTicks without a leader let an unfit store campaign: its log may be the only one
 	// that can win. It hands over once another voter has caught up.
 	maxLeaderlessTicks = 6 * electionTicks
+	// failoverTicks is how long the followers of a suspected leader repeat their ranked campaigns.
+	failoverTicks = electionTicks / 2
 	// electionSyncCount is the number of consecutive fsyncs that an election may have to wait for: on the
 	// candidate and then on a voter, the one in progress and that of the vote.
 	electionSyncCount = 4
@@ -39,8 +39,11 @@ type electionState struct {
 	// changeTick is the latest change of leader or configuration.
 	changeTick      int64
 	leaderlessTicks int64
-	// campaignTicks counts down while a requested campaign is repeated.
+	// silentTicks is how long a follower has heard nothing from its leader.
+	silentTicks int
+	// campaignTicks counts down while a campaign is repeated. repeatTick is its latest repetition between two ticks.
 	campaignTicks int
+	repeatTick    int64
 	// unfitTicks is how long this leader has had a reason to hand over.
 	unfitTicks int64
 	// handoverTick is this leader's latest attempt to do so, or zero.
@@ -52,8 +55,10 @@ type electionState struct {
 func (e *electionState) observeLeadership(leadership Leadership) {
 	clear(e.responseTicks)
 	e.changeTick, e.unfitTicks, e.handoverTick = e.tickCount, 0, 0
+	// A leader has been found or lost, or an election has begun, which a further campaign would interrupt.
+	e.silentTicks, e.campaignTicks = 0, 0
 	if leadership.LeaderID != 0 {
-		e.leaderlessTicks, e.campaignTicks = 0, 0
+		e.leaderlessTicks = 0
 	}
 }
 
@@ -106,7 +111,7 @@ func (r *Replica) tick() {
 		r.considerHandover()
 		r.node.Tick()
 	case r.leadership.LeaderID != 0:
-		r.node.Tick()
+		r.tickWithLeader()
 	default:
 		r.tickWithoutLeader()
 	}
@@ -119,10 +124,7 @@ func (r *Replica) tickWithoutLeader() {
 	r.election.leaderlessTicks++
 	if r.election.campaignTicks > 0 {
 		r.election.campaignTicks--
-		// Repeating a pre-vote is harmless, but a real election must not be interrupted.
-		if r.node.BasicStatus().RaftState != raft.StateCandidate {
-			_ = r.node.Campaign() // Raft returns no error for this message.
-		}
+		r.requestPreVotes()
 	}
 	// If a quorum needs a slow disk, its votes would always arrive after the next timeout.
 	slowdown := 1 + int64(electionSyncCount*r.estimateVoteLatency()/r.host.options.ElectionTimeout)
@@ -158,7 +160,7 @@ func (r *Replica) mayCampaign() bool {
 
 func (r *Replica) isFitToLead() bool {
 	health := r.host.health.Load()
-	return health.canLead && (!health.hasSlowDisk() && !health.hasSlowLinks() || !slices.ContainsFunc(r.configuration.Voters, r.host.isBetterLeader))
+	return health.canLead && (!health.hasSlowDisk() && !health.hasSlowLinks || !slices.ContainsFunc(r.configuration.Voters, r.host.isBetterLeader))
 }
 
 func (r *Replica) canSucceed(follower FollowerStatus) bool {
@@ -179,7 +181,7 @@ func (r *Replica) considerHandover() {
 	isStalled, delayTicks := r.host.isStalled(health), int64(slowDiskDelayTicks)
 	if isBlocked {
 		delayTicks = blockedDelayTicks
-	} else if health.hasSlowLinks() {
+	} else if health.hasSlowLinks {
 		delayTicks = slowLinksDelayTicks
 	}
 	if health.canLead && !isStalled && e.unfitTicks < delayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
@@ -194,8 +196,8 @@ func (r *Replica) considerHandover() {
 	}
 	r.host.metrics.handovers.Inc()
 	r.logger.Warn("handing over leadership", "successor", formatStoreID(successorID), "sync_latency", health.syncLatency,
-		"round_trip", health.roundTrip, "can_lead", health.canLead, "blocked", isBlocked)
-	if (isStalled || health.hasSlowLinks()) && e.handoverTick != 0 {
+		"slow_links", health.hasSlowLinks, "can_lead", health.canLead, "blocked", isBlocked)
+	if (isStalled || health.hasSlowLinks) && e.handoverTick != 0 {
 		// The transfer failed: the successor needs entries from the stalled disk, or they arrive too late.
 		stepDown(r.node, successorID)
 		return
@@ -215,10 +217,11 @@ func (r *Replica) chooseSuccessor(health *storeHealth, isBlocked bool) uint64 {
 		isBetter := !health.canLead || r.host.isBetterLeader(follower.StoreID) || isBlocked && r.host.canServeAtOnce(follower.StoreID)
 		return !r.canSucceed(follower) || !isBetter
 	})
-	// A new leader serves no write until it has applied its log.
-	isLagging := func(follower FollowerStatus) bool { return r.host.isLagging(follower.StoreID) }
-	if current := slices.DeleteFunc(slices.Clone(candidates), isLagging); len(current) > 0 {
-		candidates = current
+	// A new leader serves no write until it has applied its log, and one on probation may fail again.
+	for _, isAvoided := range []func(uint64) bool{r.host.isLagging, r.host.isOnProbation} {
+		if others := slices.DeleteFunc(slices.Clone(candidates), func(f FollowerStatus) bool { return isAvoided(f.StoreID) }); len(others) > 0 {
+			candidates = others
+		}
 	}
 	switch {
 	case len(candidates) == 0:

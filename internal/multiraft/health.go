@@ -1,15 +1,16 @@
 package multiraft
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/probation"
 )
 
 const (
-	healthReportTicks = electionTicks / 2
+	// healthReportTicks is also the length of a round in which the peers are judged.
+	healthReportTicks = heartbeatTicks
 	// healthLifetimeTicks is how long a peer's report counts.
 	healthLifetimeTicks = 2 * electionTicks
 	// stallTicks is the duration of one fsync from which the disk counts as stalled.
@@ -19,9 +20,6 @@ const (
 	// times the other's. The comparison is relative so that the fastest voter can always lead.
 	minSlowLatency = 10 * time.Millisecond
 	slowFactor     = 4
-	// minSlowRoundTrip is to a store's links what minSlowLatency is to its disk. Heartbeats are pipelined,
-	// so Raft alone would keep a leader whose every grant and commit takes too long.
-	minSlowRoundTrip = 100 * time.Millisecond
 )
 
 // storeHealth says how well a store could lead. It is immutable.
@@ -31,13 +29,16 @@ type storeHealth struct {
 	isLagging   bool
 	// isOverloaded is set only while the store leads a group.
 	isOverloaded bool
-	// roundTrip is the round trip from the store to its nearest peer, or zero.
-	roundTrip time.Duration
+	// hasSlowLinks is set while most of the store's peers find its reports late. Heartbeats are pipelined, so Raft alone would
+	// keep a leader whose every grant and commit takes too long. isOnProbation also covers some time afterwards.
+	hasSlowLinks, isOnProbation bool
 
 	// The remaining fields are set in a peer's report. linkRoundTrip is zero until it has been measured.
 	receiveTime   time.Time
 	sendTime      time.Duration
 	linkRoundTrip time.Duration
+	// These are the peer's verdicts on this store.
+	isReceiverLate, isReceiverOnProbation bool
 }
 
 // clockOrigin is the origin of the times in this process's health reports.
@@ -46,8 +47,9 @@ var clockOrigin = time.Now()
 func decodeHealth(report *nodepb.StoreHealth) *storeHealth {
 	health := &storeHealth{
 		syncLatency: time.Duration(max(report.SyncLatency, 0)), canLead: report.CanLead, isLagging: report.Lagging,
-		roundTrip: time.Duration(max(report.RoundTrip, 0)), receiveTime: time.Now(), sendTime: time.Duration(report.SendTime),
-		isOverloaded: report.Overloaded,
+		receiveTime: time.Now(), sendTime: time.Duration(report.SendTime),
+		isOverloaded: report.Overloaded, hasSlowLinks: report.SlowLinks, isOnProbation: report.OnProbation,
+		isReceiverLate: report.ReceiverLate, isReceiverOnProbation: report.ReceiverOnProbation,
 	}
 	if report.EchoTime != 0 {
 		health.linkRoundTrip = max(time.Since(clockOrigin)-time.Duration(report.EchoTime), 0)
@@ -57,18 +59,12 @@ func decodeHealth(report *nodepb.StoreHealth) *storeHealth {
 
 func (s *storeHealth) hasSlowDisk() bool { return s.syncLatency > minSlowLatency }
 
-func (s *storeHealth) hasSlowLinks() bool { return s.roundTrip > minSlowRoundTrip }
-
 // isSlowerThan compares links first and disks second, so that two stores never both count as slower.
 func (s *storeHealth) isSlowerThan(other *storeHealth) bool {
-	if s.hasSlowerLinksThan(other) || other.hasSlowerLinksThan(s) {
-		return s.roundTrip > other.roundTrip
+	if s.hasSlowLinks != other.hasSlowLinks {
+		return s.hasSlowLinks
 	}
 	return s.hasSlowDisk() && s.syncLatency > slowFactor*other.syncLatency
-}
-
-func (s *storeHealth) hasSlowerLinksThan(other *storeHealth) bool {
-	return s.hasSlowLinks() && other.roundTrip > 0 && s.roundTrip > slowFactor*other.roundTrip
 }
 
 func (h *Host) isStalled(health *storeHealth) bool {
@@ -82,11 +78,20 @@ func (h *Host) measureHealth() {
 		health.syncLatency = latency.Median
 	}
 	health.isOverloaded = (h.isStalled(health) || h.options.HasApplyBacklog()) && h.leadsAnyGroup()
+	var reportCount, lateCount, probationCount int
 	for _, storeID := range h.listFellowVoters() {
-		if report := h.getHealth(storeID); report != nil && report.linkRoundTrip > 0 {
-			health.roundTrip = min(cmp.Or(health.roundTrip, report.linkRoundTrip), report.linkRoundTrip)
+		if report := h.getHealth(storeID); report != nil {
+			reportCount++
+			if report.isReceiverLate {
+				lateCount++
+			}
+			if report.isReceiverOnProbation {
+				probationCount++
+			}
 		}
 	}
+	// One slow link blames neither of its ends.
+	health.hasSlowLinks, health.isOnProbation = 2*lateCount > reportCount, 2*probationCount > reportCount
 	if previous := h.health.Swap(health); h.isStalled(previous) != h.isStalled(health) {
 		h.logger.Warn("raft log disk state changed", "stalled", h.isStalled(health), "sync_latency", health.syncLatency)
 	}
@@ -133,12 +138,29 @@ func (h *Host) listFellowVoters() []uint64 {
 	return slices.DeleteFunc(slices.Compact(storeIDs), func(storeID uint64) bool { return storeID == h.options.StoreID })
 }
 
+// judgePeers ends a round. A peer's delay is its last round trip, or the time by which its next report is overdue, which is
+// how packet loss and cuts show. This store takes part with no delay, so that the faster of two peers is the median.
+func (h *Host) judgePeers(storeIDs []uint64, now time.Duration) {
+	records := []*probation.Record{{}}
+	for _, storeID := range storeIDs {
+		p := h.getPeer(storeID)
+		if report := p.health.Load(); report != nil {
+			p.probation.Delay = max(report.linkRoundTrip, time.Since(report.receiveTime)-healthReportTicks*h.tickInterval)
+			records = append(records, &p.probation)
+		}
+	}
+	probation.JudgeRound(now, h.tickInterval, records)
+}
+
 func (h *Host) broadcastHealth() {
-	health := h.health.Load()
-	for _, storeID := range h.listFellowVoters() {
+	health, storeIDs, now := h.health.Load(), h.listFellowVoters(), time.Since(clockOrigin)
+	h.judgePeers(storeIDs, now)
+	for _, storeID := range storeIDs {
+		record := &h.getPeer(storeID).probation
 		report := &nodepb.StoreHealth{
-			SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging,
-			RoundTrip: int64(health.roundTrip), SendTime: int64(time.Since(clockOrigin)), Overloaded: health.isOverloaded,
+			SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging, SendTime: int64(now),
+			Overloaded: health.isOverloaded, SlowLinks: health.hasSlowLinks, OnProbation: health.isOnProbation,
+			ReceiverLate: record.IsLate(now), ReceiverOnProbation: record.IsActive(now),
 		}
 		if received := h.getHealth(storeID); received != nil {
 			report.EchoTime = int64(received.sendTime + time.Since(received.receiveTime))
@@ -162,6 +184,11 @@ func (h *Host) getHealth(storeID uint64) *storeHealth {
 func (h *Host) isLagging(storeID uint64) bool {
 	health := h.getHealth(storeID)
 	return health != nil && health.isLagging
+}
+
+func (h *Host) isOnProbation(storeID uint64) bool {
+	health := h.getHealth(storeID)
+	return health != nil && health.isOnProbation
 }
 
 // canServeAtOnce reports whether the store could start a term without a delay, and is not much slower than this one.

@@ -56,7 +56,7 @@ type Options struct {
 	RuntimeDirectory string
 	// BootID identifies the current boot. The default is the kernel's boot ID.
 	BootID string
-	// ElectionTimeout is the lower bound of the randomized timeout; the upper bound is twice that.
+	// ElectionTimeout is the silence after which followers replace their leader. Later attempts wait up to twice that.
 	ElectionTimeout time.Duration
 	// ValidateVoters can veto the voter set of a configuration change. It must not call the host.
 	ValidateVoters func(group uint32, voters []uint64) error

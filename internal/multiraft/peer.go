@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/probation"
 	"github.com/tessaly/registry/internal/raftlog"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -29,6 +30,10 @@ type peer struct {
 	controlLink *link
 	appendLink  *link
 	health      atomic.Pointer[storeHealth]
+	// probation belongs to the ticker's goroutine.
+	probation probation.Record
+	// incomingStreamCount counts the open SendMessages calls from the peer.
+	incomingStreamCount atomic.Int32
 	// isInspecting is set while an InspectReplicas call to the peer is running.
 	isInspecting atomic.Bool
 }

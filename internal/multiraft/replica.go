@@ -47,6 +47,8 @@ type Replica struct {
 	tasks  sync.WaitGroup
 	// view is nil while node is. It is stored before any message of a higher term is sent.
 	view atomic.Pointer[termView]
+	// confirmationTime is the last confirmation that the replica knows of, as a duration since clockOrigin.
+	confirmationTime atomic.Int64
 
 	mutex sync.Mutex
 	// node is nil until the replica is verified, and after it stops.
@@ -138,6 +140,7 @@ func (r *Replica) isSelf(storeID uint64) bool { return storeID == r.host.options
 
 // publishView requires r.mutex.
 func (r *Replica) publishView() {
+	r.recordNewVoters(r.view.Load())
 	r.view.Store(&termView{Leadership: r.leadership, configuration: r.configuration, voters: r.configuration.listVoters()})
 }
 

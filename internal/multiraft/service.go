@@ -63,6 +63,8 @@ func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch,
 		return err
 	}
 	receiver := &batchReceiver{host: s.host, header: header, peer: s.host.getPeer(header.FromStoreId), stepped: map[*Replica]struct{}{}}
+	receiver.peer.incomingStreamCount.Add(1)
+	defer receiver.peer.incomingStreamCount.Add(-1)
 	for ; err == nil; batch, err = stream.Recv() {
 		if err := cmp.Or(s.host.checkRunning(), s.host.checkIncarnation(header)); err != nil {
 			return err

@@ -65,12 +65,15 @@ type HostStatus struct {
 	DiskStalled bool
 	// Slow means that another voter has a much faster disk or much faster links.
 	Slow bool
+	// OnProbation means that most of the other voters have recently found the store late or unreachable.
+	OnProbation bool
 }
 
 // Status returns the state of the shared log.
 func (h *Host) Status() HostStatus {
 	health := h.health.Load()
 	status := HostStatus{LogBytes: h.log.DiskBytes(), QueuedBytes: h.log.QueuedBytes(), SyncLatency: health.syncLatency, DiskStalled: h.isStalled(health)}
+	status.OnProbation = health.isOnProbation
 	for _, r := range h.getReplicaMap() {
 		if view := r.view.Load(); view != nil && slices.ContainsFunc(view.voters, h.isBetterLeader) {
 			status.Slow = true

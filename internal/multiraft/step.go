@@ -49,11 +49,18 @@ func (r *Replica) detectDivergence(message *raftpb.Message) bool {
 
 // admitMessage applies the host's rules to a peer's message, and reports whether Raft may see it.
 func (r *Replica) admitMessage(message *raftpb.Message) bool {
+	if kind := message.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= r.leadership.Term {
+		r.election.silentTicks = 0
+	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		return !r.snapshot.isInstalling && r.host.log.QueuedBytes() <= maxQueuedLogBytes
-	case raftpb.MsgVote, raftpb.MsgPreVote:
+	case raftpb.MsgVote:
 		return meetsVoteFloor(message, r.getVoteFloor())
+	case raftpb.MsgPreVote:
+		return meetsVoteFloor(message, r.getVoteFloor()) && r.admitPreVote(message)
+	case raftpb.MsgVoteResp:
+		r.observeVote(message)
 	case raftpb.MsgTimeoutNow:
 		return r.mayCampaign()
 	case raftpb.MsgHeartbeat:
@@ -172,6 +179,9 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		r.startSnapshotTransfer(message.GetTo(), message.GetTerm())
 	case message.GetType() == raftpb.MsgHeartbeat:
 		annotateHeartbeat(message, r.log.Term)
+		r.host.sendMessage(r.log, message, false)
+	case message.GetType() == raftpb.MsgVoteResp:
+		r.annotateVote(message)
 		r.host.sendMessage(r.log, message, false)
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
 		r.sendAcknowledgement(message)

@@ -26,11 +26,11 @@ func decodeMessage(header *nodepb.RaftHeader, encoded *nodepb.RaftMessage) (*raf
 		return nil, fmt.Errorf("group=%d term=0, expected at least 1", encoded.Group)
 	}
 	switch message.GetType() {
-	case raftpb.MsgVote:
+	case raftpb.MsgVote, raftpb.MsgVoteResp:
 		message.Context = encoded.Context
 	case raftpb.MsgApp:
 		return message, decodeEntries(encoded, message)
-	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
+	case raftpb.MsgAppResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
 		raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow:
 	default:
 		return nil, fmt.Errorf("group=%d message_type=%s is not sent between stores", encoded.Group, message.GetType())

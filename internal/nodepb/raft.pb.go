@@ -269,7 +269,8 @@ type RaftMessage struct {
 	Commit     uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	Reject     bool   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
+	// In a vote, the nanoseconds since the voter last confirmed a leader, as a signed varint.
+	Context []byte `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
 	// entries[i] has index index + 1 + i.
 	Entries       []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -558,14 +559,18 @@ type StoreHealth struct {
 	CanLead     bool  `protobuf:"varint,2,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// The store's state machines have recently been behind their logs.
 	Lagging bool `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	// Nanoseconds that a round trip to the sender's nearest peer currently takes.
-	RoundTrip int64 `protobuf:"varint,4,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	// The sender's monotonic clock, in nanoseconds.
 	SendTime int64 `protobuf:"varint,5,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// The receiver's last send_time plus the time that the sender has held it, or zero.
 	EchoTime int64 `protobuf:"varint,6,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	// The sender leads a group, and its apply queue is filling or its log's disk has stalled.
-	Overloaded    bool `protobuf:"varint,7,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,7,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The sender's verdicts: the receiver's reports are late compared with the other stores', or have recently been.
+	ReceiverLate        bool `protobuf:"varint,8,opt,name=receiver_late,json=receiverLate,proto3" json:"receiver_late,omitempty"`
+	ReceiverOnProbation bool `protobuf:"varint,9,opt,name=receiver_on_probation,json=receiverOnProbation,proto3" json:"receiver_on_probation,omitempty"`
+	// Most of the sender's peers have those verdicts on it.
+	SlowLinks     bool `protobuf:"varint,10,opt,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
+	OnProbation   bool `protobuf:"varint,11,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,13 +626,6 @@ func (x *StoreHealth) GetLagging() bool {
 	return false
 }
 
-func (x *StoreHealth) GetRoundTrip() int64 {
-	if x != nil {
-		return x.RoundTrip
-	}
-	return 0
-}
-
 func (x *StoreHealth) GetSendTime() int64 {
 	if x != nil {
 		return x.SendTime
@@ -645,6 +643,34 @@ func (x *StoreHealth) GetEchoTime() int64 {
 func (x *StoreHealth) GetOverloaded() bool {
 	if x != nil {
 		return x.Overloaded
+	}
+	return false
+}
+
+func (x *StoreHealth) GetReceiverLate() bool {
+	if x != nil {
+		return x.ReceiverLate
+	}
+	return false
+}
+
+func (x *StoreHealth) GetReceiverOnProbation() bool {
+	if x != nil {
+		return x.ReceiverOnProbation
+	}
+	return false
+}
+
+func (x *StoreHealth) GetSlowLinks() bool {
+	if x != nil {
+		return x.SlowLinks
+	}
+	return false
+}
+
+func (x *StoreHealth) GetOnProbation() bool {
+	if x != nil {
+		return x.OnProbation
 	}
 	return false
 }
@@ -1381,18 +1407,22 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\x04R\x05terms\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xde\x01\n" +
+	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xe0\x02\n" +
 	"\vStoreHealth\x12!\n" +
 	"\fsync_latency\x18\x01 \x01(\x03R\vsyncLatency\x12\x19\n" +
 	"\bcan_lead\x18\x02 \x01(\bR\acanLead\x12\x18\n" +
-	"\alagging\x18\x03 \x01(\bR\alagging\x12\x1d\n" +
-	"\n" +
-	"round_trip\x18\x04 \x01(\x03R\troundTrip\x12\x1b\n" +
+	"\alagging\x18\x03 \x01(\bR\alagging\x12\x1b\n" +
 	"\tsend_time\x18\x05 \x01(\x03R\bsendTime\x12\x1b\n" +
 	"\techo_time\x18\x06 \x01(\x03R\bechoTime\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\a \x01(\bR\n" +
-	"overloaded\"\xc3\x01\n" +
+	"overloaded\x12#\n" +
+	"\rreceiver_late\x18\b \x01(\bR\freceiverLate\x122\n" +
+	"\x15receiver_on_probation\x18\t \x01(\bR\x13receiverOnProbation\x12\x1d\n" +
+	"\n" +
+	"slow_links\x18\n" +
+	" \x01(\bR\tslowLinks\x12!\n" +
+	"\fon_probation\x18\v \x01(\bR\vonProbationJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
 	"\x11RaftSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

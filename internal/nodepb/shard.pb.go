@@ -1686,7 +1686,9 @@ type FollowResponse struct {
 	WallTime     int64         `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	ProbeReplies []*ProbeReply `protobuf:"bytes,5,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
 	// Unless it is zero, the gateway returns it. The store compares the gateways' delays.
-	PingNumber    uint64 `protobuf:"varint,6,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
+	PingNumber uint64 `protobuf:"varint,6,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
+	// Set with a ping if the store gives the gateway no lease.
+	OnProbation   bool `protobuf:"varint,7,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1761,6 +1763,13 @@ func (x *FollowResponse) GetPingNumber() uint64 {
 		return x.PingNumber
 	}
 	return 0
+}
+
+func (x *FollowResponse) GetOnProbation() bool {
+	if x != nil {
+		return x.OnProbation
+	}
+	return false
 }
 
 // Leadership is sent for each led shard when the stream opens, when the store has applied the
@@ -2267,7 +2276,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\fwitness_term\x18\x05 \x01(\x04R\vwitnessTerm\"@\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xb7\x02\n" +
+	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xda\x02\n" +
 	"\x0eFollowResponse\x12=\n" +
 	"\vleaderships\x18\x01 \x03(\v2\x1b.tessaly.node.v1.LeadershipR\vleaderships\x126\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1c.tessaly.node.v1.ShardUpdateR\aupdates\x12.\n" +
@@ -2275,7 +2284,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\twall_time\x18\x04 \x01(\x03R\bwallTime\x12@\n" +
 	"\rprobe_replies\x18\x05 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\fprobeReplies\x12\x1f\n" +
 	"\vping_number\x18\x06 \x01(\x04R\n" +
-	"pingNumber\"P\n" +
+	"pingNumber\x12!\n" +
+	"\fon_probation\x18\a \x01(\bR\vonProbation\"P\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +

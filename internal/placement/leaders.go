@@ -169,7 +169,8 @@ func (d *lagDetector) observe(replicas []multiraft.Status, shards map[uint32]Sha
 
 func (m *Manager) acceptsLeaders() bool {
 	member, found := m.options.Topology.NodeByStoreID(m.options.Self.StoreId)
-	return found && !member.Draining && m.options.CanLead() && !m.options.IsLowOnSpace() && !m.lagging.Load()
+	return found && !member.Draining && m.options.CanLead() && !m.options.IsLowOnSpace() && !m.lagging.Load() &&
+		!m.options.Host.Status().OnProbation
 }
 
 // WaitForHandover returns once no follower can take over a group from this store, or ctx ends. The caller

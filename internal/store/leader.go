@@ -83,7 +83,7 @@ type draft struct {
 }
 
 // runLeader leads the shard until ctx ends. The inherited log has been applied.
-func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.Duration) error {
+func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime time.Duration) error {
 	view, err := r.store.db.NewView(r.shard)
 	if err != nil {
 		return err
@@ -104,13 +104,13 @@ func (r *replica) runLeader(ctx context.Context, term uint64, electionTime time.
 		position:   r.applier.applied.get().GetPosition(),
 	}
 	l.publisher = r.store.hub.NewPublisher(follow.Term{
-		Shard:        r.shard,
-		Claim:        multiraft.Claim{Group: GetGroup(r.shard), Term: term},
-		ElectionTime: electionTime,
-		Inherited:    l.position,
-		Roster:       roster,
-		LogTail:      r.logTail,
-		NewLogReader: r.newLogReader,
+		Shard:            r.shard,
+		Claim:            multiraft.Claim{Group: GetGroup(r.shard), Term: term},
+		ConfirmationTime: confirmationTime,
+		Inherited:        l.position,
+		Roster:           roster,
+		LogTail:          r.logTail,
+		NewLogReader:     r.newLogReader,
 	})
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	l.index.limitBytes = l.options.Topology.GetShardIndexLimit()

@@ -50,8 +50,8 @@ type replica struct {
 	isOffChain atomic.Bool
 
 	// Only the group's goroutine uses the remaining fields. ledTerm is zero unless the store leads.
-	ledTerm      uint64
-	electionTime time.Duration
+	ledTerm          uint64
+	confirmationTime time.Duration
 	// acceptedTerm is the term of the last proposal that this process has accepted, or zero.
 	acceptedTerm uint64
 	// stopLeader ends the goroutine of the led term and waits for it. It is nil if there is none.
@@ -217,7 +217,9 @@ func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	}
 	r.endTerm()
 	if leadership.IsLeader {
-		r.ledTerm, r.electionTime = leadership.Term, r.store.options.Clock.Monotonic()
+		// The age is read first, so that a pause between the two readings makes the time later.
+		age := r.raft.ReadConfirmationAge()
+		r.ledTerm, r.confirmationTime = leadership.Term, r.store.options.Clock.Monotonic()-age
 	}
 }
 
@@ -229,14 +231,14 @@ func (r *replica) startLeader(index uint64) {
 		cancel()
 		<-done
 	}
-	term, electionTime := r.ledTerm, r.electionTime
+	term, confirmationTime := r.ledTerm, r.confirmationTime
 	r.recordServingTime()
 	go func() {
 		defer close(done)
 		if r.applier.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetIndex() >= index }) != nil {
 			return
 		}
-		if err := r.runLeader(ctx, term, electionTime); err != nil {
+		if err := r.runLeader(ctx, term, confirmationTime); err != nil {
 			r.store.stop(fmt.Errorf("lead shard=%d term=%d: %w", r.shard, term, err))
 		}
 	}()

@@ -179,6 +179,9 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 // ID returns the random ID of the data directory, which is the store's Raft ID in every group.
 func (s *Store) ID() uint64 { return s.id }
 
+// ConfirmTerm is ReadConfirmableTerm for a gateway that accepts a lease, which the next leader must then assume.
+func (s *Store) ConfirmTerm(shard uint32) uint64 { return s.host.ConfirmTerm(GetGroup(shard)) }
+
 // ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica.
 func (s *Store) ReadConfirmableTerm(shard uint32) uint64 {
 	return s.host.ReadConfirmableTerm(GetGroup(shard))

@@ -12,3 +12,7 @@ const BootIDMetadataKey = "tessaly-boot-id"
 // AttemptTimeMetadataKey is the gRPC metadata key, and the HTTP header, that gives a unary write what
 // WriteCall.attempt_time_unix_nanos gives a streamed one. Its value is decimal.
 const AttemptTimeMetadataKey = "tessaly-attempt-time-unix-nanos"
+
+// PreferenceHealthService is a service name of the gRPC health check. It is NOT_SERVING while the gateway is slow or has lost
+// contact with the stores, so that a caller who has a choice should use another.
+const PreferenceHealthService = "tessaly.v1.Preferred"

@@ -80,7 +80,7 @@ func (h *Hub) NewPublisher(term Term) *Publisher {
 	publisher := &Publisher{
 		hub:             h,
 		term:            term,
-		leader:          freshness.NewLeader(h.options.Lease, term.ElectionTime, term.Inherited.GetSequence(), term.Roster),
+		leader:          freshness.NewLeader(h.options.Lease, h.options.Clock.Monotonic(), term.ConfirmationTime, term.Inherited.GetSequence(), term.Roster),
 		committed:       term.Inherited.GetSequence(),
 		tail:            term.LogTail.cloneCommitted(term.Inherited),
 		subscriptions:   make(map[*subscription]struct{}),

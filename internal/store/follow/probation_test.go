@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/probation"
 )
 
 // pingRounds drives probations through rounds of pings on a virtual clock.
@@ -52,7 +54,7 @@ func TestGatewayIsJudgedAgainstItsPeers(t *testing.T) {
 			rounds.run(time.Second, healthyDelays)
 			rounds.run(10*time.Second, test.delays)
 			require.Equal(t, test.expected, rounds.listNames(rounds.now))
-			rounds.run(minProbation+time.Second, healthyDelays)
+			rounds.run(probation.MinLength+time.Second, healthyDelays)
 			require.Empty(t, rounds.listNames(rounds.now))
 		})
 	}
@@ -61,7 +63,7 @@ func TestGatewayIsJudgedAgainstItsPeers(t *testing.T) {
 func TestShortStallAndGracefulRestartAreNoFaults(t *testing.T) {
 	rounds := newPingRounds("a", "b", "c")
 	rounds.run(time.Second, healthyDelays)
-	rounds.run((maxLateCount-1)*pingInterval, map[string]time.Duration{"a": 0, "b": 0})
+	rounds.run((probation.MaxLateCount-1)*pingInterval, map[string]time.Duration{"a": 0, "b": 0})
 	rounds.run(time.Second, healthyDelays)
 	rounds.removeStream("c", rounds.now, true)
 	rounds.addStream("c", rounds.now)

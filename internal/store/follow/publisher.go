@@ -18,8 +18,8 @@ var ErrNotReleased = errors.New("leadership ended before the entry was released"
 type Term struct {
 	Shard uint32
 	Claim multiraft.Claim
-	// ElectionTime is a monotonic reading taken after the election was won.
-	ElectionTime time.Duration
+	// ConfirmationTime is a monotonic time after which no earlier leader was confirmed.
+	ConfirmationTime time.Duration
 	// Inherited and Roster are the state after every entry of earlier terms.
 	Inherited *logentry.Position
 	Roster    freshness.Roster

@@ -158,6 +158,7 @@ func (s *stream) sendResponse() error {
 	if response.GetPingNumber() == 0 && len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants())+len(response.GetProbeReplies()) == 0 {
 		return nil
 	}
+	response.OnProbation = response.GetPingNumber() != 0 && s.hub.probations.isOnProbation(s.gatewayName, s.hub.options.Clock.Monotonic())
 	response.WallTime = s.hub.options.MajorityTime.Read().Earliest
 	return s.call.Send(response)
 }

@@ -1,0 +1,125 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The ticks are so long that the load of the machine cannot affect the order of events.
+func TestBrokenStreamsElectTheHighestRankBeforeTheTimeout(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, func(o *Options) { o.ElectionTimeout = 4 * time.Second })
+	terms := map[uint32]uint64{}
+	for _, group := range []uint32{2, 3} {
+		for _, s := range c.stores {
+			require.NoError(t, s.host.Bootstrap(group, []uint64{1, 2, 3}))
+		}
+		require.NoError(t, c.stores[1].host.Replica(group).Campaign())
+	}
+	for _, group := range []uint32{2, 3} {
+		terms[group] = c.moveLeader(group, 1)
+		c.waitForConvergence(group, 1, 2, 3)
+	}
+
+	tickCount := c.stores[2].tickCount.Load()
+	c.stores[1].stop()
+	for group, expectedID := range map[uint32]uint64{2: 2, 3: 3} {
+		leader, term := c.waitForLeader(group)
+		require.Equal(t, expectedID, leader.id, "group=%d", group)
+		require.Equal(t, terms[group]+1, term, "no vote was split")
+	}
+	require.Less(t, c.stores[2].tickCount.Load()-tickCount, int64(electionTicks-heartbeatTicks-1))
+}
+
+func TestFlappingStoreIsOnProbationUntilItHasBeenPrompt(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	flapping := c.stores[3]
+	waitUntil(t, "the store has returned from a cut on probation", func() bool {
+		flapping.isIsolated.Store(true)
+		waitUntil(t, "its peers miss its reports", func() bool { return c.stores[1].host.getHealth(3) == nil && c.stores[2].host.getHealth(3) == nil })
+		flapping.isIsolated.Store(false)
+		waitUntil(t, "it has its peers' reports", func() bool { return flapping.host.getHealth(1) != nil && flapping.host.getHealth(2) != nil })
+		return flapping.host.Status().OnProbation
+	})
+	waitUntil(t, "the probation has ended", func() bool { return !flapping.host.Status().OnProbation })
+}
+
+// Store 1 is the old leader and store 2 the new one. In each case only one of the two that elect it knows of the confirmation.
+func TestNewLeaderLearnsTheLastConfirmation(t *testing.T) {
+	t.Parallel()
+	confirmLeadership := func(c *testCluster, claim Claim) {
+		isConfirmed := make(chan bool, 1)
+		require.NoError(c.t, c.stores[1].host.ConfirmLeadership([]Claim{claim}, func(outcomes []Confirmation) { isConfirmed <- outcomes[0].Confirmed }))
+		require.True(c.t, <-isConfirmed)
+	}
+	for name, test := range map[string]struct {
+		confirm  func(c *testCluster, term uint64)
+		absentID uint64
+	}{
+		"a voter was the witness": {func(c *testCluster, _ uint64) { c.stores[3].host.ConfirmTerm(testGroup) }, 1},
+		"a voter answered a round": {func(c *testCluster, term uint64) {
+			c.stores[2].isIsolated.Store(true)
+			defer c.stores[2].isIsolated.Store(false)
+			confirmLeadership(c, Claim{Group: testGroup, Term: term})
+		}, 1},
+		"the old leader votes": {func(c *testCluster, term uint64) {
+			confirmLeadership(c, Claim{Group: testGroup, Term: term, WitnessID: 3})
+		}, 3},
+		"a voter has restarted": {func(c *testCluster, _ uint64) {
+			c.stores[3].stop()
+			c.stores[3].start()
+			waitUntil(c.t, "the voter is verified", c.stores[3].getReplica().IsVerified)
+		}, 1},
+		"the voters have changed": {func(c *testCluster, _ uint64) { c.changeConfiguration([]uint64{1, 2}, nil) }, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startGroup(t, 3, nil)
+			c.stores[3].cannotLead.Store(true)
+			var term uint64
+			waitUntil(t, "store 1 is the pinned leader", func() bool {
+				c.setStarved(false)
+				c.moveLeader(testGroup, 1)
+				var leader *testStore
+				leader, term = c.pinLeader()
+				return leader.id == 1
+			})
+			startTime := time.Now()
+			test.confirm(c, term)
+			c.waitForConvergence(testGroup, 1, 2)
+			c.stores[test.absentID].stop()
+
+			c.setStarved(false)
+			c.moveLeader(testGroup, 2)
+			age := c.stores[2].getReplica().ReadConfirmationAge()
+			require.LessOrEqual(t, age, time.Since(startTime))
+		})
+	}
+}
+
+func TestElectionIsNoConfirmation(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, _ := c.waitForLeader(testGroup)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	// A vote's age is short by the time that it travels.
+	const maxTravelTime = time.Second
+	time.Sleep(maxTravelTime)
+	startTime := time.Now()
+	leader.stop()
+	successor, _ := c.waitForLeader(testGroup)
+	require.Less(t, time.Since(startTime), successor.getReplica().ReadConfirmationAge())
+}
+
+func TestVoteWithoutAnAgeCountsAsAConfirmation(t *testing.T) {
+	t.Parallel()
+	var replica Replica
+	startTime := time.Now()
+	replica.observeVote(&raftpb.Message{})
+	require.LessOrEqual(t, replica.ReadConfirmationAge(), time.Since(startTime))
+}
