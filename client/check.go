@@ -126,6 +126,8 @@ type pendingCheck struct {
 	// isSuperseded marks a copy that may still deliver an answer, while a newer copy is responsible
 	// for retries and for reporting failure.
 	isSuperseded bool
+	// isProbe marks a check of the client's own, which stays with its gateway and counts toward no limit.
+	isProbe bool
 }
 
 // isObsolete reports whether another copy of the check has completed it.
@@ -137,7 +139,9 @@ func (p *pendingCheck) claim() bool { return p.isComplete == nil || !p.isComplet
 // failCheck completes a check with an error, unless another copy is responsible for it.
 func (c *Client) failCheck(check *pendingCheck, err error) {
 	if !check.isSuperseded && check.claim() {
-		c.outstandingCheckCount.Add(-1)
+		if !check.isProbe {
+			c.outstandingCheckCount.Add(-1)
+		}
 		check.handler.HandleCheck(CheckResult{}, err)
 	}
 }

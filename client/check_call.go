@@ -136,6 +136,7 @@ func (s *checkStream) takeBatch() bool {
 		if batch == s.openBatch {
 			s.closeOpenBatch()
 		}
+		batch.sendTime = s.client.readElapsed()
 		batch.fillRequest(&s.request)
 		return true
 	}
@@ -179,6 +180,7 @@ func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []streamAnsw
 		case !answers[index].isDefinite:
 			s.handleUnavailable(check, now)
 			check.handler = nil
+		case check.isProbe:
 		case check.claim():
 			completedCount, latestDeadline = completedCount+1, max(latestDeadline, check.deadline)
 		default:
@@ -186,6 +188,10 @@ func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []streamAnsw
 		}
 	}
 	s.client.backlog.ObserveAnswers(completedCount, now-(latestDeadline-s.client.options.CheckTimeout))
+	s.client.hedgeBudget.addAnswers(completedCount)
+	if completedCount > 0 && !s.gateway.hasChecks.Load() {
+		s.gateway.hasChecks.Store(true)
+	}
 	// Capacity is released first, because a handler may start the next check.
 	s.client.outstandingCheckCount.Add(-completedCount)
 	for index := range checks {

@@ -3,16 +3,12 @@ package client
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const (
-	// scanInterval is the resolution of check timeouts, hedging and retry delays.
+	// scanInterval is the resolution of check timeouts, late hedges and retry delays.
 	scanInterval = 10 * time.Millisecond
-	// slowAnswerFactor multiplies the hedge delay for a check whose stream still delivers other
-	// answers. Such a gateway is usually busy, and hedging early would add to the load.
-	slowAnswerFactor = 5
 	// maxBackoffExponent bounds the doubling of hedge and retry delays with each resend.
 	maxBackoffExponent = 4
 )
@@ -73,9 +69,13 @@ func (c *Client) retryCheck(check *pendingCheck, failedStream *checkStream, now 
 		c.failCheck(check, newClosedError())
 		return
 	}
+	if check.isProbe {
+		c.failCheck(check, failedStream.newTimeoutError())
+		return
+	}
 	check.triedGateways |= failedStream.gateway.bit
 	next := c.selectNextGateway(check, failedStream.gateway)
-	if now < check.deadline && check.triedGateways&next.bit == 0 && next.loadHealth() == healthy {
+	if now < check.deadline && check.triedGateways&next.bit == 0 && next.loadHealth() < degraded {
 		c.resendCheck(check, next, now)
 		return
 	}
@@ -116,7 +116,12 @@ func (c *Client) runScanner() {
 			continue
 		}
 		c.backlog.Update(now, c.outstandingCheckCount.Load())
-		for _, g := range c.routing.Load().gateways {
+		current := c.routing.Load()
+		if c.isHedgeDelayAdaptive {
+			c.updateHedgeDelays(current.gateways)
+			c.openStandby(current)
+		}
+		for _, g := range current.gateways {
 			for _, stream := range g.checkStreams.streams {
 				c.scanStream(stream, now)
 			}
@@ -137,53 +142,17 @@ func (c *Client) runScanner() {
 }
 
 func (c *Client) scanStream(stream *checkStream, now time.Duration) {
-	expired, hedges := stream.takeOverdueChecks(now)
-	for index := range expired {
-		c.failCheck(&expired[index], stream.newTimeoutError())
+	overdue := stream.takeOverdueChecks(now)
+	for index := range overdue.expired {
+		c.failCheck(&overdue.expired[index], stream.newTimeoutError())
 	}
-	if len(hedges) > 0 {
+	if overdue.isStalled {
 		stream.gateway.markUnhealthy(degraded)
 	}
-	for index := range hedges {
-		check := &hedges[index]
+	for index := range overdue.hedges {
+		check := &overdue.hedges[index]
 		c.resendCheck(check, c.selectNextGateway(check, stream.gateway), now)
 	}
-}
-
-// takeOverdueChecks removes the checks that are past their deadline or complete, and returns copies
-// of those that are due for another gateway. The originals stay, and the first answer wins.
-func (s *checkStream) takeOverdueChecks(now time.Duration) (expired, hedges []pendingCheck) {
-	canHedge, hedgeDelay := s.client.hasFailover(), s.client.options.HedgeDelay
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if now-s.lastReceiveTime < hedgeDelay {
-		// If no gateway answers promptly, a second copy only lengthens another queue.
-		canHedge, hedgeDelay = canHedge && !s.client.backlog.HasStandingQueue(), hedgeDelay*slowAnswerFactor
-	}
-	for _, batch := range s.batches {
-		age := now - batch.createTime
-		if age < scanInterval {
-			continue
-		}
-		slots := batch.checks // Removing the last check truncates batch.checks.
-		for index := range slots {
-			switch check := &slots[index]; {
-			case check.handler == nil:
-			case check.isObsolete():
-				s.removeCheck(batch, index)
-			case now >= check.deadline:
-				expired = append(expired, s.removeCheck(batch, index))
-			case canHedge && !check.isSuperseded && age >= hedgeDelay<<check.resendCount:
-				if check.isComplete == nil {
-					check.isComplete = new(atomic.Bool)
-				}
-				check.triedGateways |= s.gateway.bit
-				hedges = append(hedges, *check)
-				check.isSuperseded = true
-			}
-		}
-	}
-	return expired, hedges
 }
 
 func (s *checkStream) newTimeoutError() *Error {

@@ -26,10 +26,10 @@ const (
 
 // checkBatch holds the checks of one request message until each has been answered or moved.
 type checkBatch struct {
-	id             uint64
-	createTime     time.Duration
-	checks         []pendingCheck
-	remainingCount int
+	id                   uint64
+	createTime, sendTime time.Duration
+	checks               []pendingCheck
+	remainingCount       int
 	// scopeBytes and audienceBytes sum the requirements of the checks that have joined.
 	scopeBytes, audienceBytes int
 }
@@ -54,13 +54,14 @@ type checkStream struct {
 	isSending bool
 	request   tessalyv1.CheckStreamRequest
 	// batches holds every batch with a remaining check. IDs from nextSendID on have not been sent.
-	batches         map[uint64]*checkBatch
-	openBatch       *checkBatch
-	freeBatches     []*checkBatch
-	nextBatchID     uint64
-	nextSendID      uint64
-	lastReceiveTime time.Duration
-	isClosed        bool
+	batches     map[uint64]*checkBatch
+	openBatch   *checkBatch
+	freeBatches []*checkBatch
+	nextBatchID uint64
+	nextSendID  uint64
+	isClosed    bool
+	// lastPromptTime is that of the last answer that came within the gateway's hedge delay.
+	lastReceiveTime, lastPromptTime time.Duration
 	// Batches below dueEndID may be sent. The last of them became due at lastDueTime.
 	dueEndID         uint64
 	lastDueTime      time.Duration
@@ -68,6 +69,10 @@ type checkStream struct {
 	// holdTimer is left running when a held batch is sent, which is cheaper than moving it.
 	holdTimer          *time.Timer
 	isHoldTimerRunning bool
+	// hedgeTime is when hedgeTimer is due, or zero while it is not running.
+	hedgeTimer       *time.Timer
+	hedgeTime        time.Duration
+	isHedgePostponed bool
 }
 
 func newCheckStream(g *gateway) *checkStream {
@@ -78,6 +83,8 @@ func newCheckStream(g *gateway) *checkStream {
 		batches:    make(map[uint64]*checkBatch),
 	}
 	s.holdTimer = time.AfterFunc(holdTimeout, s.endHold)
+	s.hedgeTimer = time.AfterFunc(time.Hour, s.handleHedgeTimer)
+	s.hedgeTimer.Stop()
 	return s
 }
 
@@ -136,6 +143,7 @@ func (s *checkStream) createBatch(now time.Duration) *checkBatch {
 	s.nextBatchID++
 	s.batches[batch.id] = batch
 	s.openBatch = batch
+	s.startHedgeTimer(now, s.gateway.loadHedgeDelay())
 	return batch
 }
 
@@ -171,6 +179,7 @@ func (s *checkStream) takeAnsweredChecks(checkIDs []uint64, now time.Duration, c
 	defer s.mutex.Unlock()
 	s.lastReceiveTime = now
 	var batch *checkBatch
+	var newestSendTime time.Duration
 	for _, checkID := range checkIDs {
 		batchID, index := checkID/maxBatchSize, int(checkID%maxBatchSize)
 		if batch == nil || batch.id != batchID {
@@ -178,9 +187,15 @@ func (s *checkStream) takeAnsweredChecks(checkIDs []uint64, now time.Duration, c
 			s.isAwaitingAnswer = s.isAwaitingAnswer && batchID+1 != s.dueEndID
 		}
 		if batch != nil && batchID < s.nextSendID && index < len(batch.checks) && batch.checks[index].handler != nil {
+			newestSendTime = max(newestSendTime, batch.sendTime)
 			checks = append(checks, s.removeCheck(batch, index))
 		} else {
 			checks = append(checks, pendingCheck{})
+		}
+	}
+	if newestSendTime > 0 {
+		if s.gateway.checkLatency.observe(now - newestSendTime); now-newestSendTime < s.gateway.loadHedgeDelay() {
+			s.lastPromptTime = now
 		}
 	}
 	if !s.isAwaitingAnswer {

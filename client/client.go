@@ -47,18 +47,23 @@ type Client struct {
 	outstandingCheckCount atomic.Int64
 	backlog               backlog.Limiter
 	retries               retryQueue
-	overloadRetries       *rate.Limiter
+	hedgeBudget           hedgeBudget
+	// isHedgeDelayAdaptive is set if options.HedgeDelay is the default, and so only an upper bound.
+	isHedgeDelayAdaptive bool
+	overloadRetries      *rate.Limiter
 	// attemptTimeResumption is the elapsed time until which writes carry no attempt time.
 	attemptTimeResumption atomic.Int64
 }
 
 // New returns a client. It does not wait for the network: connections open on first use.
 func New(options Options) (*Client, error) {
+	isHedgeDelayAdaptive := options.HedgeDelay == 0
 	options, err := options.resolve()
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	c := &Client{options: options, startTime: time.Now(), overloadRetries: rate.NewLimiter(overloadRetriesPerSecond, overloadRetriesPerSecond)}
+	c.isHedgeDelayAdaptive = isHedgeDelayAdaptive
 	c.backlog.Timeout, c.backlog.MinLimit = options.CheckTimeout, minBacklogLimit
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.adminToken.Store(&options.AdminToken)

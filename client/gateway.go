@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +12,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
 
@@ -27,17 +24,10 @@ const (
 	connectTimeout    = 5 * time.Second
 	minReconnectDelay = 50 * time.Millisecond
 	maxReconnectDelay = time.Second
-	// rejectionDelay bounds the TLS handshakes of a caller whose credential is refused. It is below
-	// DefaultHedgeDelay, so the checks that wait for it move to no other gateway.
+	// rejectionDelay bounds the TLS handshakes of a caller whose credential is refused.
 	rejectionDelay    = 20 * time.Millisecond
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
-
-	probeTimeout     = time.Second
-	minProbeInterval = 10 * time.Millisecond
-	maxProbeInterval = 250 * time.Millisecond
-	// requiredProbeCount is the number of consecutive prompt answers that make a gateway healthy again.
-	requiredProbeCount = 3
 )
 
 // health is what checks have shown about a gateway. Lower is better.
@@ -45,6 +35,7 @@ type health int32
 
 const (
 	healthy      health = iota
+	discouraged         // It answers, but asks its callers to use another.
 	degraded            // It was silent or slow, or answered unavailable.
 	disconnected        // Its stream broke or could not be opened.
 )
@@ -69,17 +60,25 @@ type gateway struct {
 	// writeStreams has one element for each of those two connections.
 	writeStreams map[*grpc.ClientConn]*writeStream
 	throttle     writeThrottle
-	// probeConnection carries nothing else, so a probe cannot queue behind a document.
-	probeConnection *grpc.ClientConn
-	checkStreams    streamPool
+	// healthConnection carries nothing else, so a health check cannot queue behind a document.
+	healthConnection *grpc.ClientConn
+	checkStreams     streamPool
 
 	health      atomic.Int32
 	probeSignal chan struct{}
+	// checkLatency runs from the sending of a batch, and requestLatency from the start of an attempt.
+	checkLatency, requestLatency latencyEstimate
+	hedgeDelay                   atomic.Int64
+	// hasChecks is set once the gateway has answered a caller's check. isStandby belongs to the scanner's goroutine.
+	hasChecks atomic.Bool
+	isStandby bool
 	// avoidRequestsUntil is the elapsed time until which writes and reads prefer other gateways.
 	avoidRequestsUntil atomic.Int64
 	// lastReplyTime is the elapsed time at which an attempt that was sent last ended before its timeout.
-	lastReplyTime  atomic.Int64
-	livenessProbes singleflight.Group
+	lastReplyTime atomic.Int64
+	// lastPreferenceTime is the elapsed time at which the last health check started.
+	lastPreferenceTime atomic.Int64
+	healthChecks       singleflight.Group
 }
 
 // startGateway creates a gateway and starts its goroutines. The caller holds routingMutex.
@@ -105,10 +104,11 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 		bit:                  1 << (index % 64),
 		requestConnection:    connections[0],
 		revocationConnection: connections[1],
-		probeConnection:      connections[2],
+		healthConnection:     connections[2],
 		writeStreams:         make(map[*grpc.ClientConn]*writeStream),
 		probeSignal:          make(chan struct{}, 1),
 	}
+	g.hedgeDelay.Store(int64(c.options.HedgeDelay))
 	g.lifetime, g.endLifetime = context.WithCancel(c.lifetime)
 	for _, connection := range connections[:2] {
 		g.writeStreams[connection] = c.newWriteStream(connection)
@@ -119,9 +119,7 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 	}
 	c.goroutines.Go(func() {
 		defer closeConnections()
-		for waitForSignal(g.lifetime, g.probeSignal) {
-			g.probeUntilHealthy()
-		}
+		g.runProber()
 		for _, stream := range g.writeStreams {
 			stream.Close()
 		}
@@ -154,37 +152,6 @@ func (g *gateway) markUnhealthy(level health) {
 	}
 	g.client.setHealth(g, level)
 	sendSignal(g.probeSignal)
-}
-
-func (g *gateway) probeUntilHealthy() {
-	interval := minProbeInterval
-	for promptCount := 0; promptCount < requiredProbeCount; {
-		if !sleep(g.lifetime, interval) {
-			return
-		}
-		startTime := time.Now()
-		isAnswered := g.sendProbe()
-		if isAnswered && g.loadHealth() == disconnected {
-			g.client.setHealth(g, degraded)
-		}
-		if isAnswered && time.Since(startTime) < g.client.options.HedgeDelay {
-			promptCount, interval = promptCount+1, minProbeInterval
-		} else {
-			promptCount, interval = 0, min(2*interval, maxProbeInterval)
-		}
-	}
-	g.client.setHealth(g, healthy)
-}
-
-// sendProbe checks a random token that was never issued, because a gateway can call it invalid only
-// with the same proof of freshness that a real check needs. It reports whether the gateway answered.
-func (g *gateway) sendProbe() bool {
-	ctx, cancel := context.WithTimeout(g.lifetime, probeTimeout)
-	defer cancel()
-	secret, _ := token.Generate(token.Slot(rand.Uint32()), token.ExpiryAt(time.Now().Add(DefaultTTL)))
-	request := &tessalyv1.CheckRequest{Token: secret, SendTimeUnixNanos: g.client.readSendTime()}
-	_, err := tessalyv1.NewCheckServiceClient(g.probeConnection).Check(ctx, request)
-	return err == nil || !convertError(err).isRetryable()
 }
 
 // sendSignal wakes the receiver of a channel with capacity one, without blocking.

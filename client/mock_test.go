@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -43,12 +45,15 @@ type mockGateway struct {
 	tessalyv1.UnimplementedCheckServiceServer
 	endpoint client.Endpoint
 	server   *grpc.Server
+	health   *health.Server
 
 	mode         atomic.Int32
 	checkCount   atomic.Int64
 	batchCount   atomic.Int64
 	streamCount  atomic.Int64
 	lastSendTime atomic.Int64
+	// answerDelay precedes the answer to each batch.
+	answerDelay atomic.Int64
 	// refusesStreams fails new check streams and leaves the open ones.
 	refusesStreams atomic.Bool
 }
@@ -69,11 +74,12 @@ func startMockCluster(t testing.TB, zones ...string) *mockCluster {
 	for _, zone := range zones {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		g := &mockGateway{endpoint: client.Endpoint{Address: listener.Addr().String(), Zone: zone}}
+		g := &mockGateway{endpoint: client.Endpoint{Address: listener.Addr().String(), Zone: zone}, health: health.NewServer()}
 		g.server = grpc.NewServer(grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())), grpc.ChainUnaryInterceptor(cluster.interceptCall))
 		tessalyv1.RegisterCheckServiceServer(g.server, g)
 		tessalyv1.RegisterRegistryServiceServer(g.server, callstreamtest.Registry{Intercept: cluster.interceptCall})
 		tessalyv1.RegisterClusterServiceServer(g.server, tessalyv1.UnimplementedClusterServiceServer{})
+		healthpb.RegisterHealthServer(g.server, g.health)
 		go func() { _ = g.server.Serve(listener) }()
 		t.Cleanup(func() { g.server.Stop(); _ = listener.Close() })
 		cluster.gateways = append(cluster.gateways, g)
@@ -82,7 +88,8 @@ func startMockCluster(t testing.TB, zones ...string) *mockCluster {
 }
 
 func (c *mockCluster) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-	if _, isCheck := request.(*tessalyv1.CheckRequest); isCheck {
+	switch request.(type) {
+	case *tessalyv1.CheckRequest, *healthpb.HealthCheckRequest:
 		return next(ctx, request)
 	}
 	c.mutex.Lock()
@@ -190,6 +197,7 @@ func (g *mockGateway) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 			response.CheckIds = append(response.CheckIds, request.FirstCheckId+uint64(index))
 			response.Results = append(response.Results, &results[index])
 		}
+		time.Sleep(time.Duration(g.answerDelay.Load()))
 		if err := stream.Send(&response); err != nil {
 			return err
 		}

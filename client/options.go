@@ -51,7 +51,8 @@ type Options struct {
 	// RequestTimeout limits one write, read or page of a listing, including retries. It must be at most
 	// MaxRequestTimeout.
 	RequestTimeout time.Duration
-	// HedgeDelay is how long a gateway may be silent before its checks are also sent to another.
+	// HedgeDelay is how long a check waits before it is also sent to another gateway. If it is zero, the delay follows the
+	// observed latency, between 5 ms and DefaultHedgeDelay.
 	HedgeDelay time.Duration
 	// MaxOutstandingChecks bounds unanswered checks. Further ones fail with ReasonOverloaded.
 	MaxOutstandingChecks int

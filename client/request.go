@@ -106,7 +106,7 @@ func (c *Client) waitForOverloadRetry(ctx context.Context) bool {
 	return c.overloadRetries.Wait(ctx) == nil
 }
 
-// runAttempt calls send. If mayAbandon is set, it cancels the call once the gateway is silent.
+// runAttempt calls send. If mayAbandon is set, it cancels the call once the gateway has failed.
 func (g *gateway) runAttempt(
 	ctx context.Context, timeout time.Duration, mayAbandon bool, send func(context.Context, *attempt) error,
 ) (mayHaveArrived bool, err error) {
@@ -114,15 +114,17 @@ func (g *gateway) runAttempt(
 	defer cancel()
 	if mayAbandon {
 		defer time.AfterFunc(silenceCheckDelay, func() {
-			if g.waitForSilence(ctx) {
+			if g.waitForFailure(ctx) {
 				cancel()
 			}
 		}).Stop()
 	}
-	call := &attempt{ClientConn: g.requestConnection, gateway: g}
+	call, startTime := &attempt{ClientConn: g.requestConnection, gateway: g}, g.client.readElapsed()
 	err = send(ctx, call)
 	if ctx.Err() == nil && call.mayHaveArrived() {
-		g.lastReplyTime.Store(int64(g.client.readElapsed()))
+		now := g.client.readElapsed()
+		g.lastReplyTime.Store(int64(now))
+		g.requestLatency.observe(now - startTime)
 	}
 	return call.mayHaveArrived(), err
 }

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A check is hedged, that is, also sent to another gateway, once it has taken several times as long as the gateways usually do.
+// A budget bounds those early hedges. The ones after Options.HedgeDelay need none. journal/failover.md has the measurements.
+
+const (
+	// The hedge delay is latencyFactor times the usual latency, and at least minHedgeDelay.
+	latencyFactor = 4
+	minHedgeDelay = 5 * time.Millisecond
+	// slowAnswerFactor multiplies Options.HedgeDelay for a check whose stream still delivers other
+	// answers. Such a gateway is usually busy, and hedging without a budget would add to the load.
+	slowAnswerFactor = 5
+	// Every answersPerHedge answers allow one early hedge, of which maxHedgeBurst can be saved.
+	answersPerHedge = 10
+	maxHedgeBurst   = 4096
+	// hedgeTimerResolution is the shortest wait of a stream's hedge timer.
+	hedgeTimerResolution = time.Millisecond
+	// minOpenGatewayCount gateways have an open stream, so that a hedge waits for no handshake.
+	minOpenGatewayCount = 2
+)
+
+// latencyEstimate follows the lower part of a latency distribution: a few answers that wait for an election hardly raise it.
+// Concurrent samples may be lost.
+type latencyEstimate struct{ nanoseconds atomic.Int64 }
+
+// load returns zero before the first sample.
+func (e *latencyEstimate) load() time.Duration { return time.Duration(e.nanoseconds.Load()) }
+
+func (e *latencyEstimate) observe(sample time.Duration) {
+	switch current := e.load(); {
+	case current == 0:
+	case sample < current:
+		sample = current - (current-sample)/4
+	default:
+		sample = current + min(sample-current, current)/8
+	}
+	e.nanoseconds.Store(int64(max(sample, time.Microsecond)))
+}
+
+// hedgeBudget counts the answers that are owed for early hedges.
+type hedgeBudget struct{ debt atomic.Int64 }
+
+func (b *hedgeBudget) addAnswers(count int64) {
+	if debt := b.debt.Load(); debt > 0 {
+		b.debt.Add(-min(count, debt))
+	}
+}
+
+func (b *hedgeBudget) takeHedge() bool {
+	if b.debt.Load() >= maxHedgeBurst*answersPerHedge {
+		return false
+	}
+	b.debt.Add(answersPerHedge)
+	return true
+}
+
+// loadHedgeDelay returns the time within which an answer of the gateway counts as prompt.
+func (g *gateway) loadHedgeDelay() time.Duration { return time.Duration(g.hedgeDelay.Load()) }
+
+// updateHedgeDelays derives the delays from the fastest usable gateway, so a slow gateway cannot raise its own. A gateway of
+// another zone is compared only with others that are not in the caller's.
+func (c *Client) updateHedgeDelays(gateways []*gateway) {
+	localDelay, remoteDelay := c.options.HedgeDelay, c.options.HedgeDelay
+	for _, g := range gateways {
+		if latency := g.checkLatency.load(); latency > 0 && g.loadHealth() < degraded {
+			delay := max(latencyFactor*latency, minHedgeDelay)
+			if localDelay = min(localDelay, delay); !g.isLocal {
+				remoteDelay = min(remoteDelay, delay)
+			}
+		}
+	}
+	for _, g := range gateways {
+		if g.isLocal {
+			g.hedgeDelay.Store(int64(localDelay))
+		} else {
+			g.hedgeDelay.Store(int64(remoteDelay))
+		}
+	}
+}
+
+// openStandby probes the best unused gateway while checks use only one. That opens its stream and measures its latency.
+func (c *Client) openStandby(current *routing) {
+	isOpen := func(g *gateway) bool { return g.isStandby || g.checkLatency.load() > 0 }
+	openCount, hasChecks := 0, false
+	for _, g := range current.gateways {
+		if hasChecks = hasChecks || g.hasChecks.Load(); isOpen(g) && g.loadHealth() == healthy {
+			openCount++
+		}
+	}
+	if !hasChecks || openCount >= minOpenGatewayCount {
+		return
+	}
+	standby := current.selectGateway(func(g *gateway) int {
+		if isOpen(g) {
+			return rankPenalty
+		}
+		return g.computeRank()
+	})
+	if !isOpen(standby) {
+		standby.isStandby = true
+		sendSignal(standby.probeSignal)
+	}
+}
+
+// startHedgeTimer requires s.mutex. The timer is left running when its check is answered, which is cheaper than moving it.
+func (s *checkStream) startHedgeTimer(now, delay time.Duration) {
+	if s.hedgeTime == 0 && delay < s.client.options.HedgeDelay && s.client.hasFailover() {
+		delay = max(delay, hedgeTimerResolution)
+		s.hedgeTime = now + delay
+		s.hedgeTimer.Reset(delay)
+	}
+}
+
+func (s *checkStream) handleHedgeTimer() {
+	now := s.client.readElapsed()
+	s.mutex.Lock()
+	// After a stall of this process, answers may be unread in the socket. The receiver gets one chance to run first.
+	s.isHedgePostponed = !s.isHedgePostponed && now-s.hedgeTime > 2*hedgeTimerResolution
+	s.hedgeTime = 0
+	isPostponed := s.isHedgePostponed
+	if isPostponed {
+		s.startHedgeTimer(now, 0)
+	}
+	s.mutex.Unlock()
+	if !isPostponed {
+		s.client.scanStream(s, now)
+	}
+}
+
+// overdueChecks is the result of one scan of a stream.
+type overdueChecks struct {
+	// hedges are copies. The originals stay, and the first answer wins.
+	expired, hedges []pendingCheck
+	// isStalled means that a check is late, and that the stream has had no prompt answer meanwhile.
+	isStalled bool
+}
+
+// takeOverdueChecks removes the checks that are past their deadline or complete, and copies those that are due for another gateway.
+func (s *checkStream) takeOverdueChecks(now time.Duration) (overdue overdueChecks) {
+	c, earlyDelay := s.client, s.gateway.loadHedgeDelay()
+	// If no gateway answers promptly, a second copy only lengthens another queue.
+	canHedgeEarly := c.hasFailover() && !c.backlog.HasStandingQueue()
+	canHedgeLate, lateDelay := c.hasFailover(), c.options.HedgeDelay
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now-s.lastReceiveTime < lateDelay {
+		canHedgeLate, lateDelay = canHedgeEarly, lateDelay*slowAnswerFactor
+	}
+	nextDelay := c.options.HedgeDelay
+	for _, batch := range s.batches {
+		age := now - batch.createTime
+		if age < earlyDelay {
+			if nextDelay = min(nextDelay, earlyDelay-age); age < scanInterval {
+				continue
+			}
+		}
+		slots := batch.checks // Removing the last check truncates batch.checks.
+		for index := range slots {
+			switch check := &slots[index]; {
+			case check.handler == nil:
+			case check.isObsolete():
+				s.removeCheck(batch, index)
+			case now >= check.deadline:
+				overdue.expired = append(overdue.expired, s.removeCheck(batch, index))
+			case !check.isSuperseded && !check.isProbe:
+				isEarly := canHedgeEarly && check.resendCount == 0 && age >= earlyDelay
+				isLate := canHedgeLate && age >= lateDelay<<check.resendCount
+				overdue.isStalled = overdue.isStalled || (isEarly || isLate) && now-s.lastPromptTime >= earlyDelay
+				if isLate || isEarly && c.hedgeBudget.takeHedge() {
+					overdue.hedges = append(overdue.hedges, check.createHedge(s.gateway))
+				}
+			}
+		}
+	}
+	s.startHedgeTimer(now, nextDelay)
+	return overdue
+}
+
+// createHedge returns a copy for another gateway than slow, which takes over the responsibility for the check.
+func (p *pendingCheck) createHedge(slow *gateway) pendingCheck {
+	if p.isComplete == nil {
+		p.isComplete = new(atomic.Bool)
+	}
+	p.triedGateways |= slow.bit
+	hedge := *p
+	p.isSuperseded = true
+	return hedge
+}

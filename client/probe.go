@@ -1,0 +1,70 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessaly/registry/internal/token"
+)
+
+const (
+	probeTimeout = time.Second
+	// The interval between probes is a probeIntervalDivisor-th of the time since the first, so the checks return at
+	// once after a brief stall, and only after a while to a gateway that has failed for long.
+	probeIntervalDivisor = 4
+	maxProbeInterval     = 250 * time.Millisecond
+	// requiredProbeCount is the number of consecutive prompt answers that make a gateway usable again.
+	requiredProbeCount = 3
+)
+
+// runProber probes the gateway after each signal, until its lifetime ends.
+func (g *gateway) runProber() {
+	for waitForSignal(g.lifetime, g.probeSignal) {
+		if g.loadHealth() == healthy {
+			if isAnswered, _ := g.sendProbe(); isAnswered {
+				continue
+			}
+			g.markUnhealthy(degraded)
+		}
+		g.probeUntilHealthy()
+	}
+}
+
+func (g *gateway) probeUntilHealthy() {
+	startTime := time.Now()
+	for promptCount := 0; g.loadHealth() != healthy; {
+		if !sleep(g.lifetime, min(max(time.Since(startTime)/probeIntervalDivisor, time.Millisecond), maxProbeInterval)) {
+			return
+		}
+		isAnswered, isPrompt := g.sendProbe()
+		if promptCount++; !isPrompt {
+			promptCount = 0
+		}
+		switch {
+		case promptCount >= requiredProbeCount && g.fetchPreference() != preferenceOther:
+			g.client.setHealth(g, healthy)
+		case promptCount >= requiredProbeCount:
+			g.client.setHealth(g, discouraged)
+		case isAnswered && g.loadHealth() == disconnected:
+			g.client.setHealth(g, degraded)
+		case !isPrompt:
+			g.markUnhealthy(degraded)
+		}
+	}
+}
+
+// sendProbe checks a random token that was never issued, because a gateway can call it invalid only with the same
+// proof of freshness that a real check needs. A rejection of the caller counts as a prompt answer.
+func (g *gateway) sendProbe() (isAnswered, isPrompt bool) {
+	secret, _ := token.Generate(token.Slot(rand.Uint32()), token.ExpiryAt(time.Now().Add(DefaultTTL)))
+	startTime, errs := g.client.readElapsed(), make(chan error, 1)
+	g.checkStreams.streams[0].enqueue(&pendingCheck{
+		token: secret, deadline: startTime + probeTimeout, isProbe: true,
+		handler: CheckHandlerFunc(func(_ CheckResult, err error) { errs <- err }),
+	}, startTime)
+	if err := <-errs; err != nil {
+		isRejected := !convertError(err).isRetryable()
+		return isRejected, isRejected
+	}
+	return true, g.client.readElapsed()-startTime < g.loadHedgeDelay()
+}
