@@ -52,6 +52,7 @@ type Store interface {
 	// ExtendLock locks the object until at least retainUntil. An earlier time changes nothing.
 	ExtendLock(ctx context.Context, object Object, retainUntil time.Time) error
 	// SetLegalHold forbids the deletion of the object, whatever its lock, until a call with isHeld false.
+	// A hold that another party had set before stays.
 	SetLegalHold(ctx context.Context, object Object, isHeld bool) error
 	// DeleteExpired removes an object whose retention has ended. An absent object is not an error.
 	DeleteExpired(ctx context.Context, object Object) error

@@ -14,6 +14,13 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
+const (
+	// holdTag is on the objects whose legal hold the vault has set.
+	holdTag = "tessaly-legal-hold"
+	// codeHoldNeverSet is the error code of GetObjectLegalHold for an object that has never had a hold.
+	codeHoldNeverSet = "NoSuchObjectLockConfiguration"
+)
+
 // S3 stores objects in a bucket under COMPLIANCE Object Lock, which binds every principal, root included.
 //
 // A lock protects a version, not a name: anyone with write access can add a newer version or a delete marker. So
@@ -138,20 +145,55 @@ func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Tim
 	return nil
 }
 
-// SetLegalHold implements Store.
+// SetLegalHold implements Store. An object has one hold for all parties, so holdTag records that this one set it. The
+// tag is written before the hold and removed after it, which makes an interrupted call safe to repeat.
 func (s *S3) SetLegalHold(ctx context.Context, object Object, isHeld bool) error {
 	object, err := s.resolveVersion(ctx, object)
 	if err != nil {
 		return err
 	}
-	status := minio.LegalHoldDisabled
+	change := s.releaseLegalHold
 	if isHeld {
-		status = minio.LegalHoldEnabled
+		change = s.addLegalHold
 	}
-	if err := s.client.PutObjectLegalHold(ctx, s.bucket, s.prefix+object.Name, minio.PutObjectLegalHoldOptions{VersionID: object.Version, Status: &status}); err != nil {
+	if err := change(ctx, s.prefix+object.Name, object.Version); err != nil {
 		return fmt.Errorf("set legal hold: name=%s: %w", object.Name, s.mapVersionError(ctx, object, err))
 	}
 	return nil
+}
+
+func (s *S3) addLegalHold(ctx context.Context, key, version string) error {
+	status, err := s.client.GetObjectLegalHold(ctx, s.bucket, key, minio.GetObjectLegalHoldOptions{VersionID: version})
+	if err != nil && minio.ToErrorResponse(err).Code != codeHoldNeverSet {
+		return err
+	} else if status != nil && *status == minio.LegalHoldEnabled {
+		return nil
+	}
+	objectTags, err := s.client.GetObjectTagging(ctx, s.bucket, key, minio.GetObjectTaggingOptions{VersionID: version})
+	if err == nil {
+		err = objectTags.Set(holdTag, "true")
+	}
+	if err == nil {
+		err = s.client.PutObjectTagging(ctx, s.bucket, key, objectTags, minio.PutObjectTaggingOptions{VersionID: version})
+	}
+	if err != nil {
+		return err
+	}
+	return s.client.PutObjectLegalHold(ctx, s.bucket, key, minio.PutObjectLegalHoldOptions{VersionID: version, Status: new(minio.LegalHoldEnabled)})
+}
+
+func (s *S3) releaseLegalHold(ctx context.Context, key, version string) error {
+	objectTags, err := s.client.GetObjectTagging(ctx, s.bucket, key, minio.GetObjectTaggingOptions{VersionID: version})
+	if err != nil || objectTags.ToMap()[holdTag] == "" {
+		return err
+	}
+	if err := s.client.PutObjectLegalHold(ctx, s.bucket, key, minio.PutObjectLegalHoldOptions{VersionID: version, Status: new(minio.LegalHoldDisabled)}); err != nil {
+		return err
+	}
+	if objectTags.Remove(holdTag); objectTags.Count() == 0 {
+		return s.client.RemoveObjectTagging(ctx, s.bucket, key, minio.RemoveObjectTaggingOptions{VersionID: version})
+	}
+	return s.client.PutObjectTagging(ctx, s.bucket, key, objectTags, minio.PutObjectTaggingOptions{VersionID: version})
 }
 
 // DeleteExpired implements Store.

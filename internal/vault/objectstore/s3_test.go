@@ -13,6 +13,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/tags"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/vault/objectstore"
@@ -62,6 +63,30 @@ func TestS3(t *testing.T) {
 		} {
 			require.Error(t, err, "operation=%s", operation)
 			require.NotErrorIs(t, err, objectstore.ErrNotFound, "operation=%s", operation)
+		}
+	})
+
+	t.Run("ReleaseKeepsAnotherPartysLegalHoldAndTags", func(t *testing.T) {
+		bucket := server.CreateBucket(t)
+		store, err := objectstore.NewS3(t.Context(), server.Client, bucket, "")
+		require.NoError(t, err)
+		caseTags, err := tags.NewTags(map[string]string{"case": "1842"}, true)
+		require.NoError(t, err)
+		for name, expected := range map[string]minio.LegalHoldStatus{"held": minio.LegalHoldEnabled, "not-held": minio.LegalHoldDisabled} {
+			_, err := store.Create(t.Context(), name, objectstoretest.WriteSource(t, []byte("content")), time.Now().Add(time.Hour))
+			require.NoError(t, err)
+			require.NoError(t, server.Client.PutObjectLegalHold(t.Context(), bucket, name, minio.PutObjectLegalHoldOptions{Status: &expected}))
+			require.NoError(t, server.Client.PutObjectTagging(t.Context(), bucket, name, caseTags, minio.PutObjectTaggingOptions{}))
+			// A restart repeats each call.
+			for _, isHeld := range []bool{true, true, false, false} {
+				require.NoError(t, store.SetLegalHold(t.Context(), objectstore.Object{Name: name}, isHeld))
+				status, err := server.Client.GetObjectLegalHold(t.Context(), bucket, name, minio.GetObjectLegalHoldOptions{})
+				require.NoError(t, err)
+				require.Equal(t, isHeld || expected == minio.LegalHoldEnabled, *status == minio.LegalHoldEnabled, "name=%s is_held=%t", name, isHeld)
+			}
+			remaining, err := server.Client.GetObjectTagging(t.Context(), bucket, name, minio.GetObjectTaggingOptions{})
+			require.NoError(t, err)
+			require.Equal(t, caseTags.ToMap(), remaining.ToMap())
 		}
 	})
 
