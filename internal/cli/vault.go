@@ -55,6 +55,7 @@ live cluster.`,
 
 func newVaultServeCommand(app *application) *cobra.Command {
 	var level string
+	var acceptsLostManifests bool
 	command := &cobra.Command{
 		Use:   "serve --config FILE",
 		Short: "Run a vault node",
@@ -71,6 +72,7 @@ stderr, as JSON lines with --json. On SIGINT or SIGTERM the node seals its open 
 			if err != nil {
 				return err
 			}
+			configuration.AcceptsLostManifests = acceptsLostManifests
 			defer memory.TuneHeap(vault.HeapHeadroomBytes)()
 			server, err := vault.Open(command.Context(), configuration, new(clock.Clock), logger)
 			if err == nil {
@@ -83,6 +85,7 @@ stderr, as JSON lines with --json. On SIGINT or SIGTERM the node seals its open 
 		},
 	}
 	command.Flags().StringVar(&level, "log-level", "info", "lowest `level` to log: debug, info, warn or error")
+	command.Flags().BoolVar(&acceptsLostManifests, "accept-lost-manifests", false, "start although the object store lacks its newest manifests, and sign their loss")
 	return command
 }
 

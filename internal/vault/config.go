@@ -47,6 +47,9 @@ type Config struct {
 	Stores map[string]string `toml:"stores"`
 	// Nodes lists every vault node of every copy. Each node's file must have them in the same order.
 	Nodes []Member `toml:"nodes"`
+
+	// AcceptsLostManifests is a flag of one start, and no key of the file.
+	AcceptsLostManifests bool `toml:"-"`
 }
 
 // Listen holds the HOST:PORT of a vault node's two listeners.

@@ -134,6 +134,7 @@ func (c *Config) loadArchiveOptions(ctx context.Context) (history.Options, error
 	return history.Options{
 		Copy: c.GetSelf().Zone, Store: store, Keys: keys, FS: vfs.Default, Directory: c.DataDirectory,
 		OwnsShard: c.OwnsShard, MinimumFreeBytes: uint64(c.MinimumFreeSpace), MaintenanceRate: int64(c.MaintenanceRate),
+		AcceptsLostManifests: c.AcceptsLostManifests,
 	}, err
 }
 

@@ -54,6 +54,8 @@ type Options struct {
 	MinimumFreeBytes uint64
 	// MaintenanceRate is the bytes per second that building images and pruning the index may read. Zero is unlimited.
 	MaintenanceRate int64
+	// AcceptsLostManifests opens a shard whose newest manifests the object store lacks, and signs their loss.
+	AcceptsLostManifests bool
 }
 
 // Archive is the history of one node's shards. It is safe for concurrent use.

@@ -15,23 +15,36 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// checkShardIsStored fails if the object store has no manifest of a shard that has a checkpoint. An unmounted volume
-// or a mistyped prefix looks like that, and opening the shard would irreversibly sign its intact history as lost.
+// checkShardIsStored fails if the object store ends before a shard's checkpoint. A mistyped prefix or an unmounted volume,
+// with nothing or an older copy beneath it, looks like that, and opening the shard would irreversibly sign its intact
+// history as lost.
 func (a *Archive) checkShardIsStored(ctx context.Context, number uint32) error {
 	checkpoint, err := a.options.readCheckpoint(number)
 	if checkpoint == nil {
 		return err
 	}
-	isStored := false
-	err = a.options.listManifests(ctx, number, 0, func(uint64) bool {
-		isStored = true
-		return false
-	})
-	if err != nil || isStored {
+	checkpointPath := a.options.formatCheckpointPath(number)
+	if isCurrent, err := a.hasManifestAfter(ctx, number, checkpoint.GetNumber()-1); err != nil || isCurrent {
 		return err
 	}
-	return fmt.Errorf("open archive: the object store has no manifest of shard=%d, but path=%s is its checkpoint; "+
-		"check the storage configuration and mounts, or remove that file and the shard's directory if its objects are lost", number, a.options.formatCheckpointPath(number))
+	switch isStored, err := a.hasManifestAfter(ctx, number, 0); {
+	case err != nil || isStored && a.options.AcceptsLostManifests:
+		return err
+	case isStored:
+		return fmt.Errorf("open archive: the object store ends before manifest=%d of shard=%d, which path=%s records; "+
+			"check the storage configuration and mounts, or start once with --accept-lost-manifests if the newest objects are lost", checkpoint.GetNumber(), number, checkpointPath)
+	default:
+		return fmt.Errorf("open archive: the object store has no manifest of shard=%d, but path=%s is its checkpoint; "+
+			"check the storage configuration and mounts, or remove that file and the shard's directory if its objects are lost", number, checkpointPath)
+	}
+}
+
+func (a *Archive) hasManifestAfter(ctx context.Context, shard uint32, after uint64) (found bool, err error) {
+	err = a.options.listManifests(ctx, shard, after, func(uint64) bool {
+		found = true
+		return false
+	})
+	return found, err
 }
 
 func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) {

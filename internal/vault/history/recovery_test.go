@@ -3,6 +3,7 @@ package history_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/vault/history"
@@ -31,6 +32,23 @@ func TestEmptyObjectStoreIsNotSignedAsLostHistory(t *testing.T) {
 	require.Empty(t, listGapBounds(f.shard.ListGaps()))
 	f.requireState(10)
 	require.ErrorContains(t, err, "the object store has no manifest")
+}
+
+func TestOlderCopyBelowTheMountPointIsNotSignedAsLostHistory(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	_, err := vfs.Clone(f.options.FS, f.options.FS, "/objects", "/older")
+	require.NoError(t, err)
+	f.write(10)
+	f.close()
+	unmounted := f.options
+	unmounted.Store = objectstore.NewDirectory(f.options.FS, "/older")
+	err = f.tryOpen(unmounted)
+
+	f.open()
+	f.requireState(20)
+	f.requireIntact()
+	require.ErrorContains(t, err, "--accept-lost-manifests")
 }
 
 func TestOutdatedKeyringDoesNotDiscardTheOpenSegment(t *testing.T) {

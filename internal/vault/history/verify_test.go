@@ -65,6 +65,7 @@ func TestDamageBecomesAnExactGap(t *testing.T) {
 				require.Equal(t, [][2]uint64{test.expected}, listGapBounds(offline.Gaps))
 
 				if rebuild {
+					f.options.AcceptsLostManifests = name == "TruncatedChain"
 					f.reopen("/data/index")
 				} else {
 					online, err := f.archive.Verify(t.Context())
