@@ -1,6 +1,7 @@
 package vault_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
+
+const epochBoundary = vaultv1.GapReason_GAP_REASON_EPOCH_BOUNDARY
 
 // addMutation commits an entry with one mutation on shard 0.
 func (h *harness) addMutation(mutation *logentry.Mutation) {
@@ -100,8 +103,68 @@ func TestCopyCrossesAnEpochThatWasOpenedOnAnother(t *testing.T) {
 	require.NoError(t, err)
 	h.waitUntilArchived("b1", gap{0, entriesMissing, 11, 20, true})
 	h.write(5)
-	h.waitUntilArchived("a1", gap{0, vaultv1.GapReason_GAP_REASON_EPOCH_BOUNDARY, 11, 20, true})
+	h.waitUntilArchived("a1", gap{0, epochBoundary, 11, 20, true})
 	require.Empty(t, h.waitUntilArchived("b1", gap{0, entriesMissing, 11, 20, true}).GetAlarms())
+}
+
+// forkAndOpenEpoch starts an epoch on shard 0 while the named nodes are stopped, and opens it on each of them.
+func (h *harness) forkAndOpenEpoch(epoch, startSequence uint64, names ...string) {
+	for _, name := range names {
+		h.stops[name]()
+	}
+	h.startEpoch(epoch, startSequence)
+	h.write(9)
+	h.cluster.Truncate(0)
+	for _, name := range names {
+		h.start(name)
+		h.waitUntilAlarm(name, vaultv1.AlarmType_ALARM_TYPE_FORK)
+		_, err := h.getClient(name).OpenEpoch(h.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
+		require.NoError(h, err)
+		h.waitUntil(name, func(t assert.TestingT, status *vaultv1.GetStatusResponse) { assert.Empty(t, status.GetAlarms()) })
+	}
+}
+
+func TestOpenedEpochOutlastsTheReplacementOfEveryCopy(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1", "b1")
+	h.write(10)
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	h.forkAndOpenEpoch(7, 11, "a1")
+	h.start("b1")
+	expectedGap := gap{0, entriesMissing, 11, 20, true}
+	h.waitUntilArchived("b1", expectedGap)
+
+	h.stops["a1"]()
+	require.NoError(t, os.RemoveAll(h.configs["a1"].DataDirectory))
+	h.start("a1")
+	status := h.waitUntilArchived("a1", expectedGap)
+	require.Empty(t, status.GetAlarms())
+	require.EqualValues(t, 2, status.GetShards()[0].GetEpoch())
+}
+
+func TestEpochBoundaryShrinksToWhatNoCopyHas(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1", "b1")
+	h.write(10)
+	for _, name := range []string{"a1", "b1"} {
+		h.start(name)
+		h.waitUntilArchived(name)
+	}
+	h.stops["b1"]()
+	h.write(10)
+	h.waitUntilArchived("a1")
+	h.forkAndOpenEpoch(7, 21, "a1")
+	h.write(10)
+	h.waitUntilArchived("a1", gap{0, epochBoundary, 21, 30, true})
+	h.stops["a1"]()
+	h.forkAndOpenEpoch(8, 41, "b1")
+	h.waitUntilArchived("b1", gap{0, epochBoundary, 11, 50, true})
+
+	h.start("a1")
+	h.waitUntil("b1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		// Permanent gaps are retried by the clock.
+		h.write(1)
+		assert.Equal(t, []gap{{0, entriesMissing, 21, 30, true}, {0, epochBoundary, 41, 50, true}}, listGaps(status))
+	})
 }
 
 func TestTruncatedLogOfTheSameClusterAndEpochIsAGap(t *testing.T) {

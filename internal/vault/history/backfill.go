@@ -115,6 +115,8 @@ func (f *gapFiller) append(batch [][]byte) error {
 	_, last, err := decodeChain(f.position, batch)
 	if err == nil && last.GetSequence() == f.end.GetSequence() {
 		err = checkSamePosition(last, f.end)
+	} else if err == nil && last.GetCommitTime() > f.end.GetCommitTime() {
+		err = fmt.Errorf("%w: sequence=%d has commit_time=%d, expected at most the gap's end, %d", ErrFork, last.GetSequence(), last.GetCommitTime(), f.end.GetCommitTime())
 	}
 	if err = cmp.Or(err, f.shard.archive.checkFreeSpace()); err != nil || len(batch) == 0 {
 		return err
@@ -157,9 +159,10 @@ func (f *gapFiller) commit(ctx context.Context) error {
 // MarkGapPermanent signs that no store and no other copy has the entries of gap.
 func (s *Shard) MarkGapPermanent(ctx context.Context, gap Gap) error {
 	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
-		// A record that overlaps this gap describes an earlier form of it.
+		// A record that overlaps this gap describes an earlier form of it, unless it is an epoch boundary that ends later.
 		state.PermanentGaps = append(slices.DeleteFunc(state.GetPermanentGaps(), func(signed *vaultpb.PermanentGap) bool {
-			return signed.GetAfter().GetSequence() < gap.Last.GetSequence() && gap.After.GetSequence() < signed.GetLast().GetSequence()
+			return signed.GetAfter().GetSequence() < gap.Last.GetSequence() && gap.After.GetSequence() < signed.GetLast().GetSequence() &&
+				(!signed.GetEpochBoundary() || signed.GetLast().GetSequence() <= gap.Last.GetSequence())
 		}), &vaultpb.PermanentGap{After: gap.After, Last: gap.Last, CreateTime: s.options.Clock.Now().UnixNano()})
 		return nil
 	})

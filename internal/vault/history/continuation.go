@@ -71,6 +71,35 @@ func (l *lineage) addRow(key, value []byte) error {
 	return nil
 }
 
+// observeRows passes on rows, and sets l from them.
+func (l *lineage) observeRows(rows RowBatches) RowBatches {
+	return func(yield func([]*logentry.Row, error) bool) {
+		for batch, err := range rows {
+			for _, row := range batch {
+				err = errors.Join(err, l.addRow(row.GetKey(), row.GetValue()))
+			}
+			if !yield(batch, err) {
+				return
+			}
+		}
+	}
+}
+
+// differsFrom is false if other is nil.
+func (l *lineage) differsFrom(other *lineage) bool {
+	return other != nil && (l.recovery.GetEpoch() != other.recovery.GetEpoch() || !bytes.Equal(l.origin, other.origin))
+}
+
+// ReadRecovery returns the recovery row at a restorable sequence. It is empty if no recovery precedes that.
+func (s *Shard) ReadRecovery(ctx context.Context, sequence uint64) (*logentry.RecoveryRow, error) {
+	row := new(logentry.RecoveryRow)
+	version, found, err := s.GetVersion(ctx, logentry.SingletonKey(logentry.KindRecovery), sequence)
+	if found {
+		err = row.UnmarshalVT(version.Value)
+	}
+	return row, err
+}
+
 // readLineage returns nil if no state of the newest epoch is restorable.
 func (s *Shard) readLineage(ctx context.Context) (*lineage, error) {
 	state := s.GetState()
@@ -104,10 +133,7 @@ func (s *Shard) requireContinuation(ctx context.Context, rows RowBatches) RowBat
 			return err
 		}
 		var offered lineage
-		for batch, err := range rows {
-			for _, row := range batch {
-				err = errors.Join(err, offered.addRow(row.GetKey(), row.GetValue()))
-			}
+		for batch, err := range offered.observeRows(rows) {
 			if start := offered.recovery.GetStartSequence(); err == nil && start > head {
 				err = fmt.Errorf("%w: the cluster has started epoch=%d at sequence=%d, and no vault operator has opened it", ErrFork, offered.recovery.GetEpoch(), start)
 			}
@@ -118,7 +144,7 @@ func (s *Shard) requireContinuation(ctx context.Context, rows RowBatches) RowBat
 				return err
 			}
 		}
-		if archived != nil && (offered.recovery.GetEpoch() != archived.recovery.GetEpoch() || !bytes.Equal(offered.origin, archived.origin)) {
+		if offered.differsFrom(archived) {
 			return fmt.Errorf("%w: the cluster has epoch=%d origin=%x, expected %d and %x", ErrFork,
 				offered.recovery.GetEpoch(), offered.origin, archived.recovery.GetEpoch(), archived.origin)
 		}

@@ -148,7 +148,9 @@ func listGaps(state *vaultpb.ShardState) []Gap {
 	for index, extent := range state.GetExtents()[1:] {
 		gap := Gap{After: state.GetExtents()[index].GetLast(), Last: extent.GetAfter()}
 		for _, signed := range state.GetPermanentGaps() {
-			if signed.GetAfter().GetSequence() == gap.After.GetSequence() && signed.GetLast().GetSequence() == gap.Last.GetSequence() {
+			// Another copy's entries can shorten an epoch boundary from its start.
+			if after := signed.GetAfter().GetSequence(); signed.GetLast().GetSequence() == gap.Last.GetSequence() &&
+				(after == gap.After.GetSequence() || after < gap.After.GetSequence() && signed.GetEpochBoundary()) {
 				gap.Permanent, gap.EpochBoundary = true, signed.GetEpochBoundary()
 			}
 		}

@@ -46,7 +46,7 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	isInGap := slices.ContainsFunc(s.ListGaps(), func(gap Gap) bool {
-		return gap.After.GetSequence() < position.GetSequence() && position.GetSequence() < gap.Last.GetSequence() && !gap.EpochBoundary
+		return gap.After.GetSequence() < position.GetSequence() && position.GetSequence() < gap.Last.GetSequence()
 	})
 	if err := s.CheckPosition(ctx, position); err != nil && !isInGap {
 		return err
@@ -97,15 +97,27 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 }
 
 // AddAcceptedImage stores another copy's image beyond the head, which leaves a gap. It ends a fork, because that copy
-// has an epoch beyond the head: a vault operator has accepted the stores' history there.
+// has an epoch beyond the head: a vault operator has accepted the stores' history there. If the image starts an epoch,
+// this copy signs that too, so that the acceptance outlasts the copies on which it was given.
 func (s *Shard) AddAcceptedImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
 	if err := s.Seal(ctx); err != nil {
 		return err
 	}
-	if err := checkBeyondHead(position, s.GetHead()); err != nil {
+	head := s.GetHead()
+	if err := checkBeyondHead(position, head); err != nil {
 		return fmt.Errorf("%w: %w", ErrFork, err)
 	}
-	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(state *vaultpb.ShardState) { state.HeadForked = false })
+	archived, err := s.readLineage(ctx)
+	if err != nil {
+		return err
+	}
+	var offered lineage
+	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, offered.observeRows(rows), func(state *vaultpb.ShardState) {
+		if state.GetHeadForked() || offered.recovery.GetStartSequence() > head.GetSequence() || offered.differsFrom(archived) {
+			state.Epochs = append(state.Epochs, &vaultpb.Epoch{OpenTime: s.options.Clock.Now().UnixNano(), Sequence: position.GetSequence()})
+		}
+		state.HeadForked = false
+	})
 }
 
 func checkBeyondHead(position, head *logentry.Position) error {

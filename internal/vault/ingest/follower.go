@@ -28,8 +28,9 @@ type follower struct {
 	shard   *history.Shard
 	// needsImage is set when damage has left the head without a base, and no other copy can supply one.
 	needsImage atomic.Bool
-	// nextPermanentRetry belongs to the repair task.
+	// nextPermanentRetry and lastGapCount belong to the repair task.
 	nextPermanentRetry time.Duration
+	lastGapCount       int
 	// verifyTime belongs to the verification task.
 	verifyTime time.Duration
 

@@ -20,17 +20,25 @@ func (f *follower) repair(ctx context.Context) error {
 		return err
 	}
 	now := f.options.Clock.Monotonic()
-	retryPermanent := now >= f.nextPermanentRetry
-	if retryPermanent {
+	gaps := f.shard.ListGaps()
+	retryPermanent := now >= f.nextPermanentRetry || len(gaps) != f.lastGapCount
+	if f.lastGapCount = len(gaps); retryPermanent {
 		f.nextPermanentRetry = now + maintenancePeriod*f.options.FlushInterval
 	}
 	var errs []error
 	hasFilledGap := false
-	for _, gap := range f.shard.ListGaps() {
-		if !gap.EpochBoundary && (!gap.Permanent || retryPermanent) {
-			changed, err := f.fillGap(ctx, gap)
+	for _, gap := range gaps {
+		fill := f.fillGap
+		if gap.EpochBoundary {
+			fill = f.fillEpochBoundary
+		}
+		if !gap.Permanent || retryPermanent {
+			changed, err := fill(ctx, gap)
 			hasFilledGap, errs = hasFilledGap || changed, append(errs, err)
 		}
+	}
+	if hasFilledGap {
+		f.nextPermanentRetry = now
 	}
 	if err := errors.Join(errs...); err != nil || hasFilledGap {
 		return err
@@ -69,6 +77,30 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 	}
 	f.options.Logger.Error("no store and no other copy has the entries", "shard", f.shard.GetNumber(), "first_sequence", after+1, "last_sequence", gap.Last.GetSequence())
 	return false, f.shard.MarkGapPermanent(ctx, gap)
+}
+
+// fillEpochBoundary takes what the other copies have of the earlier epochs. This copy may have been behind them when
+// it started the new one.
+func (f *follower) fillEpochBoundary(ctx context.Context, gap history.Gap) (changed bool, err error) {
+	first := gap.After.GetSequence() + 1
+	sources, _ := f.listSources()
+	for _, source := range sources {
+		if source.isPeer {
+			changed, _, err := f.backfillFromSource(ctx, gap, source, &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: first})
+			if changed || err != nil {
+				return changed, err
+			}
+		}
+	}
+	if !f.shard.IsRestorable(gap.Last.GetSequence()) {
+		return false, nil
+	}
+	// The copies' first images of the new epoch are moments apart, which is not worth the transfer of one.
+	recovery, err := f.shard.ReadRecovery(ctx, gap.Last.GetSequence())
+	if end := min(recovery.GetStartSequence(), gap.Last.GetSequence()); err == nil && end > first {
+		changed, _, err = f.pullPeerImage(ctx, f.buildImageRequest(first, end-1), f.shard.AddImage)
+	}
+	return changed, err
 }
 
 // backfillFromSource reports whether gap has shrunk, and otherwise whether the source lacks what request selects.
