@@ -17,7 +17,7 @@ func TestBenchRejectsBadFlagsBeforeItStartsACluster(t *testing.T) {
 		"check --rate -1":                           "--rate=-1",
 		"check --write-rate -1":                     "--write-rate=-1",
 		"check --protocol udp":                      `protocol="udp"`,
-		"check --connections 6":                     "requires protocol grpc, http or fleet",
+		"check --connections 6":                     "requires protocol grpc, http, agent or fleet",
 		"check --connections 10001":                 "connections=10001",
 		"check --duration 0s":                       "duration=0s",
 		"check --fault flood":                       `fault="flood"`,
