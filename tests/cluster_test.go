@@ -31,7 +31,8 @@ type testCluster struct {
 	t   *testing.T
 	ctx context.Context
 	// operator fails over among all gateways.
-	operator *client.Client
+	operator  *client.Client
+	hasLeases bool
 }
 
 // startCluster starts a cluster without a vault, and removes it when the test ends.
@@ -49,9 +50,9 @@ func startClusterWithVault(t *testing.T, options devcluster.Options) *testCluste
 	cluster, err := devcluster.UpTemporary(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() { inspectAndDestroy(t, cluster) })
-	c := &testCluster{Cluster: cluster, t: t, ctx: ctx}
+	c := &testCluster{Cluster: cluster, t: t, ctx: ctx, hasLeases: !options.DisableLeases}
 	c.operator = c.openClient(func(*client.Options) {})
-	if !options.DisableLeases {
+	if c.hasLeases {
 		c.waitForLeases()
 	}
 	return c
@@ -99,7 +100,7 @@ func inspectAndDestroy(t *testing.T, cluster *devcluster.Cluster) {
 
 // withTest returns the cluster for use in a subtest.
 func (c *testCluster) withTest(t *testing.T) *testCluster {
-	return &testCluster{Cluster: c.Cluster, t: t, ctx: c.ctx, operator: c.operator}
+	return &testCluster{Cluster: c.Cluster, t: t, ctx: c.ctx, operator: c.operator, hasLeases: c.hasLeases}
 }
 
 // waitUntil polls until condition returns nil, and fails with its last error at the test's timeout.

@@ -18,9 +18,6 @@ import (
 	"github.com/tessaly/registry/internal/devcluster"
 )
 
-// balancerObservation is long enough for several steps of the leader balancer.
-const balancerObservation = 3 * time.Second
-
 func TestNearlyFullDisksAreKeptForRevocations(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	monitor, token := c.startMonitor(ledgerAccount)
@@ -116,41 +113,71 @@ func TestStalledDiskIsReportedAndLosesItsLeaders(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+// In each round a1 starts with every shard, and c1 with the fewest. So the balancer passes c1 over in each of its transfers.
 func TestBalancerKeepsLeadersOffASlowStore(t *testing.T) {
 	t.Parallel()
-	for name, setDelay := range map[string]func(*devcluster.Cluster, context.Context, string, time.Duration) error{
-		"slow fsync":    (*devcluster.Cluster).SetSyncDelay,
-		"delayed apply": (*devcluster.Cluster).SetApplyDelay,
+	const shardCount, delay = 6, 5 * time.Second
+	for name, fault := range map[string]struct {
+		setDelay func(*devcluster.Cluster, context.Context, string, time.Duration) error
+		problem  string
+	}{
+		"slow fsync":    {(*devcluster.Cluster).SetSyncDelay, "the disk is stalled"},
+		"delayed apply": {(*devcluster.Cluster).SetApplyDelay, "the state database is"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, devcluster.Options{ShardCount: 6})
+			c := startCluster(t, devcluster.Options{ShardCount: shardCount})
 			load := c.startSteadyLoad()
-			require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
-			for shard := range uint32(c.Manifest().ShardCount) {
-				require.NoError(t, c.TransferLeader(c.ctx, shard, "a1"))
-			}
-			require.NoError(t, setDelay(c.Cluster, c.ctx, "c1", 5*time.Second))
-			time.Sleep(balancerObservation)
+			c.pinAllLeaders("a1")
+			// Only the fault may be the reason that c1 gets no shard.
+			c.waitForLeaderTargets("a1", 2)
+			require.NoError(t, fault.setDelay(c.Cluster, c.ctx, "c1", delay))
+			c.waitForProblem("c1", fault.problem)
+			c.waitForLeaderTargets("a1", 1)
+			c.waitForLeaderTargets("b1", 1)
+
 			countTransfers := func() int { return strings.Count(c.readLog("a1")+c.readLog("b1"), "to=c1") }
 			expected := countTransfers()
-			require.NoError(t, c.SetBalancingSuspended(c.ctx, false))
-			c.waitUntil(func() error {
-				if leaders := c.GetLeaders(c.ctx); !slices.Contains(leaders, "b1") {
-					return fmt.Errorf("leaders=%q, expected b1 among them", leaders)
-				}
-				return nil
-			})
-			time.Sleep(balancerObservation)
-			require.Equal(t, expected, countTransfers())
+			// The rounds cover a whole delay, and so the moment at which c1 completes a delayed operation.
+			for startTime := time.Now(); time.Since(startTime) < delay; {
+				c.pinAllLeaders("a1")
+				require.NoError(t, c.SetBalancingSuspended(c.ctx, false))
+				c.waitUntil(func() error {
+					err := c.expectLeaderCount("b1", shardCount/2)
+					require.Equal(t, expected, countTransfers(), "transfers to c1")
+					return err
+				})
+			}
 
-			require.NoError(t, setDelay(c.Cluster, c.ctx, "c1", 0))
-			c.waitUntil(func() error {
-				if leaders := c.GetLeaders(c.ctx); !slices.Contains(leaders, "c1") {
-					return fmt.Errorf("leaders=%q, expected c1 among them", leaders)
-				}
-				return nil
-			})
+			require.NoError(t, fault.setDelay(c.Cluster, c.ctx, "c1", 0))
+			c.waitUntil(func() error { return c.expectLeaderCount("c1", 1) })
 			load.finish("c1")
 		})
 	}
+}
+
+// pinAllLeaders makes the named store the leader of every shard, and suspends balancing.
+func (c *testCluster) pinAllLeaders(name string) {
+	require.NoError(c.t, c.SetBalancingSuspended(c.ctx, true))
+	for shard := range uint32(c.Manifest().ShardCount) {
+		require.NoError(c.t, c.TransferLeader(c.ctx, shard, name))
+	}
+}
+
+func (c *testCluster) expectLeaderCount(name string, minCount int) error {
+	leaders := c.GetLeaders(c.ctx)
+	if len(slices.DeleteFunc(slices.Clone(leaders), func(leader string) bool { return leader != name })) < minCount {
+		return fmt.Errorf("leaders=%q, expected %s at least %d times", leaders, name, minCount)
+	}
+	return nil
+}
+
+// waitForLeaderTargets waits until the named store's balancer may hand shards to expected other stores.
+func (c *testCluster) waitForLeaderTargets(name string, expected float64) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if actual := c.readMetric(name, "tessaly_store_leader_targets"); actual != expected {
+			return fmt.Errorf("node=%s: leader_targets=%v, expected %v", name, actual, expected)
+		}
+		return nil
+	})
 }

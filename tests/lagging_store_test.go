@@ -17,12 +17,9 @@ const applyStall = time.Hour
 func TestLaggingStoreLeavesElectionsToOthers(t *testing.T) {
 	const shardCount = 12
 	c := startCluster(t, devcluster.Options{ShardCount: shardCount})
-	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
-	for shard := range uint32(shardCount) {
-		require.NoError(t, c.TransferLeader(c.ctx, shard, "a1"))
-	}
+	c.pinAllLeaders("a1")
 	require.NoError(t, c.SetApplyDelay(c.ctx, "b1", applyStall))
-	time.Sleep(balancerObservation)
+	c.waitForProblem("b1", "the state database is")
 
 	require.NoError(t, c.KillNodes("a1"))
 	written := map[uint32]bool{}

@@ -32,6 +32,8 @@ func (n *node) registerMetrics() {
 				func() float64 { return float64(n.store.GetFreeBytes()) }),
 			newGauge("tessaly_store_minimum_free_bytes", "The free space that is kept for revocations, store.minimum_free_space.",
 				func() float64 { return float64(n.config.Store.MinimumFreeSpace) }),
+			newGauge("tessaly_store_leader_targets", "The number of other stores that are reachable and accept leaders.",
+				func() float64 { return float64(n.placement.CountLeaderTargets()) }),
 		)
 	}
 }

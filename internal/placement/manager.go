@@ -85,6 +85,19 @@ func (m *Manager) RegisterServices(server grpc.ServiceRegistrar) {
 // SuspendBalancing stops or resumes this store's voluntary leader transfers. It is a test hook.
 func (m *Manager) SuspendBalancing(suspended bool) { m.balancingSuspended.Store(suspended) }
 
+// CountLeaderTargets returns the number of other stores that the balancer may now hand a shard to.
+func (m *Manager) CountLeaderTargets() (count int) {
+	if m.options.Topology.Get() == nil {
+		return 0
+	}
+	for storeID, store := range m.buildView().stores {
+		if storeID != m.options.Self.StoreId && store.stable && store.acceptsLeaders {
+			count++
+		}
+	}
+	return count
+}
+
 // Run works until ctx ends. It returns an error only if a replica cannot be created.
 func (m *Manager) Run(ctx context.Context) error {
 	if _, err := m.options.Topology.Wait(ctx); err != nil {
