@@ -24,8 +24,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-// clusterSlots bounds the number of clusters that run at once.
-var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/4, 2), 4))
+// clusterSlots bounds the number of clusters that run at once, and with it their CPU use and their fsyncs.
+var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/4, 2), 8))
 
 func TestMain(m *testing.M) {
 	if os.Getenv(runCommandVariable) != "" {
@@ -42,5 +42,10 @@ func TestMain(m *testing.M) {
 func acquireClusterSlot(t *testing.T) {
 	t.Parallel()
 	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	startTime := time.Now()
+	t.Cleanup(func() {
+		// The time that `go test` reports includes the wait for the slot.
+		t.Logf("slot_duration=%.1fs", time.Since(startTime).Seconds())
+		<-clusterSlots
+	})
 }

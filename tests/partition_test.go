@@ -21,26 +21,40 @@ const (
 	refusalTimeout = 3 * time.Second
 )
 
-// Both followers apply 2 s late, so whichever of them wins the election has not applied the
-// revocation when the leader's zone is cut off 500 ms after the acknowledgement.
+// Both followers have committed the revocation and not applied it when the leader's zone is cut off. The winner of the election
+// is asked while it still has not, and again while it applies 2 s late.
 func TestRevocationSurvivesZoneCutWithLaggingFollowers(t *testing.T) {
 	runOnBothPaths(t, devcluster.Options{}, func(t *testing.T, c *testCluster) {
 		monitor, token := c.startMonitor(ledgerAccount)
 		c.pinLeader(ledgerAccount, "a1")
-		for _, follower := range []string{"b1", "c1"} {
-			require.NoError(t, c.SetApplyDelay(c.ctx, follower, followerLag))
+		followers := []string{"b1", "c1"}
+		for _, follower := range followers {
+			c.waitUntil(func() error {
+				_, err := tessalyv1.NewRegistryServiceClient(c.dialGateway(follower)).GetToken(c.ctx, &tessalyv1.GetTokenRequest{TokenId: token.TokenID})
+				return err
+			})
+			require.NoError(t, c.SetApplyDelay(c.ctx, follower, applyStall))
 		}
-		termBeforeCut := c.getReplica("a1", ledgerAccount).GetTerm()
-		indexBeforeRevocation, revocationStart := c.getReplica("a1", ledgerAccount).GetLastIndex(), time.Now()
+		before := c.getReplica("a1", ledgerAccount)
 		monitor.revokeToken(token, "a1")
-		time.Sleep(500 * time.Millisecond)
+		commitIndex := c.getReplica("a1", ledgerAccount).GetCommitIndex()
+		for _, follower := range followers {
+			c.waitUntil(func() error {
+				if actual := c.getReplica(follower, ledgerAccount).GetCommitIndex(); actual < commitIndex {
+					return fmt.Errorf("node=%s: commit_index=%d, expected %d", follower, actual, commitIndex)
+				}
+				return nil
+			})
+		}
 		require.NoError(t, c.Isolate("zone-a"))
 
-		promoted := c.waitForLeader(ledgerAccount, "b1", "c1")
+		promoted := c.waitForLeader(ledgerAccount, followers...)
+		requireRevokedOrRefused(c, promoted, token.WriteResult)
 		replica := c.getReplica(promoted, ledgerAccount)
-		require.Greater(t, replica.GetTerm(), termBeforeCut)
-		if time.Since(revocationStart) < followerLag { // False only on a machine that stalls for a second.
-			require.LessOrEqual(t, replica.GetAppliedIndex(), indexBeforeRevocation, "the new leader had already applied the revocation")
+		require.Greater(t, replica.GetTerm(), before.GetTerm())
+		require.LessOrEqual(t, replica.GetAppliedIndex(), before.GetLastIndex(), "the new leader had already applied the revocation")
+		for _, follower := range followers {
+			require.NoError(t, c.SetApplyDelay(c.ctx, follower, followerLag))
 		}
 		monitor.waitForAnswers("b1", "c1")
 		_, err := c.openGatewayClient(promoted).Write(c.ctx, client.IssueToken{Account: ledgerAccount})
@@ -51,6 +65,20 @@ func TestRevocationSurvivesZoneCutWithLaggingFollowers(t *testing.T) {
 		monitor.waitForAnswers(c.listGateways()...)
 		c.requireInvalid(token.Token, reasonRevoked)
 	})
+}
+
+// requireRevokedOrRefused checks and reads a revoked token once on the named gateway.
+func requireRevokedOrRefused(c *testCluster, name string, token client.WriteResult) {
+	connection := c.dialGateway(name)
+	if response, err := sendCheck(c.ctx, connection, token.Token); client.ReasonOf(err) != client.ReasonUnavailable {
+		require.Equal(c.t, reasonRevoked, response.GetInvalidReason(), "response=%v, error=%v", response, err)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, refusalTimeout)
+	defer cancel()
+	record, err := tessalyv1.NewRegistryServiceClient(connection).GetToken(ctx, &tessalyv1.GetTokenRequest{TokenId: token.TokenID})
+	if client.ReasonOf(err) != client.ReasonUnavailable {
+		require.Equal(c.t, tessalyv1.RecordState_RECORD_STATE_REVOKED, record.GetState(), "error=%v", err)
+	}
 }
 
 func TestIsolatedZoneRefusesChecksAndWrites(t *testing.T) {
