@@ -36,7 +36,7 @@ func (c *testCluster) openWriter(prefix string, limits client.IssueToken) *clien
 
 // Only c1 has the low limit, and the writer uses a1.
 func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
-	const limit, account = 128 * config.MiB, "bulk/tokens"
+	const limit, account = 96 * config.MiB, "bulk/tokens"
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = limit })
 	readRatio := func(name string) float64 { return c.readMetric(name, "tessaly_gateway_index_limit_ratio") }
@@ -51,7 +51,8 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 	scopes, tokenCount := buildLongestNames("scope", registry.MaxScopeCount), 0
 	issueUntilRefused := func(name string) (issued []client.WriteResult) {
 		c.commitWrite(client.CreateAccount{Name: name, Scopes: scopes})
-		for len(issued)*40<<10 < int(limit) {
+		// The text of a token's audiences is 4 KiB, and is charged twice.
+		for len(issued)*8<<10 < int(limit) {
 			operations := make([]client.Operation, 100)
 			for index := range operations {
 				tokenCount++

@@ -32,8 +32,8 @@ type check struct {
 
 	response *tessalyv1.CheckResponse
 	limits   registry.RateLimits
-	// names backs the account names of the responses, which are valid until it is reused.
-	names []byte
+	// storage backs the account names and lists of the responses, which are valid until the next begin.
+	storage index.Storage
 	// onResult receives a check that had to wait. It is called under the shard's lock and must not block.
 	onResult func(*check)
 }
@@ -45,7 +45,7 @@ func (c *check) begin(gateway *Gateway, access *registry.Access, arrival freshne
 	if gateway.options.TrustOwnClock && sendTime == 0 {
 		c.sendTime = c.arrival.Wall
 	}
-	c.names = c.names[:0]
+	c.storage.Reset()
 }
 
 // tryNow fills response and returns true if the token can be answered without waiting. Otherwise the
@@ -67,7 +67,7 @@ func (c *check) tryNow(tokenString string, response *tessalyv1.CheckResponse) bo
 // submit continues a copy of the check for which tryNow returned false.
 func (c *check) submit(onResult func(*check)) {
 	waiting := *c
-	waiting.response, waiting.names, waiting.onResult = new(tessalyv1.CheckResponse), nil, onResult
+	waiting.response, waiting.storage, waiting.onResult = new(tessalyv1.CheckResponse), index.Storage{}, onResult
 	c.gateway.metrics.waitingChecks.Inc()
 	c.shard.submit(c.arrival, c.sendTime, &waiting)
 }
@@ -75,16 +75,15 @@ func (c *check) submit(onResult func(*check)) {
 // Read implements freshness.Query.
 func (c *check) Read() freshness.Dependencies {
 	var record index.Record
-	dependencies := c.shard.index.Lookup(&c.id, &record)
-	start := len(c.names)
-	c.names = append(c.names, record.AccountName...)
-	c.decide(&record, unsafe.String(unsafe.SliceData(c.names[start:]), len(record.AccountName)), c.response)
+	dependencies := c.shard.index.Lookup(&c.id, &record, &c.storage)
+	c.decide(&record, c.response)
 	c.limits = record.Limits
 	return dependencies
 }
 
-// decide fills response from a record whose account name is account.
-func (c *check) decide(record *index.Record, account string, response *tessalyv1.CheckResponse) {
+// decide fills response from a record, whose storage it then shares.
+func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) {
+	account := unsafe.String(unsafe.SliceData(record.AccountName), len(record.AccountName))
 	now := c.shard.boundTimeLocked(c.arrivalTime)
 	result, reason := registry.DecideBetween(&record.Facts, now.Earliest, now.Latest)
 	if record.Facts.Exists && c.access != nil && !c.access.Allows(registry.PermissionCheck, account) {
@@ -102,11 +101,12 @@ func (c *check) decide(record *index.Record, account string, response *tessalyv1
 // changes is that after one of them.
 func (c *check) IsAffectedBy(change *index.Change) bool {
 	var record index.Record
-	if c.shard.index.Lookup(&c.id, &record); !change.Project(&record) {
+	// A copy borrows the unused part of the storage.
+	if c.shard.index.Lookup(&c.id, &record, new(c.storage)); !change.Project(&record) {
 		return true
 	}
 	var projected tessalyv1.CheckResponse
-	c.decide(&record, string(record.AccountName), &projected)
+	c.decide(&record, &projected)
 	return projected.GetResult() != c.response.GetResult() || projected.GetInvalidReason() != c.response.GetInvalidReason() ||
 		!slices.Equal(projected.GetScopes(), c.response.GetScopes())
 }
@@ -124,22 +124,16 @@ func (c *check) setResult(result tessalyv1.CheckResult, reason tessalyv1.Invalid
 	*c.response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
 }
 
-// checkResult is one allocation for a response and a typical account name.
-type checkResult struct {
-	response tessalyv1.CheckResponse
-	name     [48]byte
-}
-
-// checkPool holds zero values.
+// checkPool holds values that have only a storage, which no response shares.
 var checkPool = sync.Pool{New: func() any { return new(check) }}
 
 // allocateCheck makes one allocation for a check and its result.
 func allocateCheck() *check {
 	storage := new(struct {
-		check check
-		checkResult
+		check    check
+		response tessalyv1.CheckResponse
 	})
-	storage.check.response, storage.check.names = &storage.response, storage.name[:]
+	storage.check.response = &storage.response
 	return &storage.check
 }
 
@@ -182,18 +176,18 @@ func (g *Gateway) prefetchProofs(arrival freshness.Instant, sendTime int64, toke
 }
 
 // checkToken serves a protocol that has one check per request. The response is valid or invalid.
-// Unless the check had to wait, the response is storage, and its account name uses nameStorage if that is large enough.
+// Unless the check had to wait, the response is storage.
 func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64,
-	requirement registry.Requirement, storage *tessalyv1.CheckResponse, nameStorage []byte,
+	requirement registry.Requirement, storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
 	if err := requirement.Validate(); err != nil {
 		return nil, err
 	}
 	attempt := checkPool.Get().(*check)
-	attempt.response, attempt.names = storage, nameStorage
+	attempt.response = storage
 	defer func() {
-		// The response's account name shares attempt.names, which the next check must not overwrite.
-		*attempt = check{}
+		attempt.storage.Detach()
+		*attempt = check{storage: attempt.storage}
 		checkPool.Put(attempt)
 	}()
 	sendTime = caller.filterSendTime(sendTime)

@@ -48,9 +48,8 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 	if origin.err != nil {
 		return nil, origin.err
 	}
-	storage := new(checkResult)
 	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
-	return s.gateway.checkToken(ctx, &origin.caller, request.GetToken(), request.GetSendTimeUnixNanos(), requirement, &storage.response, storage.name[:])
+	return s.gateway.checkToken(ctx, &origin.caller, request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
 }
 
 // checkOrigin is the credential that consecutive unary checks of a connection present. It holds no decision about a token.

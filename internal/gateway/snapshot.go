@@ -113,11 +113,12 @@ func readSnapshot(ctx context.Context, source *session, shardNumber uint32, load
 			if err := change.DecodeRow(row.GetKey(), row.GetValue()); err != nil {
 				return nil, fmt.Errorf("snapshot at sequence=%d: %w", position.GetSequence(), err)
 			}
-			loaded.Apply(&change)
+			loaded.ApplySnapshotRow(&change)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	loaded.FinishSnapshot()
 	return position, nil
 }

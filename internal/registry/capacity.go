@@ -36,9 +36,9 @@ const (
 	indexTokenBytes   = 64
 	indexAccountBytes = 144
 	indexNameFactor   = 3
-	indexListBytes    = 512
-	indexItemBytes    = 48
-	indexTextFactor   = 5
+	indexListBytes    = 64
+	indexItemBytes    = 104
+	indexTextFactor   = 2
 )
 
 // EstimateIndexBytes returns an upper bound on the memory that a mutation adds to a gateway's index, apart from the

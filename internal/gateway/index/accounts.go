@@ -11,7 +11,7 @@ import (
 
 const (
 	// inlineNameSize makes an accountEntry 128 bytes long.
-	inlineNameSize     = 72
+	inlineNameSize     = 68
 	accountBlockLength = 1024
 	minBucketLength    = 1024
 	// nameOnlyUID marks the entry that keeps a name's revocations while it has no account or token.
@@ -37,7 +37,9 @@ type accountEntry struct {
 	profile               profileReference
 	tokenCount            uint32
 	// next links the entries of one bucket, or the free entries.
-	next       accountReference
+	next accountReference
+	// nameTail is the cell string of the name's bytes after inlineName.
+	nameTail   uint32
 	nameLength uint16
 	exists     bool
 	disabled   bool
@@ -54,12 +56,12 @@ var accountBlocks blockPool[accountBlock]
 
 // accountTable is a chained hash table by name whose entries never move.
 type accountTable struct {
-	seed    maphash.Seed
-	blocks  []*accountBlock
-	buckets []accountReference
-	// longNames holds the names that exceed inlineNameSize.
-	longNames     map[accountReference][]byte
-	longNameBytes int
+	seed      maphash.Seed
+	blocks    []*accountBlock
+	buckets   []accountReference
+	nameTails cellStore
+	// nameStorage serves readNameOnce.
+	nameStorage Storage
 	// overflow holds, by name and UID, the entries beyond maxChainedEntries. None has an account row or nameOnlyUID.
 	overflow      map[string]map[uint64]accountReference
 	lastReference accountReference
@@ -73,11 +75,22 @@ func (t *accountTable) getEntry(reference accountReference) *accountEntry {
 	return &t.blocks[reference/accountBlockLength][reference%accountBlockLength]
 }
 
-func (t *accountTable) getName(reference accountReference) []byte {
-	if entry := t.getEntry(reference); entry.nameLength <= inlineNameSize {
-		return entry.inlineName[:entry.nameLength]
-	}
-	return t.longNames[reference]
+func (t *accountTable) readName(entry *accountEntry, storage *Storage) []byte {
+	name := takeElements(&storage.names, int(entry.nameLength))
+	t.nameTails.copyString(name[copy(name, entry.inlineName[:]):], entry.nameTail)
+	return name
+}
+
+// readNameOnce returns a name that is valid until its next call. It is only for the methods that change the index.
+func (t *accountTable) readNameOnce(entry *accountEntry) []byte {
+	t.nameStorage.Reset()
+	return t.readName(entry, &t.nameStorage)
+}
+
+func (t *accountTable) hasName(entry *accountEntry, name []byte) bool {
+	inlineLength := min(len(name), inlineNameSize)
+	return int(entry.nameLength) == len(name) && bytes.Equal(entry.inlineName[:inlineLength], name[:inlineLength]) &&
+		t.nameTails.hasPrefix(entry.nameTail, name[inlineLength:])
 }
 
 func (t *accountTable) selectBucket(nameHash uint64) *accountReference {
@@ -94,7 +107,7 @@ func (t *accountTable) iterateName(name []byte) iter.Seq2[accountReference, *acc
 		for reference := *t.selectBucket(nameHash); reference != 0; {
 			entry := t.getEntry(reference)
 			next := entry.next
-			if entry.nameHash == nameHash && bytes.Equal(t.getName(reference), name) && !yield(reference, entry) {
+			if entry.nameHash == nameHash && t.hasName(entry, name) && !yield(reference, entry) {
 				return
 			}
 			reference = next
@@ -125,10 +138,7 @@ func (t *accountTable) findOrAdd(name []byte, uid uint64) (accountReference, *ac
 		t.growBuckets()
 	}
 	reference := t.allocateEntry()
-	if copy(added.inlineName[:], name) < len(name) {
-		t.longNames[reference] = bytes.Clone(name)
-		t.longNameBytes += cap(t.longNames[reference])
-	}
+	added.nameTail = t.nameTails.addString(name[copy(added.inlineName[:], name):])
 	added.nameHash = t.hashName(name)
 	entry := t.getEntry(reference)
 	*entry = added
@@ -146,7 +156,7 @@ func (t *accountTable) link(reference accountReference, entry *accountEntry) {
 func (t *accountTable) unlink(reference accountReference) {
 	entry := t.getEntry(reference)
 	if entry.next == notChained {
-		name := t.getName(reference)
+		name := t.readNameOnce(entry)
 		references := t.overflow[string(name)]
 		if delete(references, entry.uid); len(references) == 0 {
 			delete(t.overflow, string(name))
@@ -204,18 +214,19 @@ func (t *accountTable) removeIfUnused(reference accountReference) {
 		return
 	}
 	t.unlink(reference)
+	t.nameTails.releaseString(entry.nameTail)
 	*entry = accountEntry{next: t.firstFree}
 	t.firstFree = reference
-	t.longNameBytes -= cap(t.longNames[reference])
-	delete(t.longNames, reference)
 	t.count--
 }
 
-func (t *accountTable) computeSize() int {
-	return sizeOf(t.buckets) + sizeOfBlocks[accountBlock](len(t.blocks)) + t.longNameBytes
+func (t *accountTable) computeFootprint() footprint {
+	byteCount := sizeOf(t.buckets) + sizeOfBlocks[accountBlock](len(t.blocks))
+	return t.nameTails.computeFootprint().add(footprint{byteCount, byteCount})
 }
 
 func (t *accountTable) free() {
 	accountBlocks.release(t.blocks)
+	t.nameTails.free()
 	*t = accountTable{}
 }

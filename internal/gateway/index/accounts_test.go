@@ -46,7 +46,7 @@ func TestNameWithManyUIDs(t *testing.T) {
 
 		for uid := range hasToken {
 			var actual Record
-			index.Lookup(new(buildID(-int(uid))), &actual)
+			index.Lookup(new(buildID(-int(uid))), &actual, new(Storage))
 			require.Equal(t, uid, actual.AccountUID, "step=%d", step)
 			require.Equal(t, registry.AccountFacts{Exists: uid == liveUID, RevokedThrough: accountRevokedThrough}, actual.Facts.Account, "step=%d", step)
 			require.Equal(t, tokensRevokedThrough, actual.Facts.RevokedThrough, "step=%d", step)

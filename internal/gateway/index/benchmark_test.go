@@ -69,7 +69,7 @@ func loadVariedShards(t testing.TB, shardCount, tokenCount int) *variedShards {
 				if err := change.DecodeRow(row[0], row[1]); err != nil {
 					t.Fatal(err)
 				}
-				loaded.Apply(&change)
+				loaded.ApplySnapshotRow(&change)
 			}
 			s.loadDuration, rows = s.loadDuration+time.Since(start), rows[:0]
 		}
@@ -90,6 +90,9 @@ func loadVariedShards(t testing.TB, shardCount, tokenCount int) *variedShards {
 			}
 		}
 		applyRows()
+		start := time.Now()
+		loaded.FinishSnapshot()
+		s.loadDuration += time.Since(start)
 	}
 	return s
 }
@@ -130,7 +133,9 @@ func BenchmarkVariedData(b *testing.B) {
 		drawNumber func() int
 	}{
 		{"uniform", func() int { return rand.IntN(tokenCount) }},
-		{"zipf", func() int { return int(dataset.Hash(1, uint64(math.Pow(float64(tokenCount), rand.Float64()))) % uint64(tokenCount)) }},
+		{"zipf", func() int {
+			return int(dataset.Hash(1, uint64(math.Pow(float64(tokenCount), rand.Float64()))) % uint64(tokenCount))
+		}},
 	} {
 		numbers := make([]int32, 1<<22)
 		for index := range numbers {
@@ -138,10 +143,12 @@ func BenchmarkVariedData(b *testing.B) {
 		}
 		b.Run(distribution.name, func(b *testing.B) {
 			var record Record
+			var storage Storage
 			var response []byte
 			for count := 0; b.Loop(); count++ {
 				number := int(numbers[count%len(numbers)])
-				shards.indexes[shards.findAccount(number)%benchmarkShardCount].Lookup(new(buildRandomID(number)), &record)
+				storage.Reset()
+				shards.indexes[shards.findAccount(number)%benchmarkShardCount].Lookup(new(buildRandomID(number)), &record, &storage)
 				response = append(response[:0], record.AccountName...)
 				for _, scope := range registry.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes) {
 					response = append(response, scope...)

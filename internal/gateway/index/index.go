@@ -1,5 +1,5 @@
-// Package index holds one shard's validity rows in memory, in tables that contain no pointers. A
-// look-up allocates nothing and reads one token entry and one account entry.
+// Package index holds one shard's validity rows in memory, in tables that contain no pointers apart from the distinct
+// scopes and audiences. A look-up allocates nothing and reads one token entry, one account entry and their lists.
 package index
 
 import (
@@ -53,7 +53,7 @@ func New(shardCount uint32) *Index {
 		},
 		accounts: accountTable{
 			seed:      maphash.MakeSeed(),
-			longNames: make(map[accountReference][]byte),
+			nameTails: newCellStore(),
 			overflow:  make(map[string]map[uint64]accountReference),
 		},
 		profiles:          newProfileTable(),
@@ -65,15 +65,16 @@ func New(shardCount uint32) *Index {
 func (x *Index) Free() {
 	x.tokens.free()
 	x.accounts.free()
+	x.profiles.free()
 }
 
 // GetEpoch returns the epoch of the shard's latest recovery, or zero.
 func (x *Index) GetEpoch() uint64 { return x.epoch }
 
-// Record is the result of a look-up. The fields after Facts are set if Facts.Exists is true.
+// Record is the result of a look-up. The fields after Facts are set if Facts.Exists is true. The slices belong to
+// the look-up's Storage.
 type Record struct {
-	Facts registry.TokenFacts
-	// AccountName is valid until the index next changes. The other slices are immutable.
+	Facts       registry.TokenFacts
 	AccountName []byte
 	AccountUID  uint64
 	// The lists and limits may be empty if a revocation covers the token.
@@ -84,7 +85,7 @@ type Record struct {
 }
 
 // Lookup fills record with everything that decides the token's validity, and returns the keys it read.
-func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
+func (x *Index) Lookup(id *token.ID, record *Record, storage *Storage) freshness.Dependencies {
 	key, hash := x.tokens.encodeID(id)
 	dependencies := freshness.Dependencies{shardKey, freshness.Key(hash)}
 	if x.isWithinWatermarkStep(id.Expiry()) {
@@ -100,21 +101,26 @@ func (x *Index) Lookup(id *token.ID, record *Record) freshness.Dependencies {
 	if !facts.Exists {
 		return dependencies
 	}
-	account, tokenProfile := x.collectOwnerFacts(entry, facts), &x.profiles.profiles[entry.profile]
-	record.AccountName, record.AccountUID = x.accounts.getName(entry.account), account.uid
-	record.AccountScopes = x.profiles.profiles[account.profile].scopes
-	record.TokenScopes, record.Audiences = tokenProfile.scopes, tokenProfile.audiences
-	record.Limits = tokenProfile.limits
+	account := x.accounts.getEntry(entry.account)
+	var tokenProfile, accountProfile cellReader
+	x.profiles.open(&tokenProfile, entry.profile)
+	x.profiles.open(&accountProfile, account.profile)
+	record.AccountName, record.AccountUID = x.accounts.readName(account, storage), account.uid
+	x.collectOwnerFacts(entry, record.AccountName, facts)
+	record.AccountScopes, _ = x.profiles.readLists(&accountProfile, storage)
+	if entry.profile != 0 {
+		record.TokenScopes, record.Audiences = x.profiles.readLists(&tokenProfile, storage)
+		record.Limits = readLimits(&tokenProfile)
+	}
 	dependencies[2] = freshness.Key(account.nameHash)
 	return dependencies
 }
 
-// collectOwnerFacts sets the facts that relate an existing token to its account, and returns the account's entry.
-func (x *Index) collectOwnerFacts(entry *tokenEntry, facts *registry.TokenFacts) *accountEntry {
+// collectOwnerFacts sets the facts that relate an existing token to its account, which has that name.
+func (x *Index) collectOwnerFacts(entry *tokenEntry, name []byte, facts *registry.TokenFacts) {
 	account := x.accounts.getEntry(entry.account)
 	facts.CreatedSequence, facts.Account = entry.createdSequence(), account.getFacts()
-	facts.RevokedThrough = max(account.tokensRevokedThrough, x.findPrefixRevocation(x.accounts.getName(entry.account)))
-	return account
+	facts.RevokedThrough = max(account.tokensRevokedThrough, x.findPrefixRevocation(name))
 }
 
 // isWithinWatermarkStep stays true once it is, because the watermark only increases.
@@ -189,21 +195,31 @@ func (x *Index) applyToken(change *Change) {
 		var entry *tokenEntry
 		entry, existed = x.tokens.setFlag(change.key.TokenID, flagExists)
 		previous = *entry
-		var account *accountEntry
-		entry.account, account = x.accounts.findOrAdd(change.key.Name, change.key.UID)
-		entry.setCreatedSequence(change.sequence)
-		if entry.profile = 0; !x.isRevoked(entry) {
-			entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.limits)
-		}
-		account.tokenCount++
-		x.tokenCount++
+		x.fillToken(entry, change)
 	}
 	if existed {
-		x.profiles.release(previous.profile)
-		x.accounts.getEntry(previous.account).tokenCount--
-		x.accounts.removeIfUnused(previous.account)
-		x.tokenCount--
+		x.releaseToken(&previous)
 	}
+}
+
+// fillToken stores a token row in an entry that has its key and flags.
+func (x *Index) fillToken(entry *tokenEntry, change *Change) {
+	var account *accountEntry
+	entry.account, account = x.accounts.findOrAdd(change.key.Name, change.key.UID)
+	entry.setCreatedSequence(change.sequence)
+	if entry.profile = 0; !x.isRevoked(entry, change.key.Name) {
+		entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.limits)
+	}
+	account.tokenCount++
+	x.tokenCount++
+}
+
+// releaseToken drops the references of a token row that was deleted or replaced.
+func (x *Index) releaseToken(previous *tokenEntry) {
+	x.profiles.release(previous.profile)
+	x.accounts.getEntry(previous.account).tokenCount--
+	x.accounts.removeIfUnused(previous.account)
+	x.tokenCount--
 }
 
 // applyAccount replaces the name's account row, which may have had another UID.
@@ -257,8 +273,11 @@ type Statistics struct {
 
 // GetChargedBytes returns the memory that counts toward gateway.index_memory_limit. What is on the Go heap counts
 // twice, for the garbage collector's headroom. registry.EstimateIndexBytes bounds its growth.
-func (x *Index) GetChargedBytes() int {
-	return x.ComputeStatistics().Bytes + x.accounts.longNameBytes + x.profiles.computeSize()
+func (x *Index) GetChargedBytes() int { return x.computeFootprint().chargedBytes }
+
+func (x *Index) computeFootprint() footprint {
+	tokenBytes := x.tokens.computeSize()
+	return footprint{tokenBytes, tokenBytes}.add(x.accounts.computeFootprint()).add(x.profiles.computeFootprint())
 }
 
 // ComputeStatistics returns the current size.
@@ -266,6 +285,6 @@ func (x *Index) ComputeStatistics() Statistics {
 	return Statistics{
 		TokenCount:   x.tokenCount,
 		AccountCount: x.accountCount,
-		Bytes:        x.tokens.computeSize() + x.accounts.computeSize() + x.profiles.computeSize(),
+		Bytes:        x.computeFootprint().byteCount,
 	}
 }

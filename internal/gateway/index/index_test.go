@@ -130,14 +130,14 @@ func TestIndexMatchesModel(t *testing.T) {
 			dependencies := map[int]any{}
 			for number := range modelTokenCount {
 				id := buildID(number)
-				before[number], dependencies[number] = rows.lookUp(number), index.Lookup(&id, new(Record))
+				before[number], dependencies[number] = rows.lookUp(number), index.Lookup(&id, new(Record), new(Storage))
 			}
 			change := rows.applyRandomChange(t, index, 1<<40+uint64(step))
 			index.ReleaseRevokedLists()
 			for number := range modelTokenCount {
 				var actual Record
 				id, expected := buildID(number), rows.lookUp(number)
-				index.Lookup(&id, &actual)
+				index.Lookup(&id, &actual, new(Storage))
 				if wasRevoked[number] = expected.Facts.Exists && (wasRevoked[number] || expected.Facts.IsRevoked()); wasRevoked[number] {
 					actual.AccountScopes, actual.TokenScopes = expected.AccountScopes, expected.TokenScopes
 				}
@@ -186,7 +186,7 @@ func TestMemoryPerTokenWhileGrowingAndShrinking(t *testing.T) {
 	var record Record
 	for number := range tokenCount {
 		id := buildID(number)
-		if index.Lookup(&id, &record); record.Facts.Exists != (number%4 == 0) {
+		if index.Lookup(&id, &record, new(Storage)); record.Facts.Exists != (number%4 == 0) {
 			t.Fatalf("token=%d exists=%v", number, record.Facts.Exists)
 		}
 	}
@@ -198,8 +198,12 @@ func TestLookupDoesNotAllocate(t *testing.T) {
 	fillIndex(index, 0, 1000)
 	applyPut(t, index, logentry.NameKey(logentry.KindPrefixRevocation, "payments/"), &logentry.RevocationRow{Sequence: 1})
 	var record Record
+	var storage Storage
 	id := buildID(7)
-	require.Zero(t, testing.AllocsPerRun(100, func() { index.Lookup(&id, &record) }))
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		storage.Reset()
+		index.Lookup(&id, &record, &storage)
+	}))
 	require.Equal(t, []string{"read", "write"}, record.AccountScopes)
 }
 
@@ -214,9 +218,11 @@ func BenchmarkLookup(b *testing.B) {
 	defer index.Free()
 	fillIndex(index, 0, tokenCount)
 	var record Record
+	var storage Storage
 	for b.Loop() {
 		id := buildID(rand.IntN(tokenCount))
-		index.Lookup(&id, &record)
+		storage.Reset()
+		index.Lookup(&id, &record, &storage)
 	}
 	b.ReportMetric(float64(index.ComputeStatistics().Bytes)/tokenCount, "bytes/token")
 }
@@ -241,7 +247,7 @@ func TestCheckDependsOnAWatermarkThatReachesItsToken(t *testing.T) {
 
 		var id token.ID
 		binary.BigEndian.PutUint32(id[:], uint32(expiry))
-		if dependencies := index.Lookup(&id, new(Record)); expiry <= pending.watermark {
+		if dependencies := index.Lookup(&id, new(Record), new(Storage)); expiry <= pending.watermark {
 			require.Contains(t, dependencies, key)
 		} else if expiry > second+watermarkStep {
 			require.NotContains(t, dependencies, watermarkKey)

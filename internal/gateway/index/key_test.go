@@ -24,12 +24,12 @@ func TestEveryBitOfAnIDIdentifiesTheToken(t *testing.T) {
 		id := drawID(t)
 		applyPut(t, index, logentry.TokenKey(logentry.KindToken, "a", 1, id), &logentry.TokenRow{CreatedSequence: 1})
 		var record Record
-		index.Lookup(&id, &record)
+		index.Lookup(&id, &record, new(Storage))
 		require.True(t, record.Facts.Exists)
 		for bit := range 8 * token.IDSize {
 			other := id
 			other[bit/8] ^= 1 << (bit % 8)
-			index.Lookup(&other, &record)
+			index.Lookup(&other, &record, new(Storage))
 			require.False(t, record.Facts.Exists, "bit=%d", bit)
 		}
 	})

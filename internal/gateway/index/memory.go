@@ -55,7 +55,17 @@ func (p *blockPool[Block]) release(blocks []*Block) {
 	p.free = append(p.free, blocks...)
 }
 
-func sizeOf[T any](array []T) int { return len(array) * int(unsafe.Sizeof(*new(T))) }
+// footprint is an amount of memory, and what it counts toward gateway.index_memory_limit.
+type footprint struct{ byteCount, chargedBytes int }
+
+func (f footprint) add(other footprint) footprint {
+	return footprint{f.byteCount + other.byteCount, f.chargedBytes + other.chargedBytes}
+}
+
+// measureHeap charges twice, for the garbage collector's headroom.
+func measureHeap(byteCount int) footprint { return footprint{byteCount, 2 * byteCount} }
+
+func sizeOf[T any](array []T) int { return cap(array) * int(unsafe.Sizeof(*new(T))) }
 
 // sizeOfBlocks includes a pointer to each block.
 func sizeOfBlocks[Block any](count int) int {

@@ -1,105 +1,141 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
-	"strings"
+	"hash/maphash"
+	"unsafe"
 
 	"github.com/tessaly/registry/internal/registry"
 )
 
-// profileReference is the index of a profile. Zero is the empty profile, which is not counted.
+// profileReference is the first cell of a profile, which is the part of a token or account that records can share. Zero
+// is the empty profile, which is not counted.
+//
+// A profile is a profileHeader and a body of varints: the scope count, the audience count, a symbol for each, and the
+// limits. The body omits its trailing zeros, so nine scopes of the shard's first 16,383 symbols fit in one cell.
 type profileReference uint32
 
-// profile is the part of a token or account that many records share. Its slices are never modified, so
-// a caller may keep them after the profile is freed.
-type profile struct {
-	scopes         []string
-	audiences      []string
-	limits         registry.RateLimits
+type profileHeader struct {
 	referenceCount uint32
-	key            string
+	next           uint32
 }
 
-// estimateHeapBytes counts each string twice, because the key repeats it, with its header and the allocator's rounding.
-func (p *profile) estimateHeapBytes() int {
-	const mapEntryBytes, stringOverheadBytes = 64, 24
-	return mapEntryBytes + len(p.key)*9/4 + stringOverheadBytes*(len(p.scopes)+len(p.audiences))
-}
+const profileHeaderSize = uint(unsafe.Sizeof(profileHeader{}))
 
 // profileTable stores each distinct profile once.
 type profileTable struct {
-	profiles   []profile
-	references map[string]profileReference
-	freeList   []profileReference
-	keyBuffer  []byte
-	// heapBytes is the sum of estimateHeapBytes over the profiles in use.
-	heapBytes int
+	seed    maphash.Seed
+	cells   cellStore
+	chains  chainTable
+	symbols symbolTable
+	// encoded and stored are the buffers of acquire and readBody.
+	encoded, stored []byte
 }
 
 func newProfileTable() profileTable {
-	return profileTable{profiles: make([]profile, 1), references: make(map[string]profileReference)}
+	return profileTable{seed: maphash.MakeSeed(), cells: newCellStore(), symbols: symbolTable{seed: maphash.MakeSeed()}}
 }
+
+func (t *profileTable) getHeader(reference uint32) *profileHeader {
+	return (*profileHeader)(unsafe.Pointer(t.cells.get(reference)))
+}
+
+func (t *profileTable) getLink(reference uint32) *uint32 { return &t.getHeader(reference).next }
+
+func (t *profileTable) computeHash(reference uint32) uint64 {
+	return maphash.Bytes(t.seed, t.readBody(reference))
+}
+
+// readBody returns bytes that are valid until its next call.
+func (t *profileTable) readBody(reference uint32) []byte {
+	t.stored = t.cells.appendString(t.stored[:0], reference)
+	return trimZeros(t.stored[profileHeaderSize:])
+}
+
+func trimZeros(body []byte) []byte { return bytes.TrimRight(body, "\x00") }
 
 // acquire returns a counted reference to the profile. It copies what it keeps.
 func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateLimits) profileReference {
 	if len(scopes) == 0 && len(audiences) == 0 && limits == (registry.RateLimits{}) {
 		return 0
 	}
-	t.keyBuffer = binary.AppendUvarint(binary.AppendUvarint(t.keyBuffer[:0], uint64(limits.RevocationsPerMinute)), limits.WriteBytesPerMinute)
-	t.keyBuffer = appendStrings(appendStrings(t.keyBuffer, scopes), audiences)
-	reference, found := t.references[string(t.keyBuffer)]
-	if !found {
-		reference = t.add(profile{
-			scopes:    cloneStrings(scopes),
-			audiences: cloneStrings(audiences),
-			limits:    limits,
-			key:       string(t.keyBuffer),
-		})
+	encoded := append(t.encoded[:0], make([]byte, profileHeaderSize)...)
+	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(len(scopes))), uint64(len(audiences)))
+	for _, list := range [...][]string{scopes, audiences} {
+		for _, text := range list {
+			encoded = binary.AppendUvarint(encoded, uint64(t.symbols.findOrAdd(text)))
+		}
 	}
-	t.profiles[reference].referenceCount++
-	return reference
-}
-
-func (t *profileTable) add(added profile) profileReference {
-	reference := profileReference(len(t.profiles))
-	if last := len(t.freeList) - 1; last >= 0 {
-		reference, t.freeList = t.freeList[last], t.freeList[:last]
-		t.profiles[reference] = added
-	} else {
-		t.profiles = append(t.profiles, added)
+	t.encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(limits.RevocationsPerMinute)), limits.WriteBytesPerMinute)
+	body := trimZeros(t.encoded[profileHeaderSize:])
+	hash := maphash.Bytes(t.seed, body)
+	reference := t.chains.getFirst(hash)
+	for reference != 0 && !bytes.Equal(t.readBody(reference), body) {
+		reference = *t.getLink(reference)
 	}
-	t.references[added.key] = reference
-	t.heapBytes += added.estimateHeapBytes()
-	return reference
-}
-
-func (t *profileTable) release(reference profileReference) {
+	// A profile with a new symbol is new.
 	if reference == 0 {
+		reference = t.cells.addString(t.encoded[:int(profileHeaderSize)+len(body)])
+		t.chains.add(t, reference, hash)
+		t.visitSymbols(reference, t.symbols.retain)
+	}
+	t.getHeader(reference).referenceCount++
+	return profileReference(reference)
+}
+
+func (t *profileTable) release(released profileReference) {
+	if released == 0 {
 		return
 	}
-	released := &t.profiles[reference]
-	if released.referenceCount--; released.referenceCount == 0 {
-		delete(t.references, released.key)
-		t.heapBytes -= released.estimateHeapBytes()
-		*released = profile{}
-		t.freeList = append(t.freeList, reference)
+	reference := uint32(released)
+	header := t.getHeader(reference)
+	if header.referenceCount--; header.referenceCount == 0 {
+		t.chains.remove(t, reference)
+		t.visitSymbols(reference, t.symbols.release)
+		t.cells.releaseString(reference)
 	}
 }
 
-func (t *profileTable) computeSize() int { return sizeOf(t.profiles) + t.heapBytes }
-
-func appendStrings(key []byte, values []string) []byte {
-	key = binary.AppendUvarint(key, uint64(len(values)))
-	for _, value := range values {
-		key = append(binary.AppendUvarint(key, uint64(len(value))), value...)
+func (t *profileTable) visitSymbols(reference uint32, visit func(symbol uint32)) {
+	var reader cellReader
+	t.open(&reader, profileReference(reference))
+	for range reader.readUvarint() + reader.readUvarint() {
+		visit(uint32(reader.readUvarint()))
 	}
-	return key
 }
 
-func cloneStrings(values []string) []string {
-	clones := make([]string, len(values))
-	for index, value := range values {
-		clones[index] = strings.Clone(value)
+// open positions a zero reader at the body of a profile.
+func (t *profileTable) open(reader *cellReader, reference profileReference) {
+	reader.open(&t.cells, uint32(reference), profileHeaderSize)
+}
+
+// readLists decodes the start of a body into storage. An empty list is nil.
+func (t *profileTable) readLists(reader *cellReader, storage *Storage) (scopes, audiences []string) {
+	scopeCount, audienceCount := int(reader.readUvarint()), int(reader.readUvarint())
+	texts := takeElements(&storage.texts, scopeCount+audienceCount)
+	for index := range texts {
+		texts[index] = t.symbols.symbols.get(uint32(reader.readUvarint())).text
 	}
-	return clones
+	if scopeCount > 0 {
+		scopes = texts[:scopeCount:scopeCount]
+	}
+	if audienceCount > 0 {
+		audiences = texts[scopeCount:]
+	}
+	return scopes, audiences
+}
+
+// readLimits decodes what follows the lists.
+func readLimits(reader *cellReader) registry.RateLimits {
+	return registry.RateLimits{RevocationsPerMinute: uint32(reader.readUvarint()), WriteBytesPerMinute: reader.readUvarint()}
+}
+
+func (t *profileTable) computeFootprint() footprint {
+	return t.cells.computeFootprint().add(t.chains.computeFootprint()).add(t.symbols.computeFootprint())
+}
+
+func (t *profileTable) free() {
+	t.cells.free()
+	*t = profileTable{}
 }

@@ -15,9 +15,9 @@ type listSearch struct {
 
 // isRevoked reports whether a revocation covers an existing token. No check reads its lists again: only the sweep
 // removes a revocation, after the token's expiry.
-func (x *Index) isRevoked(entry *tokenEntry) bool {
+func (x *Index) isRevoked(entry *tokenEntry, accountName []byte) bool {
 	facts := registry.TokenFacts{Exists: true, Revoked: entry.flags&flagRevoked != 0}
-	x.collectOwnerFacts(entry, &facts)
+	x.collectOwnerFacts(entry, accountName, &facts)
 	return facts.IsRevoked()
 }
 
@@ -42,7 +42,8 @@ func (x *Index) ReleaseRevokedLists() {
 		search.remainingCount--
 		partition := &x.tokens.partitions[search.remainingCount]
 		for index := range partition.capacity() {
-			if entry := partition.getEntry(index); entry.flags&flagExists != 0 && entry.profile != 0 && x.isRevoked(entry) {
+			if entry := partition.getEntry(index); entry.flags&flagExists != 0 && entry.profile != 0 &&
+				x.isRevoked(entry, x.accounts.readNameOnce(x.accounts.getEntry(entry.account))) {
 				x.releaseProfile(&entry.profile)
 			}
 		}

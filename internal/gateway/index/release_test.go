@@ -75,10 +75,10 @@ func TestRevocationReleasesOnlyTheListsThatItCovers(t *testing.T) {
 		x.ReleaseRevokedLists()
 
 		var record Record
-		x.Lookup(&revokedID, &record)
+		x.Lookup(&revokedID, &record, new(Storage))
 		require.True(t, record.Facts.IsRevoked(), "key=%x", key)
-		require.Len(t, x.profiles.references, 1, "key=%x", key)
-		x.Lookup(&laterID, &record)
+		require.Equal(t, []int{1, 1}, []int{x.profiles.chains.count, x.profiles.symbols.chains.count}, "key=%x", key)
+		x.Lookup(&laterID, &record, new(Storage))
 		require.Equal(t, [][]string{{"new"}, {"new"}}, [][]string{record.AccountScopes, record.TokenScopes}, "key=%x", key)
 		x.Free()
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/token"
 )
@@ -55,6 +56,8 @@ func (e *tokenEntry) setCreatedSequence(sequence uint64) {
 type tokenTable struct {
 	keyEncoder
 	partitions []tokenPartition
+	// staged is nil, or holds for each partition a list of the entries that FinishSnapshot will add.
+	staged     []tokenPartition
 	blockCount int
 }
 
@@ -74,8 +77,12 @@ func (p *tokenPartition) getEntry(index int) *tokenEntry {
 	return &p.blocks[uint(index)/blockLength][uint(index)%blockLength]
 }
 
+func (t *tokenTable) computePartitionIndex(hash uint64) uint64 {
+	return uint64(uint32(hash)) * uint64(len(t.partitions)) >> 32
+}
+
 func (t *tokenTable) selectPartition(hash uint64) *tokenPartition {
-	return &t.partitions[uint64(uint32(hash))*uint64(len(t.partitions))>>32]
+	return &t.partitions[t.computePartitionIndex(hash)]
 }
 
 // computeHomeIndex is monotonic in the hash, so a resize reads and writes almost sequentially.
@@ -163,7 +170,9 @@ func (t *tokenTable) removeAt(partition *tokenPartition, hole int) {
 	partition.count--
 }
 
-func (t *tokenTable) resize(partition *tokenPartition) {
+// resize builds a partition's table from the entries in its blocks. Of those with one key, it keeps the last and
+// returns the others.
+func (t *tokenTable) resize(partition *tokenPartition) (replaced []tokenEntry) {
 	previous := partition.blocks
 	partition.blocks = make([]*tokenBlock, computeBlockCount(partition.count))
 	for index := range partition.blocks {
@@ -172,12 +181,18 @@ func (t *tokenTable) resize(partition *tokenPartition) {
 	for _, block := range previous {
 		for index := range block {
 			if entry := &block[index]; !entry.isFree() {
-				*partition.getEntry(partition.probe(&entry.key, t.hashKey(&entry.key))) = *entry
+				target := partition.getEntry(partition.probe(&entry.key, t.hashKey(&entry.key)))
+				if !target.isFree() {
+					replaced = append(replaced, *target)
+				}
+				*target = *entry
 			}
 		}
 	}
 	t.blockCount += len(partition.blocks) - len(previous)
+	partition.count -= len(replaced)
 	tokenBlocks.release(previous)
+	return replaced
 }
 
 func computeBlockCount(entryCount int) int { return entryCount*100/resizedLoadPercent/blockLength + 1 }
@@ -187,9 +202,9 @@ func (t *tokenTable) computeSize() int {
 }
 
 func (t *tokenTable) free() {
-	for index := range t.partitions {
-		tokenBlocks.release(t.partitions[index].blocks)
+	for _, partition := range slices.Concat(t.partitions, t.staged) {
+		tokenBlocks.release(partition.blocks)
 	}
 	clear(t.partitions)
-	t.blockCount = 0
+	t.staged, t.blockCount = nil, 0
 }

@@ -1,0 +1,55 @@
+package index
+
+import (
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// ApplySnapshotRow is Apply for a long run of rows, after which the caller must call FinishSnapshot before any other
+// method but Free. It only appends new tokens to their partitions. Inserting each would miss the cache, and move
+// it about six times as the partition grows.
+func (x *Index) ApplySnapshotRow(change *Change) {
+	if change.key.Kind != logentry.KindToken || change.isDelete {
+		x.FinishSnapshot()
+	} else if entry := x.tokens.stage(&change.key.TokenID); entry != nil {
+		x.fillToken(entry, change)
+		return
+	}
+	x.Apply(change)
+}
+
+// FinishSnapshot builds each partition's table once, at its final size.
+func (x *Index) FinishSnapshot() {
+	staged := x.tokens.staged
+	x.tokens.staged = nil
+	for index := range staged {
+		if staged[index].count == 0 {
+			continue
+		}
+		partition := &x.tokens.partitions[index]
+		partition.blocks, partition.count = append(partition.blocks, staged[index].blocks...), partition.count+staged[index].count
+		x.tokens.blockCount += len(staged[index].blocks)
+		for _, replaced := range x.tokens.resize(partition) {
+			x.releaseToken(&replaced)
+		}
+	}
+}
+
+// stage returns a new entry with flagExists that is not yet in the table, or nil if the table has one for id.
+func (t *tokenTable) stage(id *token.ID) *tokenEntry {
+	key, hash := t.encodeID(id)
+	if t.find(&key, hash) != nil {
+		return nil
+	}
+	if t.staged == nil {
+		t.staged = make([]tokenPartition, len(t.partitions))
+	}
+	staged := &t.staged[t.computePartitionIndex(hash)]
+	if staged.count == staged.capacity() {
+		staged.blocks = append(staged.blocks, tokenBlocks.allocate())
+	}
+	entry := staged.getEntry(staged.count)
+	*entry = tokenEntry{key: key, flags: flagExists}
+	staged.count++
+	return entry
+}

@@ -1,0 +1,61 @@
+package index
+
+import (
+	"hash/maphash"
+	"strings"
+)
+
+// symbol is a scope or an audience. Its text is an ordinary string, so a response may keep it after the symbol is released.
+type symbol struct {
+	text string
+	// referenceCount is the number of occurrences in profiles.
+	referenceCount uint32
+	next           uint32
+}
+
+// symbolTable stores each distinct scope and audience of a shard once.
+type symbolTable struct {
+	seed      maphash.Seed
+	symbols   slab[symbol]
+	chains    chainTable
+	textBytes int
+}
+
+// measureText is the allocator's size for a text of at most 256 bytes. A shorter one than 16 bytes can keep a block of that size.
+func measureText(text string) int { return (len(text) + 15) &^ 15 }
+
+func (t *symbolTable) getLink(reference uint32) *uint32 { return &t.symbols.get(reference).next }
+
+func (t *symbolTable) computeHash(reference uint32) uint64 {
+	return maphash.String(t.seed, t.symbols.get(reference).text)
+}
+
+// findOrAdd copies a new text. The caller must then retain its symbol.
+func (t *symbolTable) findOrAdd(text string) uint32 {
+	hash := maphash.String(t.seed, text)
+	for reference := t.chains.getFirst(hash); reference != 0; reference = *t.getLink(reference) {
+		if t.symbols.get(reference).text == text {
+			return reference
+		}
+	}
+	reference, added := t.symbols.allocate()
+	added.text = strings.Clone(text)
+	t.textBytes += measureText(text)
+	t.chains.add(t, reference, hash)
+	return reference
+}
+
+func (t *symbolTable) retain(reference uint32) { t.symbols.get(reference).referenceCount++ }
+
+func (t *symbolTable) release(reference uint32) {
+	released := t.symbols.get(reference)
+	if released.referenceCount--; released.referenceCount == 0 {
+		t.chains.remove(t, reference)
+		t.textBytes -= measureText(released.text)
+		t.symbols.release(reference)
+	}
+}
+
+func (t *symbolTable) computeFootprint() footprint {
+	return measureHeap(t.textBytes).add(t.symbols.computeFootprint()).add(t.chains.computeFootprint())
+}
