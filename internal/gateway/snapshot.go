@@ -97,7 +97,7 @@ func readSnapshot(ctx context.Context, source *session, shardNumber uint32, load
 	defer cancel()
 	watchdog := time.AfterFunc(snapshotChunkTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := client.ReadValiditySnapshot(ctx, &nodepb.SnapshotRequest{Shard: shardNumber})
+	stream, err := client.ReadValiditySnapshot(ctx, &nodepb.SnapshotRequest{Shard: shardNumber, AcceptsPackedRows: true})
 	if err != nil {
 		return nil, err
 	}
@@ -107,13 +107,17 @@ func readSnapshot(ctx context.Context, source *session, shardNumber uint32, load
 	}
 	position := chunk.GetPosition()
 	var change index.Change
+	applyRow := func(key, value []byte) error {
+		err := change.DecodeRow(key, value)
+		if err == nil {
+			loaded.ApplySnapshotRow(&change)
+		}
+		return err
+	}
 	for ; err == nil; chunk, err = stream.Recv() {
 		watchdog.Reset(snapshotChunkTimeout)
-		for _, row := range chunk.GetRows() {
-			if err := change.DecodeRow(row.GetKey(), row.GetValue()); err != nil {
-				return nil, fmt.Errorf("snapshot at sequence=%d: %w", position.GetSequence(), err)
-			}
-			loaded.ApplySnapshotRow(&change)
+		if err := visitRows(chunk, applyRow); err != nil {
+			return nil, fmt.Errorf("snapshot at sequence=%d: %w", position.GetSequence(), err)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -121,4 +125,13 @@ func readSnapshot(ctx context.Context, source *session, shardNumber uint32, load
 	}
 	loaded.FinishSnapshot()
 	return position, nil
+}
+
+func visitRows(chunk *nodepb.SnapshotChunk, visit func(key, value []byte) error) error {
+	for _, row := range chunk.GetRows() {
+		if err := visit(row.GetKey(), row.GetValue()); err != nil {
+			return err
+		}
+	}
+	return logentry.UnpackRows(chunk.GetPackedRows(), visit)
 }

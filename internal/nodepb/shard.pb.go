@@ -1017,10 +1017,12 @@ func (x *ChargeRevocationsResponse) GetError() *v1.Error {
 }
 
 type SnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Asks for a validity snapshot in packed_rows. A store of the first release sends rows instead.
+	AcceptsPackedRows bool `protobuf:"varint,2,opt,name=accepts_packed_rows,json=acceptsPackedRows,proto3" json:"accepts_packed_rows,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
@@ -1060,11 +1062,20 @@ func (x *SnapshotRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *SnapshotRequest) GetAcceptsPackedRows() bool {
+	if x != nil {
+		return x.AcceptsPackedRows
+	}
+	return false
+}
+
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first chunk, which is sent even for an empty shard.
-	Position      *logentry.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Rows          []*logentry.Row    `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	Position *logentry.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Rows     []*logentry.Row    `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Further rows, as logentry.RowPacker encodes them.
+	PackedRows    []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1120,13 @@ func (x *SnapshotChunk) GetPosition() *logentry.Position {
 func (x *SnapshotChunk) GetRows() []*logentry.Row {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetPackedRows() []byte {
+	if x != nil {
+		return x.PackedRows
 	}
 	return nil
 }
@@ -2225,12 +2243,15 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\"D\n" +
 	"\x19ChargeRevocationsResponse\x12'\n" +
-	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"'\n" +
+	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"W\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"x\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
+	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\x99\x01\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
-	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\"\xa9\x03\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
+	"\vpacked_rows\x18\x03 \x01(\fR\n" +
+	"packedRows\"\xa9\x03\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
