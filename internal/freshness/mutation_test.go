@@ -68,7 +68,7 @@ func TestSimulationDetectsRemovedRules(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, removed),
 				"-vet=off", "-count=1", "-run", "^TestSimulationSafety$", ".")
-			command.Env = append(os.Environ(), "TESSALY_SEED=", "TESSALY_SEED_COUNT=1000")
+			command.Env = append(os.Environ(), "TESSALY_SEED=", "TESSALY_SEED_COUNT=1000", "GOGC=800")
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the simulation passed without the rule")
 			require.Contains(t, string(output), "not linearizable")

@@ -82,6 +82,7 @@ func (h *history) findInterval(rows []change) (first, last uint64) {
 
 // listChanges returns those of a log's entries after the given sequence.
 func listChanges(log []logEntry, after uint64) (changes []freshness.SequencedChange[change]) {
+	changes = make([]freshness.SequencedChange[change], 0, max(len(log)-1-int(after), 0))
 	for sequence := after + 1; sequence < uint64(len(log)); sequence++ {
 		for _, listed := range log[sequence].changes {
 			changes = append(changes, freshness.SequencedChange[change]{Sequence: sequence, Change: listed})

@@ -209,7 +209,11 @@ func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request 
 	sendGrant := func() {
 		if l.protocol != nil {
 			grant := l.protocol.Grant(w.now, arrivalTime, request)
-			gateway.deliver(l, func() { gateway.holder.ReceiveGrant(grant, wallOrigin+int64(arrivalTime)) })
+			receive := func() { gateway.holder.ReceiveGrant(grant, wallOrigin+int64(arrivalTime)) }
+			if w.hasLateGrants && grant.LeaseDuration > 0 && w.now < faultPhase-10*time.Second && w.random.IntN(50) == 0 {
+				receive = l.deferPastElection(gateway, receive)
+			}
+			gateway.deliver(l, receive)
 		}
 	}
 	if request.WitnessTerm != 0 && request.WitnessTerm <= l.term {
@@ -221,4 +225,21 @@ func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request 
 			w.schedule(w.drawDelay(), sendGrant)
 		}
 	})
+}
+
+// deferPastElection returns a delivery that happens just after the gateway has subscribed to the next leader, and before it has
+// that leader's stream. Random faults rarely hit that interval.
+func (l *simulatedLeader) deferPastElection(gateway *simulatedGateway, receive func()) func() {
+	w := l.world
+	return func() {
+		w.schedule(w.drawDuration(20*time.Millisecond), func() {
+			gateway.execute(func() {
+				if l == w.currentLeader() {
+					w.cutZone(gateway, w.drawFaultDuration())
+					gateway.subscribe(w.currentLeader())
+				}
+				receive()
+			})
+		})
+	}
 }

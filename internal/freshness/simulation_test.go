@@ -101,6 +101,7 @@ type world struct {
 
 	// The seed selects these, so that different runs stress different rules.
 	lossRate, delayRate, reconnectRate float64
+	hasLateGrants                      bool
 	// callersHaveClocks is false if send times prove nothing. A gateway's clocks then never both stop.
 	callersHaveClocks bool
 	leaseDurations    []time.Duration
@@ -115,7 +116,7 @@ type world struct {
 }
 
 func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), history: newHistory()}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), history: newHistory(), hasLateGrants: seed%8 == 0}
 	w.lossRate, w.delayRate = pickOne(w, 0, 0.01, 0.1), pickOne(w, 0, 0.01, 0.1)
 	w.reconnectRate = pickOne(w, 0, 0, 0.02)
 	w.callersHaveClocks = pickOne(w, true, false)
