@@ -3,6 +3,7 @@
 package simulation_test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -101,11 +102,16 @@ var mutants = []mutant{
 // TestSimulationDetectsRemovedRules compiles the simulation with each mutant in a build overlay, and requires some seed
 // to fail. The shipped code needs no switch for this.
 func TestSimulationDetectsRemovedRules(t *testing.T) {
+	// This fills the build cache. Each mutant would otherwise compile the patched runtime, and so every package, by itself.
+	buildSimulator(t)
+	// One of the first seeds detects most mutants, so the cores are divided among the mutants.
+	workerCount := max(runtime.GOMAXPROCS(0)/len(mutants), 1)
 	for _, removed := range mutants {
 		t.Run(removed.name, func(t *testing.T) {
+			t.Parallel()
 			var detections []uint64
 			seedCount := 0
-			buildSimulator(t, removed.patches...).runSeeds(t.Context(), 0, maxMutantSeedCount, removed.faults, func(result outcome) bool {
+			buildSimulator(t, removed.patches...).runSeeds(t.Context(), workerCount, 0, maxMutantSeedCount, removed.faults, func(result outcome) bool {
 				if seedCount++; strings.Contains(result.output, "violation of "+removed.checker+":") {
 					detections = append(detections, result.seed)
 				}

@@ -5,6 +5,7 @@ package simulation_test
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -34,7 +35,8 @@ func TestSimulation(t *testing.T) {
 		require.NoError(t, result.err)
 		return
 	}
-	program.runSeeds(t.Context(), readSetting(t, "TESSALY_FIRST_SEED", 0), readSetting(t, "TESSALY_SEED_COUNT", defaultSeedCount), faults, func(result outcome) bool {
+	firstSeed, seedCount := readSetting(t, "TESSALY_FIRST_SEED", 0), readSetting(t, "TESSALY_SEED_COUNT", defaultSeedCount)
+	program.runSeeds(t.Context(), runtime.GOMAXPROCS(0), firstSeed, seedCount, faults, func(result outcome) bool {
 		if result.err != nil {
 			t.Errorf("%v: %s", result.err, result)
 		}
@@ -46,7 +48,7 @@ func TestSimulation(t *testing.T) {
 func TestReplayIsExact(t *testing.T) {
 	program, outputs := buildSimulator(t), map[uint64]string{}
 	for range 2 {
-		program.runSeeds(t.Context(), 0, readSetting(t, "TESSALY_SEED_COUNT", 4), "", func(result outcome) bool {
+		program.runSeeds(t.Context(), runtime.GOMAXPROCS(0), 0, readSetting(t, "TESSALY_SEED_COUNT", 4), "", func(result outcome) bool {
 			if first, isReplay := outputs[result.seed]; isReplay {
 				assert.Equal(t, first, result.output, "seed=%d", result.seed)
 			}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -81,13 +80,13 @@ func (s simulator) runSeed(ctx context.Context, seed uint64, faults string, isVe
 	return outcome{seed, faults, string(output), err}
 }
 
-// runSeeds runs seedCount seeds from firstSeed on, one per core, and passes each outcome to handle. Once that has
+// runSeeds runs seedCount seeds from firstSeed on, workerCount at a time, and passes each outcome to handle. Once that has
 // returned false, no further seed starts.
-func (s simulator) runSeeds(ctx context.Context, firstSeed, seedCount uint64, faults string, handle func(outcome) bool) {
+func (s simulator) runSeeds(ctx context.Context, workerCount int, firstSeed, seedCount uint64, faults string, handle func(outcome) bool) {
 	var startedCount atomic.Uint64
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	for range workerCount {
 		workers.Go(func() {
 			for count := startedCount.Add(1); count <= seedCount; count = startedCount.Add(1) {
 				result := s.runSeed(ctx, firstSeed+count-1, faults, false)
