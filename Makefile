@@ -17,9 +17,10 @@ test:
 	$(GO) test -run TestReleaseBuild ./internal/vault
 
 # The race detector multiplies CPU time, so few packages run at once: in-process clusters that are starved for a
-# second lose their leaders. The freshness simulation has one goroutine, so a few seeds are enough here.
+# second lose their leaders. The freshness simulation has one goroutine, so a few seeds are enough here. Its mutants
+# run in child processes without the detector, exactly as in `make test`.
 test-race:
-	TESSALY_SEED_COUNT=10 $(GO) test -race -tags testhooks -timeout 1h -p 4 ./tests ./...
+	TESSALY_SEED_COUNT=10 $(GO) test -race -tags testhooks -timeout 1h -p 4 -skip TestSimulationDetectsRemovedRules ./tests ./...
 
 # Simulates SEED_COUNT clusters, on all cores. `make simulate SEED=n` replays one with its logs and its history.
 # FAULTS=kill,pause limits the faults.
@@ -45,7 +46,7 @@ integration:
 		$(sort $(dir $(INTEGRATION_FILES)))
 
 lint:
-	$(GO) vet -tags integration ./...
+	$(GO) vet -tags integration,fixture,simulation ./...
 	$(LINT) run --allow-parallel-runners ./...
 
 # Regenerates the protobuf code, the HTTP/JSON handlers and the OpenAPI file.
