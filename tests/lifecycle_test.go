@@ -38,7 +38,7 @@ type lifeCycle struct {
 	generator dataset.Generator
 	// targets are restorable times at which the model's state is exact.
 	targets []time.Time
-	// archivedRevocations, unless nil, has the revocations that a recovery has lost and the vault has. The next restore applies them.
+	// archivedRevocations, unless nil, has the revocations that a recovery has lost and the vault has. The acceptance or the next restore applies them.
 	archivedRevocations *registryModel
 }
 
@@ -459,7 +459,15 @@ func (c *lifeCycle) finishRecovery() {
 		response, _ := sendCheck(c.ctx, connection, issued.Secret)
 		require.Empty(c.t, response.GetAccount(), "token_id=%s is valid during the quarantine", id)
 	}
-	c.acceptLoss(status)
+	accept := []string{"accept", "--missing-since", formatTime(status.MissingSince)}
+	if c.archivedRevocations != nil && c.hasChance(50) {
+		c.runner.runRecoveryCommand(exitSuccess, accept...).requireShards(c.t, "accepted", "")
+		c.applyArchivedRevocations()
+	} else if c.archivedRevocations != nil {
+		c.liveRunner.runRecoveryCommand(exitSuccess, append(accept, "--without-vault")...).requireShards(c.t, "accepted", "")
+	} else {
+		c.acceptLoss(status)
+	}
 	c.waitForClosedGaps()
 	c.waitUntilHealthy()
 }

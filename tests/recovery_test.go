@@ -33,6 +33,7 @@ type recoveryOutput struct {
 	MissingUntil     time.Time `json:"missing_until"`
 	Shards           []struct {
 		Shard  uint32 `json:"shard"`
+		Epoch  uint64 `json:"epoch"`
 		State  string `json:"state"`
 		Source string `json:"source"`
 	} `json:"shards"`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/dataset"
 	"github.com/tessaly/registry/internal/devcluster"
@@ -134,15 +135,15 @@ func TestRestoreReplacesARecreatedAccountDespiteIssuance(t *testing.T) {
 	c.requireInvalid(issued.Token, client.InvalidAccountDeleted)
 }
 
-// Only one copy has the revocations, and the others start the new epoch without it.
-func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
-	c := startIdleRestoreCluster(t, devcluster.Options{})
-	tokens := map[string]client.WriteResult{}
+// loseRevocationsThatOneCopyHas forces a recovery without the vault, which stays stopped. Only vault-c has the lost
+// revocations. They cover every returned token but that of "app/kept", which is the last to be issued.
+func (c *restoreCluster) loseRevocationsThatOneCopyHas() (tokens map[string]client.WriteResult, missingSince string) {
+	t := c.t
+	tokens = map[string]client.WriteResult{}
 	names := []string{"app/token", "app/account", "app/name", "app/prefix/a", "outside/token", "app/kept"}
 	for _, name := range names {
 		tokens[name] = c.createAccountWithToken(name)
 	}
-	target := tokens["app/kept"].CommitTime
 	for _, name := range names {
 		if strings.HasPrefix(name, "app/") {
 			c.commitWrite(client.DeleteAccount{Name: name})
@@ -169,8 +170,43 @@ func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
 	c.startNodes("c1")
 	c.waitUntilLost(testShardCount)
 	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
-	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
+	status := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
 	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	return tokens, formatTime(status.MissingSince)
+}
+
+func TestAcceptingALossKeepsTheRevocationsThatTheVaultHas(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{})
+	tokens, missingSince := c.loseRevocationsThatOneCopyHas()
+	revoked := tokens["outside/token"].Token
+	c.watchNeverValid(revoked)
+	c.liveRunner.runRecoveryCommand(exitFailure, "accept", "--missing-since", missingSince)
+	epochs := map[uint32]uint64{}
+	for _, shard := range c.liveRunner.runRecoveryCommand(exitSuccess, "status").Shards {
+		epochs[shard.Shard] = shard.Epoch
+	}
+	service := tessalyv1.NewRecoveryServiceClient(c.dialGateway("c1"))
+	c.waitUntil(func() error {
+		// The call is unavailable while a leader moves.
+		_, err := service.AcceptLoss(c.ctx, &tessalyv1.AcceptLossRequest{Epochs: epochs})
+		require.Error(t, err)
+		return expectTrue(strings.Contains(err.Error(), "revocations that the vault has"), "error=%v, expected a refusal", err)
+	})
+
+	c.startVaultNodes("vault-a", "vault-b")
+	_, stderr := c.runner.runText(exitFailure, "recovery", "accept", "--yes", "--timeout", "3s", "--missing-since", missingSince)
+	require.Contains(t, stderr, "--allow-missing-copies")
+	c.startVaultNodes("vault-c")
+	c.runner.runRecoveryCommand(exitSuccess, "accept", "--timeout", "1m", "--missing-since", missingSince).requireShards(t, "accepted", "")
+	c.requireInvalid(revoked, reasonRevoked)
+}
+
+// The other copies start the new epoch without the one that has the revocations.
+func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{})
+	tokens, missingSince := c.loseRevocationsThatOneCopyHas()
+	target := tokens["app/kept"].CommitTime
+	c.liveRunner.runRecoveryCommand(exitSuccess, "accept", "--without-vault", "--missing-since", missingSince)
 	c.startVaultNodes("vault-a", "vault-b")
 	c.waitUntil(func() error {
 		stdout, _ := c.vaultRunner.buildCommand("--json", "restore", "plan", "--all", "--to", formatTime(target)).Output()
@@ -188,20 +224,28 @@ func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
 			return nil
 		})
 	}
+	c.watchNeverValid(tokens["app/token"].Token)
+	_, stderr := c.runner.runText(exitFailure, "restore", "run", "--yes", "--prefix", "app/", "--to", formatTime(target))
+	require.Contains(t, stderr, "--allow-missing-copies")
 	c.startVaultNodes("vault-c")
 	c.waitForArchive(time.Now())
 
 	var report struct {
 		RevocationsReapplied int `json:"revocations_reapplied"`
 	}
-	c.watchNeverValid(tokens["app/token"].Token)
 	c.runner.decodeJSON(&report, exitSuccess, "restore", "run", "--yes", "--timeout", "1m", "--prefix", "app/", "--to", formatTime(target))
-	for _, name := range names[:len(names)-1] {
-		c.requireInvalid(tokens[name].Token, reasonRevoked)
+	for name, issued := range tokens {
+		if name != "app/kept" {
+			c.requireInvalid(issued.Token, reasonRevoked)
+		}
 	}
 	c.requireValid(tokens["app/kept"].Token)
 	account, err := c.operator.GetAccount(c.ctx, "app/account")
 	require.NoError(t, err)
 	require.Equal(t, client.StateRevoked, account.State)
 	require.Equal(t, 4+testShardCount, report.RevocationsReapplied)
+
+	require.NoError(t, c.StopNodes("vault-c"))
+	c.runner.runText(exitSuccess, "restore", "run", "--yes", "--allow-missing-copies", "--prefix", "app/", "--to", formatTime(target))
+	c.runner.runText(exitSuccess, "restore", "run", "--yes", "--prefix", "app/", "--to", formatTime(time.Now()))
 }

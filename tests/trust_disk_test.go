@@ -84,6 +84,28 @@ func TestRevocationAfterTrustingAnOlderDiskHolds(t *testing.T) {
 	}
 }
 
+func TestTrustingAnOlderDiskWaitsForTheVaultAndKeepsItsRevocations(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2})
+	lost := c.createAccountWithToken(ledgerAccount)
+	c.loseWritesOfA1(lost)
+	// A restart makes the stores forget what the vault has reported.
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), "b1", "c1")...))
+	c.startNodes("b1", "c1")
+	c.watchNeverValid(lost.Token)
+	c.waitUntil(func() error {
+		actual := len(c.trustDisks([]string{"b1", "c1"}, "--dry-run").Shards)
+		return expectTrue(actual == 2, "shard_count=%d, expected 2 that wait", actual)
+	})
+	_, stderr := c.liveRunner.runText(exitFailure, "--timeout", "1m", "--yes", "cluster", "trust-disk")
+	require.Contains(t, stderr, "--without-vault")
+
+	c.startVaultNodes(c.listVaultNodes()...)
+	require.Contains(t, fmt.Sprint(c.trustDisks(nil).Shards[c.GetShard(ledgerAccount)].ContradictedBy), "vault:")
+	missingSince := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait").MissingSince
+	c.runner.runRecoveryCommand(exitSuccess, "accept", "--missing-since", formatTime(missingSince))
+	require.Equal(t, client.CheckResult{Reason: reasonRevoked}, c.checkUntilAnswered(c.openGatewayClient("b1"), lost.Token))
+}
+
 func TestTrustingAnOlderDiskCanContinueFromTheVault(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	lost := c.createAccountWithToken(ledgerAccount)

@@ -94,7 +94,7 @@ approves it. Writes from now on take precedence over the restore.`,
 }
 
 func newRestoreApproveCommand(app *application) *cobra.Command {
-	var waits bool
+	var waits, allowsMissingCopies bool
 	command := &cobra.Command{
 		Use:   "approve JOB",
 		Short: "Approve an open restore job, which the vault then applies",
@@ -104,6 +104,7 @@ terminal it asks for confirmation. The vault then applies the job by itself.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return app.runRestoreSession(vaultAuthority, func(s *restoreSession) error {
+				s.allowsMissingCopies = allowsMissingCopies
 				if err := s.reviewAndApprove(command.Context(), args[0]); err != nil {
 					return err
 				}
@@ -112,7 +113,12 @@ terminal it asks for confirmation. The vault then applies the job by itself.`,
 		},
 	}
 	registerWaitFlag(command, &waits)
+	registerMissingCopiesFlag(command, &allowsMissingCopies)
 	return command
+}
+
+func registerMissingCopiesFlag(command *cobra.Command, allowsMissingCopies *bool) {
+	command.Flags().BoolVar(allowsMissingCopies, "allow-missing-copies", false, "continue although a vault copy cannot send the revocations that a recovery lost")
 }
 
 func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) error {
@@ -139,6 +145,7 @@ func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) err
 }
 
 func newRestoreRunCommand(app *application) *cobra.Command {
+	var allowsMissingCopies bool
 	command := &cobra.Command{
 		Use:   "run " + restoreUsage,
 		Short: "Plan, open and approve a restore, and wait for it",
@@ -151,8 +158,10 @@ during the restore.`,
   tessaly restore run --start a --end m --to '2027-01-07 15:30:00+01:00' --yes --json`,
 	}
 	setRestoreAction(app, command, bothAuthorities, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+		s.allowsMissingCopies = allowsMissingCopies
 		return s.runRestore(ctx, restore)
 	})
+	registerMissingCopiesFlag(command, &allowsMissingCopies)
 	return command
 }
 
@@ -169,23 +178,33 @@ func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore)
 	if err := s.app.confirm(ctx, "Restore %s?", newRestoreSpecificationOutput(specification)); err != nil {
 		return err
 	}
-	job, err := s.openRestore(ctx, "", restore)
+	job, err := s.applyRestore(ctx, restore, plan)
 	if err != nil {
 		return err
 	}
-	s.app.printProgress("Opened job %s.", job.GetJobId())
+	return s.printFinalReport(ctx, job)
+}
+
+// applyRestore opens and approves a job, and returns it once it is closed.
+func (s *restoreSession) applyRestore(ctx context.Context, restore client.Restore, plan *vaultv1.RestorePlan) (*client.RestoreStatus, error) {
+	opened, err := s.openRestore(ctx, "", restore)
+	if err != nil {
+		return nil, err
+	}
+	jobID := opened.GetJobId()
+	s.app.printProgress("Opened job %s.", jobID)
 	// The approval names the confirmed specification, not the one that the live cluster returned.
-	if err := s.approveRestore(ctx, job.GetJobId(), specification, plan); err != nil {
+	if err := s.approveRestore(ctx, jobID, restore.BuildSpecification(), plan); err != nil {
 		if getExitCode(err) != exitUnavailable {
-			s.cancelRefusedRestore(ctx, job.GetJobId())
+			s.cancelRefusedRestore(ctx, jobID)
 		}
-		return err
+		return nil, err
 	}
-	err = s.waitForRestore(ctx, job.GetJobId(), &vaultv1.RestoreApproval{PlannedChanges: plan.GetChanges()})
+	job, err := s.waitForRestore(ctx, jobID, &vaultv1.RestoreApproval{PlannedChanges: plan.GetChanges()})
 	if errors.Is(err, errNoCopyCanApply) {
-		s.cancelRefusedRestore(ctx, job.GetJobId())
+		s.cancelRefusedRestore(ctx, jobID)
 	}
-	return err
+	return job, err
 }
 
 func (s *restoreSession) cancelRefusedRestore(ctx context.Context, jobID string) {
@@ -226,7 +245,11 @@ func registerWaitFlag(command *cobra.Command, waits *bool) {
 func (s *restoreSession) reportRestore(ctx context.Context, jobID string, waits bool) error {
 	approval := s.readApproval(ctx, jobID)
 	if waits {
-		return s.waitForRestore(ctx, jobID, approval.GetApproval())
+		job, err := s.waitForRestore(ctx, jobID, approval.GetApproval())
+		if err != nil {
+			return err
+		}
+		return s.printFinalReport(ctx, job)
 	}
 	job, err := s.getRestore(ctx, jobID)
 	if err != nil {

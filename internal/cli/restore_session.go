@@ -38,6 +38,8 @@ type restoreSession struct {
 	app   *application
 	live  *client.Client
 	vault *vaultClient
+	// allowsMissingCopies approves a job without the revocations of the copies that do not send them.
+	allowsMissingCopies bool
 }
 
 // runRestoreSession opens the clients of authority for the duration of run.
@@ -159,6 +161,11 @@ func (s *restoreSession) openRestore(ctx context.Context, jobID string, restore 
 	return job, err
 }
 
+func newMissingCopyError(cause error) error {
+	return withExitCode(exitFailure, fmt.Errorf("a vault copy may have revocations that a recovery lost, and cannot send them; "+
+		"repeat the command when it can, or pass --allow-missing-copies to let those tokens become valid: %w", cause))
+}
+
 // approveRestore succeeds if at least one copy has approved the job, which is enough to apply all of it. If it
 // fails with an exit code other than exitUnavailable, no copy has.
 func (s *restoreSession) approveRestore(ctx context.Context, jobID string, specification *tessalyv1.RestoreSpecification, plan *vaultv1.RestorePlan) error {
@@ -167,7 +174,9 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 		// --timeout does not apply.
 		for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
 			&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true}) {
-			if result.err != nil {
+			if result.err != nil && plan.GetNeedsEveryCopy() && !s.allowsMissingCopies {
+				return newMissingCopyError(result.err)
+			} else if result.err != nil {
 				s.app.printProgress("Warning: a copy has not compared its revocations with the cluster's: %v", result.err)
 			}
 		}

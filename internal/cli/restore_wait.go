@@ -35,9 +35,9 @@ type restoreProgress struct {
 	startTime, changeTime, outputTime time.Time
 }
 
-// waitForRestore waits until the job is closed on every shard, and prints its report. approval may be nil. An
+// waitForRestore returns the job once it is cancelled, or closed on every shard. approval may be nil. An
 // outage of either side only prolongs the wait.
-func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, approval *vaultv1.RestoreApproval) error {
+func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, approval *vaultv1.RestoreApproval) (*client.RestoreStatus, error) {
 	progress := &restoreProgress{app: s.app, planned: newRestoreChangesOutput(approval.GetPlannedChanges()), changeTime: time.Now()}
 	ticker := time.NewTicker(restorePollInterval)
 	defer ticker.Stop()
@@ -46,10 +46,10 @@ func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, appro
 		switch {
 		case err != nil && getExitCode(err) != exitUnavailable:
 			progress.erase()
-			return err
+			return nil, err
 		case job.GetCloseTime() != nil || checkNotCancelled(job) != nil:
 			progress.erase()
-			return s.printFinalReport(ctx, job)
+			return job, nil
 		case err == nil:
 			progress.update(job, time.Now())
 		}
@@ -57,14 +57,14 @@ func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, appro
 			stall := s.readApproval(ctx, jobID)
 			if shards := stall.GetUnservableShards(); err == nil && len(shards) > 0 {
 				progress.erase()
-				return fmt.Errorf("%w: job=%s shard=%d: %s", errNoCopyCanApply, jobID, shards[0], stall.GetProblems()[0])
+				return nil, fmt.Errorf("%w: job=%s shard=%d: %s", errNoCopyCanApply, jobID, shards[0], stall.GetProblems()[0])
 			}
 			progress.printProblems(err, stall.GetProblems())
 		}
 		<-ticker.C
 	}
 	progress.erase()
-	return fmt.Errorf("stopped waiting, but the job continues; see 'tessaly restore status %s' or cancel it: %w", jobID, ctx.Err())
+	return nil, fmt.Errorf("stopped waiting, but the job continues; see 'tessaly restore status %s' or cancel it: %w", jobID, ctx.Err())
 }
 
 func (s *restoreSession) printFinalReport(ctx context.Context, job *client.RestoreStatus) error {

@@ -854,11 +854,13 @@ type RecoveryRow struct {
 	MissingSince int64 `protobuf:"varint,3,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
 	MissingUntil int64 `protobuf:"varint,4,opt,name=missing_until,json=missingUntil,proto3" json:"missing_until,omitempty"`
 	// "store:NAME" or "vault:COPY".
-	Source        string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
-	StartedBy     string `protobuf:"bytes,6,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
-	AcceptedBy    string `protobuf:"bytes,7,opt,name=accepted_by,json=acceptedBy,proto3" json:"accepted_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Source     string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	StartedBy  string `protobuf:"bytes,6,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	AcceptedBy string `protobuf:"bytes,7,opt,name=accepted_by,json=acceptedBy,proto3" json:"accepted_by,omitempty"`
+	// The cluster has a vault, which took no part in the recovery, and no restore has finished since.
+	MayLackVaultRevocations bool `protobuf:"varint,8,opt,name=may_lack_vault_revocations,json=mayLackVaultRevocations,proto3" json:"may_lack_vault_revocations,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RecoveryRow) Reset() {
@@ -938,6 +940,13 @@ func (x *RecoveryRow) GetAcceptedBy() string {
 		return x.AcceptedBy
 	}
 	return ""
+}
+
+func (x *RecoveryRow) GetMayLackVaultRevocations() bool {
+	if x != nil {
+		return x.MayLackVaultRevocations
+	}
+	return false
 }
 
 // RosterRow lists the gateway processes that may hold a lease on the shard.
@@ -1374,7 +1383,7 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\rRevocationRow\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
-	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xec\x01\n" +
+	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xa9\x02\n" +
 	"\vRecoveryRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\x12#\n" +
@@ -1384,7 +1393,8 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\n" +
 	"started_by\x18\x06 \x01(\tR\tstartedBy\x12\x1f\n" +
 	"\vaccepted_by\x18\a \x01(\tR\n" +
-	"acceptedBy\"K\n" +
+	"acceptedBy\x12;\n" +
+	"\x1amay_lack_vault_revocations\x18\b \x01(\bR\x17mayLackVaultRevocations\"K\n" +
 	"\tRosterRow\x12\x1d\n" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +

@@ -674,6 +674,7 @@ type AcceptShardLossRequest struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Principal     string                 `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	WithoutVault  bool                   `protobuf:"varint,4,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +728,13 @@ func (x *AcceptShardLossRequest) GetPrincipal() string {
 		return x.Principal
 	}
 	return ""
+}
+
+func (x *AcceptShardLossRequest) GetWithoutVault() bool {
+	if x != nil {
+		return x.WithoutVault
+	}
+	return false
 }
 
 type ListImportsRequest struct {
@@ -1116,11 +1124,12 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\"\x19\n" +
 	"\x17ReplaceTopologyResponse\"/\n" +
 	"\x17GetShardRecoveryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"b\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x87\x01\n" +
 	"\x16AcceptShardLossRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\tprincipal\x18\x03 \x01(\tR\tprincipal\"\x14\n" +
+	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12#\n" +
+	"\rwithout_vault\x18\x04 \x01(\bR\fwithoutVault\"\x14\n" +
 	"\x12ListImportsRequest\"p\n" +
 	"\x13ListImportsResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +

@@ -98,26 +98,29 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 	for _, shard := range slices.Sorted(maps.Keys(request.Epochs)) {
 		described := &tessalyv1.ShardRecovery{Shard: shard, Epoch: request.Epochs[shard]}
 		response.Shards = append(response.Shards, described)
-		calls.Go(func() error { return m.acceptShardLoss(ctx, described, operator.String()) })
+		calls.Go(func() error { return m.acceptShardLoss(ctx, described, operator.String(), request.WithoutVault) })
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	m.options.Logger.Warn("accepted the loss of a recovery", "operator", operator.Name, "epochs", request.Epochs)
+	m.options.Logger.Warn("accepted the loss of a recovery", "operator", operator.Name, "epochs", request.Epochs, "without_vault", request.WithoutVault)
 	return response, nil
 }
 
-func (m *Manager) acceptShardLoss(ctx context.Context, described *tessalyv1.ShardRecovery, principal string) error {
+func (m *Manager) acceptShardLoss(ctx context.Context, described *tessalyv1.ShardRecovery, principal string, withoutVault bool) error {
 	leader, err := m.dialLeader(described.Shard, described.Epoch)
 	if err != nil {
 		return err
 	}
-	row, err := leader.AcceptShardLoss(ctx, &nodepb.AcceptShardLossRequest{Shard: described.Shard, Epoch: described.Epoch, Principal: principal})
+	row, err := leader.AcceptShardLoss(ctx, &nodepb.AcceptShardLossRequest{Shard: described.Shard, Epoch: described.Epoch, Principal: principal, WithoutVault: withoutVault})
 	if err != nil {
 		return apierror.New(reasonUnavailable, "accept loss: shard=%d: %v", described.Shard, err)
 	}
 	if row.Epoch != described.Epoch {
 		return apierror.New(reasonPrecondition, "shard=%d has epoch=%d, expected %d", described.Shard, row.Epoch, described.Epoch)
+	}
+	if row.AcceptedBy == "" {
+		return apierror.New(reasonPrecondition, "shard=%d may lack revocations that the vault has; finish a restore of any range first, or set without_vault", described.Shard)
 	}
 	copyRow(described, row)
 	return nil
@@ -145,5 +148,6 @@ func copyRow(described *tessalyv1.ShardRecovery, row *logentry.RecoveryRow) {
 		described.State = tessalyv1.RecoveryState_RECOVERY_STATE_ACCEPTED
 	}
 	described.Epoch, described.Source, described.StartedBy, described.AcceptedBy = row.Epoch, row.Source, row.StartedBy, row.AcceptedBy
+	described.MayLackVaultRevocations = row.MayLackVaultRevocations
 	described.MissingSince, described.MissingUntil = timestamppb.New(time.Unix(0, row.MissingSince)), timestamppb.New(time.Unix(0, row.MissingUntil))
 }

@@ -89,7 +89,7 @@ func (s *peerService) GetShardRecovery(ctx context.Context, request *nodepb.GetS
 
 func (s *peerService) AcceptShardLoss(ctx context.Context, request *nodepb.AcceptShardLossRequest) (*logentry.RecoveryRow, error) {
 	return s.submitTask(ctx, request.Shard, request.Principal, func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
-		return registry.AcceptLoss(reader, request.Epoch, request.Principal)
+		return registry.AcceptLoss(reader, request.Epoch, request.Principal, request.WithoutVault)
 	})
 }
 

@@ -174,7 +174,7 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers
 	}
 	shard := group - store.GetGroup(0)
 	row, err := m.options.Store.StartEpoch(store.EpochStart{
-		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds,
+		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds, ExpectsVault: m.options.ExpectsVault,
 		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
 		// If the absent voter has returned since the plan, it may have committed entries with another store.
 		IsTrusted:        placed.Recovery.Trusted && !getLastPosition(replica.Inspect()).IsOlderThan(getLastPosition(answers.findSurvivor(group).GetReplicas()[group])),

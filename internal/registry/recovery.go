@@ -17,6 +17,7 @@ func GetQuarantinedThrough(recovery *logentry.RecoveryRow) uint64 {
 func InheritQuarantine(next, previous *logentry.RecoveryRow) {
 	if GetQuarantinedThrough(previous) != 0 {
 		next.MissingSince = min(next.GetMissingSince(), previous.GetMissingSince())
+		next.MayLackVaultRevocations = next.GetMayLackVaultRevocations() || previous.GetMayLackVaultRevocations()
 	}
 }
 
@@ -36,11 +37,11 @@ func ReadRecovery(reader Reader) (*logentry.RecoveryRow, error) {
 
 // AcceptLoss ends the quarantine of the given epoch in the name of a non-empty principal, and returns the resulting
 // row. The outcome is empty if the shard is in another epoch, whose interval the principal has not seen, or is not
-// quarantined.
-func AcceptLoss(reader Reader, epoch uint64, principal string) (Outcome, *logentry.RecoveryRow, error) {
+// quarantined. It is also empty if the shard may lack the vault's revocations, unless withoutVault is set.
+func AcceptLoss(reader Reader, epoch uint64, principal string, withoutVault bool) (Outcome, *logentry.RecoveryRow, error) {
 	t := transaction{reader: reader}
 	row := t.getRecovery()
-	if row.GetEpoch() != epoch || GetQuarantinedThrough(row) == 0 {
+	if row.GetEpoch() != epoch || GetQuarantinedThrough(row) == 0 || row.GetMayLackVaultRevocations() && !withoutVault {
 		return Outcome{}, row, t.err
 	}
 	row.AcceptedBy = principal

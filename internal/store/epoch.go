@@ -37,7 +37,8 @@ type EpochStart struct {
 	// FenceDelay is how long a leader of the earlier epoch may go on granting leases.
 	FenceDelay time.Duration
 	// Archived is nil if the vault takes no part.
-	Archived *ArchivedState
+	Archived     *ArchivedState
+	ExpectsVault bool
 	// IsTrusted accepts the possible loss in the name of StartedBy, unless the shard is already quarantined.
 	IsTrusted bool
 	// KeepTransition, if set, receives the transition if the store's own state is used. It suits the voters whose logs
@@ -226,6 +227,7 @@ func (b *epochBuilder) buildState(source string, position *logentry.Position) (*
 	b.recovery = &logentry.RecoveryRow{
 		Epoch: b.Epoch, StartSequence: startSequence, Source: source, StartedBy: b.StartedBy,
 		MissingSince: max(b.own.committed.GetCommitTime(), b.Archived.getPosition().GetCommitTime()), MissingUntil: max(bounds.Latest, now),
+		MayLackVaultRevocations: b.ExpectsVault && b.Archived == nil,
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "tessaly epoch %d %x", b.Epoch, position.GetHash()))
 	raftState, err := multiraft.NewEpochState(b.Epoch, b.Voters).MarshalBinary()

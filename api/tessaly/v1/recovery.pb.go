@@ -375,11 +375,13 @@ type ShardRecovery struct {
 	// The remaining fields are set from RECOVERY_STATE_QUARANTINED on. source is "store:NAME" or "vault:COPY".
 	Source string `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
 	// Writes that committed after missing_since and before missing_until may be lost.
-	MissingSince  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
-	MissingUntil  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=missing_until,json=missingUntil,proto3" json:"missing_until,omitempty"`
-	AcceptedBy    string                 `protobuf:"bytes,9,opt,name=accepted_by,json=acceptedBy,proto3" json:"accepted_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingSince *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
+	MissingUntil *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=missing_until,json=missingUntil,proto3" json:"missing_until,omitempty"`
+	AcceptedBy   string                 `protobuf:"bytes,9,opt,name=accepted_by,json=acceptedBy,proto3" json:"accepted_by,omitempty"`
+	// The vault took no part in the recovery. The next restore that finishes applies its revocations, and clears this.
+	MayLackVaultRevocations bool `protobuf:"varint,10,opt,name=may_lack_vault_revocations,json=mayLackVaultRevocations,proto3" json:"may_lack_vault_revocations,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ShardRecovery) Reset() {
@@ -475,10 +477,19 @@ func (x *ShardRecovery) GetAcceptedBy() string {
 	return ""
 }
 
+func (x *ShardRecovery) GetMayLackVaultRevocations() bool {
+	if x != nil {
+		return x.MayLackVaultRevocations
+	}
+	return false
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch, by shard, whose interval the operator accepts. A shard in another epoch is refused.
-	Epochs        map[uint32]uint64 `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Epochs map[uint32]uint64 `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Also accepts the shards that have may_lack_vault_revocations, which are refused otherwise.
+	WithoutVault  bool `protobuf:"varint,2,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +531,13 @@ func (x *AcceptLossRequest) GetEpochs() map[uint32]uint64 {
 	return nil
 }
 
+func (x *AcceptLossRequest) GetWithoutVault() bool {
+	if x != nil {
+		return x.WithoutVault
+	}
+	return false
+}
+
 var File_api_tessaly_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
@@ -546,7 +564,7 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\bsurvivor\x18\x02 \x01(\tR\bsurvivor\"\x14\n" +
 	"\x12GetRecoveryRequest\"C\n" +
 	"\x0eRecoveryStatus\x121\n" +
-	"\x06shards\x18\x01 \x03(\v2\x19.tessaly.v1.ShardRecoveryR\x06shards\"\xe0\x02\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.tessaly.v1.ShardRecoveryR\x06shards\"\x9d\x03\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -558,9 +576,12 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\rmissing_since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\fmissingSince\x12?\n" +
 	"\rmissing_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\fmissingUntil\x12\x1f\n" +
 	"\vaccepted_by\x18\t \x01(\tR\n" +
-	"acceptedBy\"\x91\x01\n" +
+	"acceptedBy\x12;\n" +
+	"\x1amay_lack_vault_revocations\x18\n" +
+	" \x01(\bR\x17mayLackVaultRevocations\"\xb6\x01\n" +
 	"\x11AcceptLossRequest\x12A\n" +
-	"\x06epochs\x18\x01 \x03(\v2).tessaly.v1.AcceptLossRequest.EpochsEntryR\x06epochs\x1a9\n" +
+	"\x06epochs\x18\x01 \x03(\v2).tessaly.v1.AcceptLossRequest.EpochsEntryR\x06epochs\x12#\n" +
+	"\rwithout_vault\x18\x02 \x01(\bR\fwithoutVault\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*\xab\x01\n" +

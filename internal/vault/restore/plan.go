@@ -64,6 +64,11 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 	}
 	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(position.GetSequence())
 	plan.MayLackRevocations = c.mayLackRevocations()
+	recovery, err := shard.ReadRecovery(ctx, c.getLastSequence())
+	if err != nil {
+		return nil, fmt.Errorf("read recovery: shard=%d: %w", shard.GetNumber(), err)
+	}
+	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence || recovery.GetMayLackVaultRevocations() && recovery.GetAcceptedBy() == ""
 	p := &planner{comparison: c, request: request, plan: plan}
 	if err := p.planChanges(ctx); err != nil {
 		return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
@@ -223,6 +228,7 @@ func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePla
 			addUndoneWrites(total, principal, count)
 		}
 		total.MayLackRevocations = total.GetMayLackRevocations() || part.GetMayLackRevocations()
+		total.NeedsEveryCopy = total.GetNeedsEveryCopy() || part.GetNeedsEveryCopy()
 		total.HistoryIncomplete = total.GetHistoryIncomplete() || part.GetHistoryIncomplete()
 		if since := part.GetStaleSince(); since != nil && (total.GetStaleSince() == nil || since.AsTime().Before(total.GetStaleSince().AsTime())) {
 			total.StaleSince = since

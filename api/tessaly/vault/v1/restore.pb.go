@@ -270,8 +270,11 @@ type RestorePlan struct {
 	// The history has a gap, or lags, so the cluster may have lost revocations in a recovery, and the copies may have
 	// different ones. Before approving on any copy, call ApproveRestore with reapply_revocations on all of them.
 	MayLackRevocations bool `protobuf:"varint,10,opt,name=may_lack_revocations,json=mayLackRevocations,proto3" json:"may_lack_revocations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The restore crosses a recovery, or lets its quarantine end. Without the revocations of every copy, it could
+	// make a revoked token valid.
+	NeedsEveryCopy bool `protobuf:"varint,11,opt,name=needs_every_copy,json=needsEveryCopy,proto3" json:"needs_every_copy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
@@ -370,6 +373,13 @@ func (x *RestorePlan) GetRegrantedAccounts() []string {
 func (x *RestorePlan) GetMayLackRevocations() bool {
 	if x != nil {
 		return x.MayLackRevocations
+	}
+	return false
+}
+
+func (x *RestorePlan) GetNeedsEveryCopy() bool {
+	if x != nil {
+		return x.NeedsEveryCopy
 	}
 	return false
 }
@@ -717,7 +727,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
-	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\x8f\x05\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xb9\x05\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -730,7 +740,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"staleSince\x12-\n" +
 	"\x12regranted_accounts\x18\t \x03(\tR\x11regrantedAccounts\x120\n" +
 	"\x14may_lack_revocations\x18\n" +
-	" \x01(\bR\x12mayLackRevocations\x1a?\n" +
+	" \x01(\bR\x12mayLackRevocations\x12(\n" +
+	"\x10needs_every_copy\x18\v \x01(\bR\x0eneedsEveryCopy\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x02\n" +
