@@ -38,6 +38,8 @@ type agingCluster struct {
 	*restoreCluster
 	clockFile string
 	elapsed   time.Duration
+	// jumpTime is a commit time just before the first clock jump, or zero until then.
+	jumpTime time.Time
 }
 
 func startAgingCluster(t *testing.T) *agingCluster {
@@ -68,13 +70,17 @@ func (c *agingCluster) waitForImages() {
 func (c *agingCluster) listOldestTimes() map[string][]time.Time {
 	oldest := map[string][]time.Time{}
 	for _, status := range c.waitForCopies(func(status copyReport) error {
-		// Only a difference between the cluster's clock and the vault's may divide the history.
+		if c.jumpTime.IsZero() {
+			return checkCount("interval_count", len(status.RestorableIntervals), 1)
+		}
+		// A jump may divide only the history after it, and only as a difference between the cluster's clock and the vault's.
 		for _, gap := range status.Gaps {
 			if gap.LastSequence != 0 && gap.Reason != "clock_mismatch" {
 				return fmt.Errorf("gap has reason=%s, expected clock_mismatch", gap.Reason)
 			}
 		}
-		return checkCount("interval_count", min(len(status.RestorableIntervals), 1), 1)
+		intervals := status.RestorableIntervals
+		return expectTrue(len(intervals) > 0 && !intervals[0].End.Before(c.jumpTime), "restorable_intervals=%v, expected the first to reach %s", intervals, c.jumpTime)
 	}) {
 		for _, shard := range status.Shards {
 			oldest[status.Copy] = append(oldest[status.Copy], shard.RestorableIntervals[0].Start)
@@ -181,6 +187,8 @@ func (c *agingCluster) requireNarrowRestore(target time.Time, expectedDocuments 
 // requireNoExpiryAfterClockJumps moves each wall clock by more than the retention.
 func (c *agingCluster) requireNoExpiryAfterClockJumps() {
 	expected := c.listOldestTimes()
+	c.jumpTime = c.commitWrite(client.CreateAccount{Name: "before/jump"}).CommitTime
+	c.waitForArchive(c.jumpTime)
 	// This is all that the live operator's credential can do to a clock.
 	c.setLiveClockOffset(c.elapsed + clockJump)
 	c.waitForAlarm("commit_time_ahead", true)

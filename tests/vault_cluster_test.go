@@ -45,6 +45,7 @@ type copyReport struct {
 
 type intervalReport struct {
 	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
 }
 
 type alarmReport struct {

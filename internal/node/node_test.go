@@ -252,7 +252,9 @@ func TestStoreWithWrongClockReportsIt(t *testing.T) {
 	})
 	require.InDelta(t, time.Hour.Seconds(), skewed.findNode("b1").ClockOffsetSeconds, 1)
 	require.NoError(t, c.setFaults("b1", &nodepb.SetFaultsRequest{ClockOffset: new(int64(0))}))
-	c.waitForStatus("even leaders", hasEvenLeaders)
+	c.waitForStatus("even leaders, and b1 to report no problem", func(s clusterStatus) bool {
+		return hasEvenLeaders(s) && len(s.findNode("b1").Problems) == 0
+	})
 }
 
 func TestServeRejectsWrongFiles(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -200,18 +201,27 @@ func TestIsolatedLeaderGivesNoGrant(t *testing.T) {
 	require.Same(t, confirmed, gateway.grant)
 }
 
+// A running replica has the recent changes in memory, and a restarted one only in its log.
 func TestSubscriptionCatchesUpFromLog(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, nil)
-	first := cluster.waitForLeader(0)
-	first.createAccounts("earlier", 100)
-	second := cluster.listOtherNodes(first)[0]
-	cluster.transferLeadership(first, second)
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			cluster := startCluster(t, nil)
+			first := cluster.waitForLeader(0)
+			second := cluster.listOtherNodes(first)[0]
+			second.read(buildGetAccount("earlier/0", first.createAccounts("earlier", 100)))
+			if isRestarted {
+				second.stop()
+				second.start()
+			}
+			cluster.transferLeadership(first, second)
 
-	gateway := subscribe(t, second, 0)
-	sequence := second.createAccounts("later", 5)
-	gateway.receiveUntil(func() bool { return gateway.released >= sequence })
-	require.Equal(t, 105, gateway.countChanges(logentry.KindAccount))
+			gateway := subscribe(t, second, 0)
+			sequence := second.createAccounts("later", 5)
+			gateway.receiveUntil(func() bool { return gateway.released >= sequence || gateway.isSnapshotRequired })
+			require.Equal(t, 105, gateway.countChanges(logentry.KindAccount))
+		})
+	}
 }
 
 func TestSubscriptionBeforeLogRequiresSnapshot(t *testing.T) {
