@@ -16,7 +16,7 @@ The leader now tests the very reading that it uses against the majority's clock,
 clock, and takes the majority's time if they differ. Of two clocks that disagree, the one nearer to the earlier majority
 counts. Polling faster would only have narrowed the window.
 
-Still open: a store that starts with a wrong clock while a zone is down has no earlier majority, and can lead.
+A store that started with a wrong clock while a zone was down had no earlier majority. That was [fixed later](majority-time.md).
 
 ## Overload ended nearly all service
 

@@ -52,7 +52,7 @@ Copying a whole existing file was rejected: it would spread `trust_own_clock`, `
 which are decisions about one machine. `--host` is still not inherited. It only adds names to a certificate, so omitting it
 fails a client's handshake and opens no listener.
 
-Left as it is:
+Left as it is (the first and the third were fixed later):
 
 - The salt has 64 bits and the derivation is not cryptographic, so one token of a dataset reveals the others.
 - `prepare-node` does not see edits of the copies on the machines, and does not inherit narrowed `[listen]` addresses. A node whose

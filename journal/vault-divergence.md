@@ -35,6 +35,37 @@ gap, forked or not. A pending epoch is now withdrawn when a store whose own posi
 **Left.** All stores can return to older disks together with their memory, and so start no epoch. If they also pass the head and
 truncate before the vault sees them, that is an ordinary gap. A restore applies the vault's revocations across any gap.
 
+## An opened epoch must outlast the copies
+
+**Problem.** `tessaly verify --seed 502 --gateways-per-zone 1 --duration 7m` refilled all three copies, one after another, after several recoveries.
+Two raised a false `fork`, and at the next recovery signed a permanent boundary over minutes that the third had.
+
+**Cause.** The first guess was that they never asked the third copy. They did, but it had been refilled too. A copy that crossed an epoch with a peer's
+image signed no epoch, so it had the history without the operator's acceptance, and answered that it had nothing to offer.
+
+| Option | Result |
+|---|---|
+| Let any peer's longer history end a fork | An empty copy accepts any image and then backfills the old history, so it would end a true alarm. |
+| Catch up from the peers before starting a pending epoch | It delays the archiving of new writes by the whole refill, and does nothing about a peer that is down at that moment. |
+| **Sign the epoch when a peer's image crosses it, and backfill boundaries** | Chosen. The copy starts the epoch at once, and takes the earlier epochs from its peers like any gap. |
+
+A boundary takes no image of its own epoch. The copies' first images are moments apart, so each recovery would have transferred a whole shard for nothing.
+
+**Left.** A copy that starts empty while no peer answers takes a store's image and signs no epoch. If it is the last copy with the history, the others need one more
+`vault epoch open`, and then backfill from it.
+
+## Revocations that only the vault has
+
+**Problem.** Three commands went ahead with a warning or a sentence in the manual, and each made a revoked token valid: `recovery accept` after
+`force --without-vault`, a restore across a recovery while the one copy with the revocation was down, and `trust-disk` while no copy was reachable.
+
+The recovery row now says that the vault took no part, the next finished restore clears that, and the shard's leader refuses the acceptance until then.
+A check in the command alone would not cover the API, or two operators at two terminals. A call that lets the vault write revocations without a job was
+rejected, because a vault certificate could then revoke everything at any time. So `accept` runs an empty restore.
+
+Requiring every copy for each restore with a gap would block restores for 14 days after any gap whenever a zone is down. It is required only where the restore
+can undo a lost revocation, or lets a quarantine end.
+
 ## Commit times
 
 **Problem.** Two zones' clocks were an hour ahead for a few seconds. Commit times never decrease, so for the next hour they advanced by 1 ns per
@@ -63,6 +94,9 @@ over 2 s old, which is a clock stepped back. The interval ends when commit times
   image reads under the maintenance lock, and signing reads every manifest.
 - The bucket's legal holds follow the signed holds in the background. The first held manifest is signed before any is set, so a node that lost
   its disk still removes them. The cursor is in memory, because the index can lose the write that resets it.
+- An older copy beneath a mount point cannot be told from the loss of the newest manifests, so the operator decides, with a flag. Removing the checkpoint
+  instead would drop the holds and the retention that only it still has.
+- An S3 object has one legal hold for all parties. A tag, written before the hold, records that the vault set it.
 - A marker file would be copied along with a volume, so the directory store remembers one object per shard instead. If that object's directory
   is gone or on another device, the volume has vanished; the store never removes a directory.
 - minio-go replaces an Amazon host by its own table's. Its acceleration setting is the only override, and rejects bucket names with a dot, so
