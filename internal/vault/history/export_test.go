@@ -19,3 +19,14 @@ func (s *Shard) DropClockMismatches(ctx context.Context) error {
 		return nil
 	})
 }
+
+// CompactIndex moves the whole index to its last level, and returns the size of its files before and after.
+func (a *Archive) CompactIndex(ctx context.Context) (flushedBytes, compactedBytes int64, err error) {
+	database := a.index.database
+	if err = database.Flush(); err != nil {
+		return 0, 0, err
+	}
+	flushedBytes = database.Metrics().Total().TablesSize
+	err = database.Compact(ctx, []byte{0}, []byte{0xff, 0xff, 0xff}, false)
+	return flushedBytes, database.Metrics().Total().TablesSize, err
+}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -102,8 +103,10 @@ func openIndex(options Options) (*index, error) {
 		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newSequenceCollector},
 	}
 	pebbleOptions.TargetFileSizes[0] = 16 << 20
-	// Most bytes are ciphertext, and keys are prefix-compressed anyway.
-	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Only the names in the keys compress, so only the last level, which has most of them, is worth the CPU.
+	compression := pebble.DBCompressionNone
+	compression.Levels[len(compression.Levels)-1] = sstable.FastestCompression
+	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	database, err := pebble.Open(directory, pebbleOptions)
 	if err == nil {
 		opened := &index{database: database}
