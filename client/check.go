@@ -9,11 +9,12 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
 )
 
 // maxTokenLength keeps arbitrary input from exceeding the size limit of a message that carries
-// other callers' checks. It leaves room for longer token formats.
-const maxTokenLength = 256
+// other callers' checks. No longer secret can be imported.
+const maxTokenLength = token.MaxImportedLength
 
 // InvalidReason says why a token is invalid.
 type InvalidReason = tessalyv1.InvalidReason

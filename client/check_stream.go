@@ -13,8 +13,8 @@ const (
 	// maxBatchSize is the number of check IDs per batch: the check at an index of a batch has the ID
 	// batchID*maxBatchSize + index. Batch IDs are never reused, so a late answer matches no other check.
 	maxBatchSize = 512
-	// maxBatchScopeBytes ends a batch early. With the longest tokens and audiences, its message stays below a gateway's 1 MiB.
-	maxBatchScopeBytes = 256 << 10
+	// maxBatchTextBytes of tokens and scopes end a batch early. With the longest audiences, its message stays below a gateway's 1 MiB.
+	maxBatchTextBytes = 256 << 10
 	// maxFreeBatchCount bounds the batches that a stream keeps for reuse.
 	maxFreeBatchCount = 256
 	// batchSpacing is the shortest time between two batches while the first is unanswered. A message costs
@@ -30,8 +30,8 @@ type checkBatch struct {
 	createTime, sendTime time.Duration
 	checks               []pendingCheck
 	remainingCount       int
-	// scopeBytes and audienceBytes sum the requirements of the checks that have joined.
-	scopeBytes, audienceBytes int
+	// tokenBytes, scopeBytes and audienceBytes sum the texts of the checks that have joined.
+	tokenBytes, scopeBytes, audienceBytes int
 }
 
 // checkStream sends checks to one gateway. Callers append to the open batch. It is sent at once if the
@@ -103,9 +103,10 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	batch.checks = append(batch.checks, *check)
 	batch.remainingCount++
 	s.unansweredCount.Add(1)
+	batch.tokenBytes += len(check.token)
 	batch.scopeBytes += len(check.requirement.Scope)
 	batch.audienceBytes += len(check.requirement.Audience)
-	isFull := len(batch.checks) == maxBatchSize || batch.scopeBytes >= maxBatchScopeBytes
+	isFull := len(batch.checks) == maxBatchSize || batch.tokenBytes+batch.scopeBytes >= maxBatchTextBytes
 	if isFull {
 		s.closeOpenBatch()
 	}

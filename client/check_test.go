@@ -44,7 +44,7 @@ func TestCheckResults(t *testing.T) {
 		"valid-1":                           valid,
 		"revoked":                           {Reason: client.InvalidRevoked},
 		"valid\xff":                         {Reason: client.InvalidMalformed},
-		"valid" + strings.Repeat("x", 1000): {Reason: client.InvalidMalformed},
+		"valid" + strings.Repeat("x", 9000): {Reason: client.InvalidMalformed},
 	} {
 		for range 2 {
 			result, err := c.Check(t.Context(), token)

@@ -52,6 +52,8 @@ type Token struct {
 	RevocationsPerMinute uint32
 	// WriteBytesPerMinute is zero if it is unlimited.
 	WriteBytesPerMinute uint64
+	// Imported is true if another system generated the secret.
+	Imported bool
 }
 
 // KeyRange is a bytewise range of account names: Prefix, or [Start, End). An empty End is unbounded,
@@ -165,6 +167,6 @@ func convertToken(record *tessalyv1.Token) Token {
 		Audiences: record.Audiences, State: record.State, Document: record.Document, Revision: record.Revision,
 		CreateTime: convertTime(record.CreateTime), ExpireTime: convertTime(record.ExpireTime),
 		RevocationsPerMinute: record.RevocationsPerMinute,
-		WriteBytesPerMinute:  record.WriteBytesPerMinute,
+		WriteBytesPerMinute:  record.WriteBytesPerMinute, Imported: record.Imported,
 	}
 }

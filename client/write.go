@@ -127,8 +127,17 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 // attempt sends the whole batch, because each shard recognizes a repetition by its content.
 func sendBatch(ctx context.Context, connection *attempt, request *tessalyv1.BatchWriteRequest, states []writeState) error {
 	response, err := tessalyv1.NewRegistryServiceClient(connection).BatchWrite(connection.gateway.client.attachAttemptTime(ctx), request)
-	if err == nil && len(response.Results) != len(states) {
-		err = newError(ReasonUnavailable, "batch response has result_count=%d, expected %d", len(response.Results), len(states))
+	pointers := make([]*writeState, len(states))
+	for index := range states {
+		pointers[index] = &states[index]
+	}
+	return recordResults(connection, pointers, response.GetResults(), err)
+}
+
+// recordResults records one attempt's results, or its error, and returns a retryable error if any state needs another.
+func recordResults(connection *attempt, states []*writeState, results []*tessalyv1.WriteResult, err error) error {
+	if err == nil && len(results) != len(states) {
+		err = newError(ReasonUnavailable, "batch response has result_count=%d, expected %d", len(results), len(states))
 	}
 	if err != nil {
 		failure := convertError(err)
@@ -138,8 +147,8 @@ func sendBatch(ctx context.Context, connection *attempt, request *tessalyv1.Batc
 		return failure
 	}
 	var retryableErr error
-	for index, result := range response.Results {
-		switch state := &states[index]; {
+	for index, result := range results {
+		switch state := states[index]; {
 		case state.committed != nil:
 		case result.Error == nil:
 			state.committed = result

@@ -83,7 +83,7 @@ func TestHAProxyForwardsWhileNoGatewayIsReady(t *testing.T) {
 	// The gateway rejects a malformed token without any shard.
 	for range 200 {
 		c.waitUntil(func() error {
-			result, err := caller.trySend(http.MethodGet, "/v1/auth", "", "Authorization", "Bearer malformed")
+			result, err := caller.trySend(http.MethodGet, "/v1/auth", "", "Authorization", "Bearer tsr_malformed")
 			if err == nil && result.statusCode != http.StatusUnauthorized {
 				return fmt.Errorf("status=%d, expected 401", result.statusCode)
 			}

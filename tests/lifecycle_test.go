@@ -86,6 +86,7 @@ func (c *lifeCycle) runEvents() {
 		c.t.Logf("event: %s", next.name)
 		c.writeRandomly(lifeCycleWriteCount)
 		next.run()
+		c.repeatImports()
 		c.requireModelledContent("after the "+next.name, gateways...)
 		c.writeRandomly(c.random.IntN(lifeCycleWriteCount))
 		if index == len(events)-1 || c.hasChance(75) {
@@ -158,7 +159,25 @@ func (c *lifeCycle) pickWrite() client.Operation {
 	if c.hasChance(30) {
 		issue.Scopes = account.Scopes[:1+c.random.IntN(len(account.Scopes))]
 	}
+	if c.hasChance(40) {
+		issue.TTL = pickElement(c.random, []time.Duration{0, issue.TTL})
+		return importToken{issue, c.generator.ImportedSecret(c.random.Uint64())}
+	}
 	return issue
+}
+
+// repeatImports imports each secret again, as it was and with another expiry. The model expects no change.
+func (c *lifeCycle) repeatImports() {
+	for id, issued := range c.model.Issued {
+		if issued.IsImported && !c.model.LostIDs[id] {
+			record := client.ImportedToken{Account: issued.Account, SHA256: client.ComputeSHA256(issued.Secret)}
+			for _, record.ExpireTime = range []time.Time{issued.ExpireTime, c.getLiveTime().Add(1000 * time.Hour)} {
+				result := c.importToken(record)
+				require.NotEqual(c.t, client.OutcomeUnknown, client.OutcomeOf(result.Err))
+				require.NotEqual(c.t, client.ImportImported, result.Outcome, "token_id=%s", id)
+			}
+		}
+	}
 }
 
 func (c *lifeCycle) pickTokenWrite(state recordSet, id string) client.Operation {
@@ -211,6 +230,8 @@ func (c *lifeCycle) applyArchivedRevocations() {
 	maps.Copy(c.model.RevokedIDs, lost.RevokedIDs)
 	maps.Copy(c.model.CoveredIDs, lost.CoveredIDs)
 	maps.Copy(c.model.RevokedUIDs, lost.RevokedUIDs)
+	c.model.RevokedPrefixes = slices.Concat(c.model.RevokedPrefixes, lost.RevokedPrefixes)
+	c.model.coverImports()
 	for _, change := range c.model.Changes {
 		if record := change.Record; record != nil && record.IsToken && lost.RevokedUIDs[record.UID] {
 			c.model.CoveredIDs[change.Key] = true
@@ -407,13 +428,13 @@ func (c *lifeCycle) rebuild() {
 func (c *lifeCycle) loseWrites(destroyed []string, isArchived bool) {
 	model, targetCount := c.model, len(c.targets)
 	earlier := &registryModel{
-		Changes: model.Changes, Issued: maps.Clone(model.Issued),
+		Changes: model.Changes, Issued: maps.Clone(model.Issued), RevokedPrefixes: slices.Clone(model.RevokedPrefixes),
 		RevokedIDs: maps.Clone(model.RevokedIDs), CoveredIDs: maps.Clone(model.CoveredIDs), RevokedUIDs: maps.Clone(model.RevokedUIDs),
 	}
 	c.writeRandomly(2 * lifeCycleWriteCount)
 	if isArchived {
 		c.waitForClosedGaps()
-		c.archivedRevocations = &registryModel{RevokedIDs: model.RevokedIDs, CoveredIDs: model.CoveredIDs, RevokedUIDs: model.RevokedUIDs}
+		c.archivedRevocations = &registryModel{RevokedIDs: model.RevokedIDs, CoveredIDs: model.CoveredIDs, RevokedUIDs: model.RevokedUIDs, RevokedPrefixes: model.RevokedPrefixes}
 	} else {
 		c.targets = c.targets[:targetCount]
 	}
@@ -447,6 +468,7 @@ func (m *registryModel) revertTo(earlier *registryModel, instant time.Time) {
 		}
 	}
 	m.RevokedIDs, m.CoveredIDs, m.RevokedUIDs = earlier.RevokedIDs, earlier.CoveredIDs, earlier.RevokedUIDs
+	m.RevokedPrefixes = earlier.RevokedPrefixes
 }
 
 // finishRecovery requires that the quarantine lets no token pass, and accepts the loss.
@@ -459,6 +481,11 @@ func (c *lifeCycle) finishRecovery() {
 		response, _ := sendCheck(c.ctx, connection, issued.Secret)
 		require.Empty(c.t, response.GetAccount(), "token_id=%s is valid during the quarantine", id)
 	}
+	// The recovery may have lost this secret's alias or tombstone.
+	response, _ := sendCheck(c.ctx, connection, "unknown")
+	require.Nil(c.t, response)
+	refused := c.importToken(client.ImportedToken{Account: c.generator.AccountName(0), SHA256: client.ComputeSHA256("unknown")})
+	require.ErrorContains(c.t, refused.Err, "recovery accept")
 	accept := []string{"accept", "--missing-since", formatTime(status.MissingSince)}
 	if c.archivedRevocations != nil && c.hasChance(50) {
 		c.runner.runRecoveryCommand(exitSuccess, accept...).requireShards(c.t, "accepted", "")

@@ -33,6 +33,23 @@ type registryModel struct {
 	RevokedUIDs            map[uint64]bool
 	// LostIDs has the tokens whose issuance a recovery has lost. No restore recreates them.
 	LostIDs map[string]bool
+	// RevokedPrefixes has each prefix that was ever revoked, and each such name with a space appended. They cover later imports too.
+	RevokedPrefixes []string
+}
+
+// importToken is a write that imports the token that its IssueToken describes. A TTL of zero means no expiry.
+type importToken struct {
+	client.IssueToken
+	secret string
+}
+
+// coverImports records that the revoked prefixes cover the imported tokens, whichever came first.
+func (m *registryModel) coverImports() {
+	for id, issued := range m.Issued {
+		if issued.IsImported && slices.ContainsFunc(m.RevokedPrefixes, func(prefix string) bool { return strings.HasPrefix(issued.Account+" ", prefix) }) {
+			m.CoveredIDs[id] = true
+		}
+	}
 }
 
 // recordChange sets the record under Key, which is an account name or a token ID. A nil Record deletes it.
@@ -59,6 +76,7 @@ type modelRecord struct {
 type issuedToken struct {
 	Secret, Account string
 	ExpireTime      time.Time
+	IsImported      bool
 }
 
 // recordSet has the records of one instant by key.
@@ -164,10 +182,13 @@ func (m *registryModel) applyRevocation(operation client.Operation) {
 			m.RevokedUIDs[uid] = true
 		}
 		cover(func(account string) bool { return account == operation.Name })
+		m.RevokedPrefixes = append(m.RevokedPrefixes, operation.Name+" ")
 	case client.RevokeAccountTokens:
 		cover(func(account string) bool { return account == operation.Account })
+		m.RevokedPrefixes = append(m.RevokedPrefixes, operation.Account+" ")
 	case client.RevokePrefix:
 		cover(func(account string) bool { return strings.HasPrefix(account, operation.Prefix) })
+		m.RevokedPrefixes = append(m.RevokedPrefixes, operation.Prefix)
 	default:
 		panic(fmt.Sprintf("operation=%T has no model", operation))
 	}
@@ -217,6 +238,8 @@ func (m *registryModel) predictCheck(state recordSet, id string, now time.Time) 
 	token, exists := state[id]
 	account := state[token.Account]
 	switch {
+	case m.Issued[id].IsImported && m.LostIDs[id]:
+		return client.CheckResult{Reason: tessalyv1.InvalidReason_INVALID_REASON_MALFORMED}
 	case !m.Issued[id].ExpireTime.After(now):
 		return client.CheckResult{Reason: tessalyv1.InvalidReason_INVALID_REASON_EXPIRED}
 	case m.RevokedIDs[id], exists && m.CoveredIDs[id]:
@@ -260,6 +283,13 @@ func (c *modelCluster) writeModelled(operation client.Operation) (result client.
 		return id
 	}
 	switch issuing := operation.(type) {
+	case importToken:
+		return c.importModelled(issuing)
+	case client.RevokeToken:
+		if issued := c.model.Issued[issuing.TokenID]; issued.IsImported && len(c.model.Changes)%2 == 0 {
+			c.model.applyRevocation(operation)
+			return c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(issued.Secret)})
+		}
 	case client.IssueToken:
 		issuing.TokenID, issuing.TTL = generate(issuing.Account, issuing.TTL), 0
 		operation = issuing
@@ -270,6 +300,25 @@ func (c *modelCluster) writeModelled(operation client.Operation) (result client.
 	result = c.commitWrite(operation)
 	c.model.applyWrite(operation, result, issued)
 	return result
+}
+
+func (c *modelCluster) importModelled(operation importToken) client.WriteResult {
+	c.t.Helper()
+	issued := issuedToken{Secret: operation.secret, Account: operation.Account, IsImported: true, ExpireTime: time.Unix(1<<32-2, 0)}
+	record := client.ImportedToken{
+		Account: operation.Account, SHA256: client.ComputeSHA256(operation.secret), Scopes: operation.Scopes, Audiences: operation.Audiences, Document: operation.Document,
+	}
+	if operation.TTL != 0 {
+		record.ExpireTime = c.getLiveTime().Add(operation.TTL)
+		issued.ExpireTime = record.ExpireTime.Truncate(time.Second)
+	}
+	result := c.importToken(record)
+	require.NoError(c.t, result.Err)
+	operation.TokenID = result.TokenID
+	c.model.applyWrite(operation.IssueToken, result.WriteResult, issued)
+	c.model.coverImports()
+	require.Equal(c.t, map[bool]client.ImportOutcome{false: client.ImportImported, true: client.ImportRevoked}[c.model.CoveredIDs[result.TokenID]], result.Outcome)
+	return result.WriteResult
 }
 
 // restoreModelled runs a restore and records it.

@@ -85,10 +85,10 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 }
 
 // revokeToken commits a revocation even for a token that is invalid now, since a restore could make it
-// valid. Only a malformed string, which can never be valid, needs none.
+// valid, or an import. Only a string that can never be valid needs none.
 func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
-	if id, err := token.Parse(tokenString); err == nil {
-		_, err = s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
+	if id, isPossible := token.IdentifySecret(tokenString); isPossible {
+		_, err := s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
 		return err
 	}
 	principal, err := s.Authenticate(ctx)

@@ -44,7 +44,7 @@ An export is not a backup: it is not a snapshot, and it has no tokens, revocatio
 				return newUsageError("--json prints a summary on stdout, so the accounts need a FILE")
 			}
 			return app.runWithClient(func(registryClient *client.Client) error {
-				exporter := &accountExporter{client: registryClient, progress: newCountProgress(app, "exported")}
+				exporter := &accountExporter{client: registryClient, progress: newCountProgress(app, "exported", "accounts")}
 				export := func(output io.Writer) error {
 					return exporter.exportAccounts(command.Context(), flags.keyRange, output)
 				}

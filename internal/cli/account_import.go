@@ -68,7 +68,7 @@ stay. Repeat it with --skip-existing to continue.`,
 			}
 			defer func() { _ = input.Close() }()
 			return app.runWithClient(func(registryClient *client.Client) error {
-				importer := &accountImporter{client: registryClient, skipExisting: skipExisting, progress: newCountProgress(app, "imported")}
+				importer := &accountImporter{client: registryClient, skipExisting: skipExisting, progress: newCountProgress(app, "imported", "accounts")}
 				return importer.printOutput(app, importer.importAccounts(command.Context(), input))
 			})
 		},
@@ -219,21 +219,21 @@ func (i *accountImporter) printOutput(app *application, importErr error) error {
 	}))
 }
 
-// countProgress reports the number of processed accounts on stderr, at most once per progressInterval.
+// countProgress reports the number of processed records on stderr, at most once per progressInterval.
 type countProgress struct {
 	app                   *application
-	verb                  string
+	verb, noun            string
 	startTime, reportTime time.Time
 }
 
-func newCountProgress(app *application, verb string) *countProgress {
+func newCountProgress(app *application, verb, noun string) *countProgress {
 	now := time.Now()
-	return &countProgress{app: app, verb: verb, startTime: now, reportTime: now}
+	return &countProgress{app: app, verb: verb, noun: noun, startTime: now, reportTime: now}
 }
 
 func (p *countProgress) reportCount(count int) {
 	if now := time.Now(); now.Sub(p.reportTime) >= progressInterval {
 		p.reportTime = now
-		p.app.printProgress("%s %d accounts (%.0f/s)", p.verb, count, float64(count)/now.Sub(p.startTime).Seconds())
+		p.app.printProgress("%s %d %s (%.0f/s)", p.verb, count, p.noun, float64(count)/now.Sub(p.startTime).Seconds())
 	}
 }

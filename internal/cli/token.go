@@ -16,7 +16,7 @@ func newTokenCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "token",
 		Short: "Issue, check, rotate and revoke tokens",
-		Long: `Issue, check, rotate and revoke tokens. A token (tsr_...) is a secret, and is read only from stdin.
+		Long: `Issue, check, rotate and revoke tokens. A token (tsr_..., or an imported one) is a secret, and is read only from stdin.
 Its ID (tid1_...) is public. Wherever a TOKEN_ID is expected, - reads a token or an ID from stdin.`,
 		Example: `  tessaly token issue payments/prod/ledger --ttl 15m > ledger.token
   tessaly token check < ledger.token
@@ -25,6 +25,7 @@ Its ID (tid1_...) is public. Wherever a TOKEN_ID is expected, - reads a token or
 	command.AddCommand(
 		newTokenIssueCommand(app), newTokenCheckCommand(app), newTokenRevokeCommand(app), newTokenRotateCommand(app),
 		newTokenGetCommand(app), newTokenListCommand(app), newTokenUpdateCommand(app), newTokenDeleteCommand(app),
+		newTokenImportCommand(app), newTokenReissueCommand(app),
 	)
 	return command
 }
@@ -177,9 +178,15 @@ No restore undoes it. Tokens issued later are valid. --prefix requires an operat
 			if len(args) == 0 {
 				return app.runWrite(command, &flags, planBulkRevocation(account, prefix))
 			}
-			tokenID, err := app.resolveTokenID(command.Context(), args[0])
+			tokenID, sha256Text, err := app.readTokenArgument(command.Context(), args[0])
 			if err != nil {
 				return err
+			}
+			if sha256Text != "" {
+				return app.runWrite(command, &flags, writePlan{
+					operation: client.RevokeImportedToken{SHA256: sha256Text}, summary: "Revoked the imported token",
+					summaryWithoutAccount: "No token has this secret, and now none can be imported with it",
+				})
 			}
 			return app.runWrite(command, &flags, writePlan{
 				operation: client.RevokeToken{TokenID: tokenID}, summary: "Revoked token " + tokenID, output: writeOutput{TokenID: tokenID},
@@ -213,6 +220,7 @@ type tokenOutput struct {
 	Audiences            []string  `json:"audiences"`
 	RevocationsPerMinute uint32    `json:"revocations_per_minute,omitempty"`
 	WriteBytesPerMinute  uint64    `json:"write_bytes_per_minute,omitempty"`
+	Imported             bool      `json:"imported,omitempty"`
 	Revision             uint64    `json:"revision"`
 	CreateTime           timestamp `json:"create_time"`
 	ExpireTime           timestamp `json:"expire_time"`
@@ -223,8 +231,8 @@ func newTokenOutput(record client.Token) tokenOutput {
 	return tokenOutput{
 		TokenID: record.ID, Account: record.Account, AccountUID: formatUID(record.AccountUID), State: formatState(record.State),
 		Scopes: replaceNil(record.Scopes), Audiences: replaceNil(record.Audiences), RevocationsPerMinute: record.RevocationsPerMinute,
-		WriteBytesPerMinute: record.WriteBytesPerMinute,
-		Revision:            record.Revision, CreateTime: timestamp(record.CreateTime), ExpireTime: timestamp(record.ExpireTime),
+		WriteBytesPerMinute: record.WriteBytesPerMinute, Imported: record.Imported,
+		Revision: record.Revision, CreateTime: timestamp(record.CreateTime), ExpireTime: timestamp(record.ExpireTime),
 		documentFields: encodeDocument(record.Document),
 	}
 }

@@ -113,7 +113,7 @@ func newCheckOutput(secret string, result client.CheckResult, checkErr error) ch
 		}
 	default:
 		output := checkOutput{Result: "invalid", Reason: formatEnum(result.Reason, "INVALID_REASON_"), TokenID: tokenID}
-		if formatErr != nil {
+		if formatErr != nil && result.Reason == client.InvalidMalformed {
 			output.Detail = formatErr.Error()
 		}
 		return output
@@ -154,18 +154,40 @@ func (app *application) readToken(ctx context.Context) (string, error) {
 	}
 }
 
-// resolveTokenID returns the ID that a TOKEN_ID argument names. For "-" it reads a token or an ID
-// from stdin.
-func (app *application) resolveTokenID(ctx context.Context, argument string) (string, error) {
+// readTokenArgument returns the ID that a TOKEN_ID argument names. For "-" it reads a token or an ID from stdin, and
+// returns the SHA-256 instead for a secret of another system.
+func (app *application) readTokenArgument(ctx context.Context, argument string) (tokenID, sha256Text string, err error) {
 	if strings.HasPrefix(argument, token.Prefix) {
-		return "", newUsageError("TOKEN_ID is a token secret, expected an ID (%s...); pass - and write the token to stdin", token.IDPrefix)
+		return "", "", newUsageError("TOKEN_ID is a token secret, expected an ID (%s...); pass - and write the token to stdin", token.IDPrefix)
 	}
 	if argument != "-" {
-		return argument, nil
+		return argument, "", nil
 	}
 	input, err := app.readToken(ctx)
 	if err != nil || strings.HasPrefix(input, token.IDPrefix) {
-		return input, err
+		return input, "", err
 	}
-	return client.ComputeTokenID(input)
+	// A token with other text around it, such as "Bearer ", must not pass for another system's secret.
+	if _, isImportable := token.ComputeImportedDigest(input); isImportable && !tokenPattern.MatchString(input) && !strings.ContainsAny(input, " \t\r\n") {
+		return "", client.ComputeSHA256(input), nil
+	}
+	tokenID, err = client.ComputeTokenID(input)
+	return tokenID, "", err
+}
+
+// resolveTokenID is readTokenArgument, but asks the cluster for the ID of an imported secret.
+func (app *application) resolveTokenID(ctx context.Context, argument string) (string, error) {
+	tokenID, sha256Text, err := app.readTokenArgument(ctx, argument)
+	if err != nil || sha256Text == "" {
+		return tokenID, err
+	}
+	err = app.runWithClient(func(registryClient *client.Client) error {
+		record, err := registryClient.GetImportedToken(ctx, sha256Text)
+		if client.ReasonOf(err) == client.ReasonNotFound {
+			return &client.Error{Reason: client.ReasonNotFound, Message: "stdin has neither a registry token nor the secret of an existing imported token"}
+		}
+		tokenID = record.ID
+		return err
+	})
+	return tokenID, err
 }

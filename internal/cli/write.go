@@ -92,6 +92,8 @@ type writePlan struct {
 	question string
 	// summary is the first line of the text result.
 	summary string
+	// summaryWithoutAccount, if set, replaces summary when the write concerned no account.
+	summaryWithoutAccount string
 	// output has the fields of the result that the command line determines.
 	output writeOutput
 }
@@ -111,6 +113,9 @@ func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan
 				return fmt.Errorf("token_id=%s may have been issued: %w", result.TokenID, err)
 			}
 			return err
+		}
+		if result.AccountUID == 0 && plan.summaryWithoutAccount != "" {
+			plan.summary = plan.summaryWithoutAccount
 		}
 		output := plan.output
 		output.AccountUID, output.Revision, output.CommitTime = formatUID(result.AccountUID), result.Revision, timestamp(result.CommitTime)

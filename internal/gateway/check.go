@@ -29,6 +29,8 @@ type check struct {
 
 	id    token.ID
 	shard *shard
+	// awaitsAlias is set if tryNow has found no alias, and no proof that there is none. id is then the digest ID.
+	awaitsAlias bool
 
 	response *tessalyv1.CheckResponse
 	limits   registry.RateLimits
@@ -51,12 +53,22 @@ func (c *check) begin(gateway *Gateway, access *registry.Access, arrival freshne
 // tryNow fills response and returns true if the token can be answered without waiting. Otherwise the
 // response is meaningless, and the caller continues with submit.
 func (c *check) tryNow(tokenString string, response *tessalyv1.CheckResponse) bool {
-	c.response = response
-	var err error
-	if c.id, err = token.Parse(tokenString); err != nil {
+	c.response, c.awaitsAlias = response, false
+	if !token.HasNativePrefix(tokenString) {
+		return c.tryImportedNow(tokenString)
+	}
+	id, err := token.Parse(tokenString)
+	if err != nil {
 		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_MALFORMED)
 		return true
 	}
+	return c.tryID(id)
+}
+
+// tryID is tryNow for a token's ID.
+func (c *check) tryID(id token.ID) bool {
+	var err error
+	c.id = id
 	if c.shard, err = c.gateway.findShard(c.id.Slot()); err != nil {
 		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
 		return true
@@ -69,7 +81,11 @@ func (c *check) submit(onResult func(*check)) {
 	waiting := *c
 	waiting.response, waiting.storage, waiting.onResult = new(tessalyv1.CheckResponse), index.Storage{}, onResult
 	c.gateway.metrics.waitingChecks.Inc()
-	c.shard.submit(c.arrival, c.sendTime, &waiting)
+	if c.awaitsAlias {
+		waiting.submitAlias()
+	} else {
+		c.shard.submit(c.arrival, c.sendTime, &waiting)
+	}
 }
 
 // Read implements freshness.Query.
@@ -167,7 +183,9 @@ func (c *check) run(ctx context.Context, tokenString string) (*check, error) {
 // so that they share the caller's barrier instead of following it.
 func (g *Gateway) prefetchProofs(arrival freshness.Instant, sendTime int64, tokenStrings ...string) {
 	for _, tokenString := range tokenStrings {
-		if id, err := token.Parse(tokenString); err == nil {
+		if !token.HasNativePrefix(tokenString) {
+			g.prefetchImportedProof(arrival, sendTime, tokenString)
+		} else if id, err := token.Parse(tokenString); err == nil {
 			if target, err := g.findShard(id.Slot()); err == nil {
 				target.prefetchProof(arrival, sendTime)
 			}

@@ -202,7 +202,7 @@ func (s registryService) GetAccount(ctx context.Context, request *tessalyv1.GetA
 }
 
 func (s registryService) GetToken(ctx context.Context, request *tessalyv1.GetTokenRequest) (*tessalyv1.Token, error) {
-	id, err := registry.ParseTokenID("token_id", request.GetTokenId())
+	id, err := s.gateway.resolveReadID(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +213,7 @@ func (s registryService) GetToken(ctx context.Context, request *tessalyv1.GetTok
 		}
 		return s.gateway.readTokenTimes(ctx, principal, id)
 	}
-	query := &nodepb.ReadRequest{Stale: request.GetAllowStale(), Query: &nodepb.ReadRequest_GetToken{GetToken: request.GetTokenId()}}
+	query := &nodepb.ReadRequest{Stale: request.GetAllowStale(), Query: &nodepb.ReadRequest_GetToken{GetToken: id.String()}}
 	return readSlot(ctx, s.gateway, id.Slot(), query, func(read *admittedRead, result *nodepb.ReadResponse) (*tessalyv1.Token, error) {
 		record := result.GetTokens()[0]
 		return record, read.decompressDocument(&record.Document)

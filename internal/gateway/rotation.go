@@ -71,5 +71,5 @@ func (g *Gateway) readTokenTimes(ctx context.Context, principal *nodepb.Principa
 		return nil, err
 	}
 	record := response.GetTokens()[0]
-	return &tessalyv1.Token{TokenId: record.GetTokenId(), CreateTime: record.GetCreateTime(), ExpireTime: record.GetExpireTime()}, nil
+	return &tessalyv1.Token{TokenId: record.GetTokenId(), CreateTime: record.GetCreateTime(), ExpireTime: record.GetExpireTime(), Imported: record.GetImported()}, nil
 }

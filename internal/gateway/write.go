@@ -26,7 +26,7 @@ func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, arr
 }
 
 // write validates the operations, sends each shard its part, and returns one result for each operation.
-// An error means that nothing was sent.
+// An error means that nothing was sent, except perhaps the tombstones of secrets.
 func (g *Gateway) write(
 	ctx context.Context, principal *nodepb.Principal, arrival writeArrival, requestID string, operations []*tessalyv1.Operation,
 ) ([]*tessalyv1.WriteResult, error) {
@@ -51,6 +51,17 @@ func (g *Gateway) write(
 	if requestID == "" {
 		requestID = requestid.Generate()
 	}
+	sender := &writeSender{gateway: g, principal: principal, arrival: arrival, class: class, size: size}
+	secrets := g.resolveSecrets(operations)
+	if len(secrets) > 0 {
+		// A tombstone is a revocation, so it must follow the charge.
+		if err := g.chargeRevocations(ctx, principal, operations); err != nil {
+			return nil, err
+		}
+		if err := g.settleSecrets(ctx, sender, secrets); err != nil {
+			return nil, err
+		}
+	}
 	fingerprint := registry.ComputeFingerprint(operations)
 	if err := g.fillRotationLifetimes(ctx, principal, operations); err != nil {
 		return nil, err
@@ -59,45 +70,76 @@ func (g *Gateway) write(
 	if err != nil {
 		return nil, err
 	}
-	parts, err := g.splitByShard(operations, prepared)
+	parts, err := sender.split(operations, prepared)
+	if err == nil && len(secrets) == 0 {
+		err = g.chargeRevocations(ctx, principal, operations)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := arrival.checkAttemptTime(parts); err != nil {
-		return nil, err
-	}
-	if err := g.chargeRevocations(ctx, principal, operations); err != nil {
-		return nil, err
-	}
-	runInParallel(parts, func(part *writePart) {
-		var share backlogShare
-		if class == g.admission.writes {
-			share = backlogShare{byteCount: int64(size+requestOverhead) * int64(len(part.operations)) / int64(len(operations)), isSingle: len(operations) == 1}
-		}
-		part.results = g.forwardWrite(ctx, part.shard, share, &nodepb.WriteRequest{
-			Shard:        part.shard.number,
-			Principal:    principal,
-			RequestId:    requestID,
-			Fingerprint:  fingerprint,
-			Operations:   part.operations,
-			ArrivalTime:  arrival.computeTime(part.shard.number),
-			FirstAttempt: true,
-			IndexUsage:   part.shard.measureIndexUsage(),
-		})
-	})
-
-	results := make([]*tessalyv1.WriteResult, len(operations))
-	for _, part := range parts {
-		for partIndex, index := range part.indexes {
-			results[index] = mergeResults(results[index], part.results[partIndex])
-		}
-	}
+	results := sender.send(ctx, requestID, fingerprint, parts, len(operations))
 	for index, operation := range operations {
 		g.metrics.countOperation(operation, results[index])
 		attachSecret(results[index], prepared[index])
 	}
 	g.metrics.denials.recordResults(principal.GetName(), results)
 	return results, nil
+}
+
+// writeSender sends the operations of one admitted request to their shards.
+type writeSender struct {
+	gateway   *Gateway
+	principal *nodepb.Principal
+	arrival   writeArrival
+	class     requestClass
+	// size is that of the request.
+	size int
+}
+
+func (s *writeSender) split(operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*writePart, error) {
+	parts, err := s.gateway.splitByShard(operations, prepared)
+	if err != nil {
+		return nil, err
+	}
+	return parts, s.arrival.checkAttemptTime(parts)
+}
+
+// send returns one result for each of the operations that were split into parts.
+func (s *writeSender) send(ctx context.Context, requestID string, fingerprint uint64, parts []*writePart, operationCount int) []*tessalyv1.WriteResult {
+	g := s.gateway
+	runInParallel(parts, func(part *writePart) {
+		var share backlogShare
+		if s.class == g.admission.writes {
+			share = backlogShare{byteCount: int64(s.size+requestOverhead) * int64(len(part.operations)) / int64(operationCount), isSingle: operationCount == 1}
+		}
+		part.results = g.forwardWrite(ctx, part.shard, share, &nodepb.WriteRequest{
+			Shard:        part.shard.number,
+			Principal:    s.principal,
+			RequestId:    requestID,
+			Fingerprint:  fingerprint,
+			Operations:   part.operations,
+			ArrivalTime:  s.arrival.computeTime(part.shard.number),
+			FirstAttempt: true,
+			IndexUsage:   part.shard.measureIndexUsage(),
+		})
+	})
+
+	results := make([]*tessalyv1.WriteResult, operationCount)
+	for _, part := range parts {
+		for partIndex, index := range part.indexes {
+			results[index] = mergeResults(results[index], part.results[partIndex])
+		}
+	}
+	return results
+}
+
+// sendIdempotent sends operations whose repeat changes nothing, so that no shard has to remember the request.
+func (s *writeSender) sendIdempotent(ctx context.Context, operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*tessalyv1.WriteResult, error) {
+	parts, err := s.split(operations, prepared)
+	if err != nil {
+		return nil, err
+	}
+	return s.send(ctx, "", 0, parts, len(operations)), nil
 }
 
 // classifyWrite returns the arguments of admit. It denies a caller that can write nothing without asking a shard.

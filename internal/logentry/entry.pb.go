@@ -614,8 +614,10 @@ type TokenRow struct {
 	CreateTime      int64  `protobuf:"varint,6,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	// Set for admin tokens only. Zero is unlimited.
 	WriteBytesPerMinute uint64 `protobuf:"varint,7,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Another system generated the secret. created_sequence is then 1, so that every revocation covers the token.
+	Imported      bool `protobuf:"varint,8,opt,name=imported,proto3" json:"imported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRow) Reset() {
@@ -695,6 +697,13 @@ func (x *TokenRow) GetWriteBytesPerMinute() uint64 {
 		return x.WriteBytesPerMinute
 	}
 	return 0
+}
+
+func (x *TokenRow) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
 }
 
 // TokenMarkerRow records that an ID was issued, and to which account.
@@ -1366,7 +1375,7 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x12\x1f\n" +
 	"\vupdate_time\x18\a \x01(\x03R\n" +
-	"updateTime\"\x93\x02\n" +
+	"updateTime\"\xaf\x02\n" +
 	"\bTokenRow\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x02 \x03(\tR\taudiences\x124\n" +
@@ -1375,7 +1384,8 @@ const file_internal_logentry_entry_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x123\n" +
-	"\x16write_bytes_per_minute\x18\a \x01(\x04R\x13writeBytesPerMinute\"K\n" +
+	"\x16write_bytes_per_minute\x18\a \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
+	"\bimported\x18\b \x01(\bR\bimported\"K\n" +
 	"\x0eTokenMarkerRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +

@@ -18,6 +18,7 @@ import (
 	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/gateway"
+	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/memory"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -130,7 +131,7 @@ func (n *node) openDirectory() (err error) {
 	n.self = &nodepb.Node{
 		Name: n.config.Name, Zone: n.config.Zone, Gateway: n.config.HasRole(config.RoleGateway),
 		NodeAddress: advertised.NodeAddress, GrpcAddress: advertised.GRPCAddress, HttpAddress: advertised.HTTPAddress,
-		IndexMemoryLimit: uint64(n.config.ComputeIndexMemoryLimit(memory.ReadLimit())),
+		IndexMemoryLimit: uint64(n.config.ComputeIndexMemoryLimit(memory.ReadLimit())), FormatLevel: logentry.FormatLevel,
 	}
 	if member, found := n.topology.NodeByName(n.self.Name); found && member.Zone != n.self.Zone {
 		return fmt.Errorf("zone=%q, expected %q: to change a member's zone, remove it and add it with an empty data directory", n.self.Zone, member.Zone)

@@ -34,6 +34,7 @@ type Quota struct {
 // The costs of EstimateIndexBytes. Memory on the Go heap counts twice, for the garbage collector's headroom.
 const (
 	indexTokenBytes   = 64
+	indexAliasBytes   = 48
 	indexAccountBytes = 144
 	indexNameFactor   = 3
 	indexListBytes    = 64
@@ -48,8 +49,13 @@ func EstimateIndexBytes(mutation *logentry.Mutation) int64 {
 	if mutation.GetType() != logentry.MutationType_MUTATION_TYPE_PUT || mutation.GetValidityUnchanged() || logentry.KindOf(key) >= logentry.FirstNonValidityKind {
 		return 0
 	}
-	if logentry.KindOf(key) == logentry.KindTokenRevocation {
-		return indexTokenBytes
+	switch logentry.KindOf(key) {
+	case logentry.KindAlias:
+		return indexAliasBytes
+	case logentry.KindTokenRevocation:
+		// A tombstone is in the table of aliases too.
+		return indexTokenBytes + indexAliasBytes
+	default:
 	}
 	byteCount := indexTokenBytes + indexAccountBytes + indexNameFactor*len(key)
 	if itemCount := countListItems(mutation.GetValue()); itemCount > 0 {
@@ -79,6 +85,7 @@ func IsPureRevocation(operation *tessalyv1.Operation) bool {
 // addsToIndex includes the removal of scopes, since the shorter list may be shared with no other record.
 func addsToIndex(operation *tessalyv1.Operation) bool {
 	return operation.GetIssueToken() != nil || operation.GetRotateToken() != nil || operation.GetCreateAccount() != nil ||
+		operation.GetImportStep() != nil && !operation.GetImportStep().GetDryRun() ||
 		len(operation.GetUpdateAccount().GetScopes().GetScopes()) > 0
 }
 

@@ -158,7 +158,7 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 		committed.importOutcome = tessalyv1.ImportOutcome_IMPORT_OUTCOME_REVOKED
 	}
 	if !isDryRun {
-		row := &logentry.TokenRow{Scopes: imported.GetScopes(), Audiences: imported.GetAudiences()}
+		row := &logentry.TokenRow{Scopes: imported.GetScopes(), Audiences: imported.GetAudiences(), Imported: true}
 		e.createToken(&tokenRecord{id: id, account: name, uid: account.GetUid(), row: row}, importedSequence, imported.GetDocument())
 	}
 	return committed, nil

@@ -173,7 +173,7 @@ func (r *recordReader) appendToken(ownerFacts TokenFacts, record *tokenRecord) *
 		Scopes: record.row.GetScopes(), Audiences: record.row.GetAudiences(), Revision: record.row.GetRevision(),
 		CreateTime: convertTime(record.row.GetCreateTime()), ExpireTime: timestamppb.New(record.id.Expiry().Time()),
 		RevocationsPerMinute: record.row.GetRevocationsPerMinute(),
-		WriteBytesPerMinute:  record.row.GetWriteBytesPerMinute(),
+		WriteBytesPerMinute:  record.row.GetWriteBytesPerMinute(), Imported: record.row.GetImported(),
 	}
 	r.response.Tokens = append(r.response.Tokens, message)
 	if r.request.GetStale() {

@@ -284,8 +284,8 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 	target := action.GetRow()
 	a.putRow(key, &logentry.TokenRow{
 		Scopes: target.GetScopes(), Audiences: target.GetAudiences(), RevocationsPerMinute: target.GetRevocationsPerMinute(),
-		WriteBytesPerMinute: target.GetWriteBytesPerMinute(),
-		CreatedSequence:     target.GetCreatedSequence(), CreateTime: target.GetCreateTime(), Revision: a.Sequence,
+		WriteBytesPerMinute: target.GetWriteBytesPerMinute(), Imported: target.GetImported(),
+		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(), Revision: a.Sequence,
 	})
 	if len(action.GetDocument()) > 0 {
 		a.putValue(record.buildKey(logentry.KindTokenDocument), action.GetDocument())

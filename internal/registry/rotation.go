@@ -17,7 +17,12 @@ func ComputeReplacementLifetime(id token.ID, record *tessalyv1.Token, now time.T
 		createTime = record.GetCreateTime().AsTime()
 	}
 	// The expiry was rounded up. Without the truncation, each rotation would add up to a second.
-	return max(id.Expiry().Time().Sub(createTime).Truncate(time.Second), time.Second)
+	lifetime := max(id.Expiry().Time().Sub(createTime).Truncate(time.Second), time.Second)
+	if record.GetImported() {
+		// Unlike an issuance, an import has no limit on the lifetime.
+		return min(lifetime, DefaultLimits().MaxTokenLifetime)
+	}
+	return lifetime
 }
 
 // BuildRotationReader returns a principal that may read where principal may write, or an error if that may rotate

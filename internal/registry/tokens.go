@@ -144,6 +144,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
 	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, old.id))
+	old.row.Imported = false
 	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// MaxImportedLength is the length of the longest secret that a check hashes to find an imported token.
-	MaxImportedLength = 16 << 10
+	MaxImportedLength = 8 << 10
 	// NoExpiry is the expiry of an imported token that has none. It is in the year 2106.
 	NoExpiry Expiry = digestIDExpiry - 1
 
@@ -27,13 +27,26 @@ type Digest [IDSize - digestOffset]byte
 
 var emptyDigest = computeDigest("")
 
+// HasNativePrefix reports whether a text is a native token or malformed, and so not an imported secret.
+func HasNativePrefix(text string) bool { return strings.HasPrefix(text, Prefix) }
+
 // ComputeImportedDigest returns the digest of a text that Parse rejects. isImportable is false if the text is never
 // valid: it is empty, too long, or starts with Prefix.
 func ComputeImportedDigest(text string) (digest Digest, isImportable bool) {
-	if text == "" || len(text) > MaxImportedLength || strings.HasPrefix(text, Prefix) {
+	if text == "" || len(text) > MaxImportedLength || HasNativePrefix(text) {
 		return Digest{}, false
 	}
 	return computeDigest(text), true
+}
+
+// IdentifySecret returns the ID of a native token, or the digest ID of any other secret. isPossible is false if the text
+// is never valid.
+func IdentifySecret(text string) (id ID, isPossible bool) {
+	if id, err := Parse(text); err == nil {
+		return id, true
+	}
+	digest, isImportable := ComputeImportedDigest(text)
+	return digest.ID(), isImportable
 }
 
 func computeDigest(text string) Digest {

@@ -421,8 +421,10 @@ type Token struct {
 	RevocationsPerMinute uint32                 `protobuf:"varint,11,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
 	// Zero is unlimited.
 	WriteBytesPerMinute uint64 `protobuf:"varint,12,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Another system generated the secret.
+	Imported      bool `protobuf:"varint,13,opt,name=imported,proto3" json:"imported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -537,6 +539,13 @@ func (x *Token) GetWriteBytesPerMinute() uint64 {
 		return x.WriteBytesPerMinute
 	}
 	return 0
+}
+
+func (x *Token) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
 }
 
 type ScopeList struct {
@@ -975,7 +984,7 @@ type RotateTokenRequest struct {
 	// The token to revoke.
 	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// ttl and new_token_id are as ttl and token_id in IssueTokenRequest. Without either, the new token has the
-	// lifetime with which the old one was issued.
+	// lifetime with which the old one was issued or imported, the latter up to 90 days.
 	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	NewTokenId    string               `protobuf:"bytes,4,opt,name=new_token_id,json=newTokenId,proto3" json:"new_token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2695,7 +2704,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\vcreate_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"createTime\x12;\n" +
 	"\vupdate_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"updateTime\"\xdf\x03\n" +
+	"updateTime\"\xfb\x03\n" +
 	"\x05Token\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1f\n" +
@@ -2712,7 +2721,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x124\n" +
 	"\x16revocations_per_minute\x18\v \x01(\rR\x14revocationsPerMinute\x123\n" +
-	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\"#\n" +
+	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
+	"\bimported\x18\r \x01(\bR\bimported\"#\n" +
 	"\tScopeList\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\"\x99\x01\n" +
 	"\x14CreateAccountRequest\x12\x1d\n" +

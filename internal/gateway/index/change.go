@@ -23,6 +23,7 @@ type Change struct {
 	sequence  uint64
 	watermark token.Expiry
 	epoch     uint64
+	aliasID   token.ID
 }
 
 // DecodeMutation decodes a mutation of the validity stream.
@@ -64,6 +65,8 @@ func (c *Change) DecodeRow(encodedKey, value []byte) error {
 		var row logentry.RevocationRow
 		err = row.UnmarshalVTUnsafe(value)
 		c.sequence = row.GetSequence()
+	case logentry.KindAlias:
+		c.aliasID, err = logentry.DecodeAlias(key.TokenID, value)
 	case logentry.KindRecovery:
 		var row logentry.RecoveryRow
 		err = row.UnmarshalVTUnsafe(value)

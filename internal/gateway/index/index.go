@@ -29,6 +29,7 @@ const (
 // may run concurrently with each other, but not with the other methods.
 type Index struct {
 	tokens     tokenTable
+	aliases    aliasTable
 	accounts   accountTable
 	profiles   profileTable
 	listSearch listSearch
@@ -64,6 +65,7 @@ func New(shardCount uint32) *Index {
 // Free makes the index's memory available to other indexes. The index must not be used afterwards.
 func (x *Index) Free() {
 	x.tokens.free()
+	x.aliases.free()
 	x.accounts.free()
 	x.profiles.free()
 }
@@ -143,7 +145,7 @@ func (x *Index) findPrefixRevocation(name []byte) uint64 {
 // KeyOf returns the key that Lookup reports for every token that the change can affect.
 func (x *Index) KeyOf(change *Change) freshness.Key {
 	switch change.key.Kind {
-	case logentry.KindToken, logentry.KindTokenRevocation:
+	case logentry.KindToken, logentry.KindTokenRevocation, logentry.KindAlias:
 		_, hash := x.tokens.encodeID(&change.key.TokenID)
 		return freshness.Key(hash)
 	case logentry.KindAccount, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation:
@@ -167,9 +169,12 @@ func (x *Index) Apply(change *Change) {
 		if change.isDelete {
 			x.tokens.clearFlag(change.key.TokenID, flagRevoked)
 		} else {
+			x.applyTombstone(change.key.TokenID)
 			entry, _ := x.tokens.setFlag(change.key.TokenID, flagRevoked)
 			x.releaseProfile(&entry.profile)
 		}
+	case logentry.KindAlias:
+		x.applyAlias(change.aliasID)
 	case logentry.KindAccount:
 		x.applyAccount(change)
 	case logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation:
@@ -276,7 +281,7 @@ type Statistics struct {
 func (x *Index) GetChargedBytes() int { return x.computeFootprint().chargedBytes }
 
 func (x *Index) computeFootprint() footprint {
-	tokenBytes := x.tokens.computeSize()
+	tokenBytes := x.tokens.computeSize() + x.aliases.computeSize()
 	return footprint{tokenBytes, tokenBytes}.add(x.accounts.computeFootprint()).add(x.profiles.computeFootprint())
 }
 

@@ -161,32 +161,37 @@ func (s *Shard) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Versi
 	return NewScan(func(emit func(*Version) error) error {
 		prefix, state := appendRowPrefix(nil, s.number, key), s.GetState()
 		return s.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
-			var image *Version
-			for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
-				version, err := c.readVersion()
-				if c.step(); err != nil {
-					return err
-				} else if findExtent(state, current.getSequence()) == nil || version.FromImage && !isInListedImage(state, version) {
-					continue
-				}
-				if image != nil && (version.Deleted || image.GetDigest() != version.GetDigest()) {
-					err = emit(image)
-				}
-				if image = nil; version.FromImage {
-					image = version
-				} else if err == nil {
-					err = emit(version)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			if image == nil {
-				return nil
-			}
-			return emit(image)
+			return c.readHistory(state, emit)
 		})
 	})
+}
+
+// readHistory emits the versions of the current row, as ScanKeyHistory describes them.
+func (c *cursor) readHistory(state *vaultpb.ShardState, emit func(*Version) error) error {
+	var image *Version
+	for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
+		version, err := c.readVersion()
+		if c.step(); err != nil {
+			return err
+		} else if findExtent(state, current.getSequence()) == nil || version.FromImage && !isInListedImage(state, version) {
+			continue
+		}
+		if image != nil && (version.Deleted || image.GetDigest() != version.GetDigest()) {
+			err = emit(image)
+		}
+		if image = nil; version.FromImage {
+			image = version
+		} else if err == nil {
+			err = emit(version)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if image == nil {
+		return nil
+	}
+	return emit(image)
 }
 
 // isInListedImage is false for a version that an incomplete or discarded image left in the index.

@@ -790,7 +790,8 @@ func (x *RevocationPage) GetHasGap() bool {
 	return false
 }
 
-// RevokedRecord is an account or a token as it was just before a revocation covered it. An account precedes its tokens.
+// RevokedRecord is an account or a token as it was before a revocation covered it, without the principal's own writes
+// of the interval. An account precedes its tokens.
 type RevokedRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RevokeTime *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=revoke_time,json=revokeTime,proto3" json:"revoke_time,omitempty"`
@@ -808,8 +809,9 @@ type RevokedRecord struct {
 	CreateTime           *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	RevocationsPerMinute uint32                 `protobuf:"varint,11,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
 	WriteBytesPerMinute  uint64                 `protobuf:"varint,12,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
-	// Why the record should not be reissued, or empty: "deleted", "expired" or "never_issued" at revoke_time, or
-	// "revoked_by_others" if a revocation that is not among those listed covers it too.
+	// Why the record should not be reissued, or empty: "deleted", "expired" or "never_issued" at revoke_time,
+	// "created_in_interval" if the principal itself created it there, or "revoked_by_others" if a revocation that is not
+	// among those listed covers it too.
 	SkipReason    string `protobuf:"bytes,13,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

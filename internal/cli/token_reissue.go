@@ -1,0 +1,328 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// maxConcurrentAccounts bounds the accounts that a reissue reads or recreates at once.
+const maxConcurrentAccounts = 32
+
+// secretLine is one line of the file of new secrets.
+type secretLine struct {
+	Account    string `json:"account"`
+	OldTokenID string `json:"old_token_id"`
+	TokenID    string `json:"token_id"`
+	Token      string `json:"token"`
+}
+
+// reissueOutput is the JSON result of a reissue. The counts include what an earlier run with the same files did.
+type reissueOutput struct {
+	AccountCount int `json:"account_count"`
+	TokenCount   int `json:"token_count"`
+	SkippedCount int `json:"skipped_count"`
+	problemList
+}
+
+func newTokenReissueCommand(app *application) *cobra.Command {
+	var outputPath string
+	reissuer := &tokenReissuer{accounts: map[string]*reissuedAccount{}, progress: newCountProgress(app, "reissued", "tokens")}
+	command := &cobra.Command{
+		Use:   "reissue LIST --output FILE",
+		Short: "Replace the accounts and tokens of a list of revocations",
+		Long: `Issue a new token for each one in LIST, the result of 'tessaly vault revocations', with the same account, scopes,
+audiences, document and expiry. A revoked account is deleted and created again under a new UID. Lines with a
+skip_reason, and tokens that have expired since, are skipped. The revoked secrets stay invalid.
+
+The new secrets go to FILE as JSON Lines, before they are issued. Only its owner can read it. To continue after
+an interruption or a failed line, repeat the command with the same FILE: no token is replaced twice.`,
+		Example: `  tessaly token reissue revoked.jsonl --output secrets.jsonl`,
+		Args:    requireArgument("LIST"),
+		RunE: func(command *cobra.Command, args []string) error {
+			if reissuer.maxTTL <= 0 {
+				return newUsageError("--max-ttl=%s, expected a positive duration", reissuer.maxTTL)
+			}
+			input, err := app.openInput(args[0])
+			if err != nil {
+				return err
+			}
+			defer func() { _ = input.Close() }()
+			if reissuer.secrets, err = openSecretFile(outputPath); err != nil {
+				return newUsageError("--output: %w", err)
+			}
+			defer func() { _ = reissuer.secrets.file.Close() }() // Each batch is synced.
+			return app.runWithClient(func(registryClient *client.Client) error {
+				reissuer.client = registryClient
+				err := reissuer.reissueLines(command.Context(), newLineReader(input))
+				output := &reissuer.output
+				return errors.Join(err, output.firstErr, app.printResult(output, func(text io.Writer) {
+					output.printProblems(text)
+					_, _ = fmt.Fprintf(text, "Recreated %d accounts and reissued %d tokens; skipped %d, failed %d\n",
+						output.AccountCount, output.TokenCount, output.SkippedCount, output.FailedCount)
+				}))
+			})
+		},
+	}
+	command.Flags().StringVar(&outputPath, "output", "", "the `file` of the new secrets")
+	command.Flags().DurationVar(&reissuer.maxTTL, "max-ttl", registry.DefaultLimits().MaxTokenLifetime, "the longest lifetime of a new token")
+	command.MarkFlagsOneRequired("output")
+	return command
+}
+
+// secretFile holds each new secret durably before its token is issued, so that none is lost or issued twice.
+type secretFile struct {
+	file *os.File
+	// newIDs maps the ID of a revoked token to that of its replacement.
+	newIDs   map[string]string
+	unsynced bytes.Buffer
+}
+
+func openSecretFile(path string) (*secretFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	secrets := &secretFile{file: file, newIDs: map[string]string{}}
+	if err := errors.Join(secrets.load(), syncDirectory(filepath.Dir(path))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return secrets, nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// load reads the lines of earlier runs, and drops a last one that a crash has cut short.
+func (s *secretFile) load() error {
+	if info, err := s.file.Stat(); err != nil {
+		return err
+	} else if !info.Mode().IsRegular() || info.Mode().Perm()&0o077 != 0 {
+		return fmt.Errorf("%s has mode=%s, expected a regular file that only its owner can access", s.file.Name(), info.Mode())
+	}
+	lines, size := newLineReader(s.file), 0
+	for lines.scan() {
+		var line secretLine
+		text := lines.getLine()
+		err := json.Unmarshal(text, &line)
+		if start := []byte(`{"account":`); !bytes.HasSuffix(text, []byte("\n")) && err != nil && (bytes.HasPrefix(text, start) || bytes.HasPrefix(start, text)) {
+			return s.file.Truncate(int64(size))
+		}
+		if id, idErr := client.ComputeTokenID(line.Token); err != nil || idErr != nil || id != line.TokenID {
+			return fmt.Errorf("%s: line %d is not from an earlier reissue", s.file.Name(), lines.number)
+		}
+		if s.newIDs[line.OldTokenID], size = line.TokenID, size+len(text); !bytes.HasSuffix(text, []byte("\n")) {
+			s.unsynced.WriteByte('\n')
+		}
+	}
+	return lines.getError()
+}
+
+// findOrGenerate returns the ID of a token's replacement. It may be issued only after the next sync.
+func (s *secretFile) findOrGenerate(account, oldID string, expireTime time.Time) string {
+	if s.newIDs[oldID] == "" {
+		line := secretLine{Account: account, OldTokenID: oldID}
+		line.Token, line.TokenID = client.GenerateToken(account, expireTime)
+		_ = json.NewEncoder(&s.unsynced).Encode(line) // Strings always have an encoding.
+		s.newIDs[oldID] = line.TokenID
+	}
+	return s.newIDs[oldID]
+}
+
+func (s *secretFile) sync() error {
+	_, err := s.unsynced.WriteTo(s.file)
+	return errors.Join(err, s.file.Sync())
+}
+
+// tokenReissuer works through a list in batches.
+type tokenReissuer struct {
+	client   *client.Client
+	secrets  *secretFile
+	maxTTL   time.Duration
+	progress *countProgress
+	output   reissueOutput
+	accounts map[string]*reissuedAccount
+}
+
+// reissuedAccount is the live account of a name, or the reason why it can receive no token.
+type reissuedAccount struct {
+	uid    string
+	scopes []string
+	// replacedUID is the revoked UID that it stands for, if any.
+	replacedUID string
+	err         error
+}
+
+type reissueLine struct {
+	revokedLine
+	number   int
+	document []byte
+	id       token.ID
+}
+
+func (r *tokenReissuer) reissueLines(ctx context.Context, lines *lineReader) error {
+	var batch []*reissueLine
+	for size := 0; lines.scan(); {
+		text := bytes.TrimSpace(lines.getLine())
+		if len(text) == 0 {
+			continue
+		}
+		line, err := parseReissueLine(text, lines.number)
+		switch {
+		case err != nil:
+			r.output.addProblem(lines.number, &client.Error{Reason: client.ReasonInvalidArgument, Message: err.Error()})
+		case line.SkipReason != "" || line.TokenID != "" && !line.id.Expiry().Time().After(time.Now()):
+			r.output.SkippedCount++
+		default:
+			batch, size = append(batch, line), size+len(text)
+		}
+		if len(batch) == maxImportBatchCount || size >= maxImportBatchSize {
+			if err := r.reissueBatch(ctx, batch); err != nil {
+				return err
+			}
+			batch, size = nil, 0
+		}
+	}
+	if err := lines.getError(); err != nil {
+		return fmt.Errorf("line %d: %w", lines.number+1, err)
+	}
+	return r.reissueBatch(ctx, batch)
+}
+
+func parseReissueLine(text []byte, number int) (line *reissueLine, err error) {
+	line = &reissueLine{number: number}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&line.revokedLine); err != nil || decoder.More() {
+		return nil, errors.Join(errors.New("expected one line of 'tessaly vault revocations'"), err)
+	}
+	if line.SkipReason != "" {
+		return line, nil
+	}
+	if line.document, err = line.decode(); err == nil && line.TokenID != "" {
+		line.id, err = token.ParseID(line.TokenID)
+	}
+	return line, errors.Join(err, registry.ValidateName(line.Account))
+}
+
+// reissueBatch returns an error only if no further line can succeed.
+func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) error {
+	if err := r.prepareAccounts(ctx, batch); err != nil {
+		return err
+	}
+	var operations []client.Operation
+	var numbers []int
+	for _, line := range batch {
+		account := r.accounts[line.Account]
+		err := account.err
+		if err == nil && line.AccountUID != account.uid && line.AccountUID != account.replacedUID {
+			err = newRejection("account=%q has uid=%s, expected %s; restore it first", line.Account, account.uid, line.AccountUID)
+		}
+		// A token grants only the scopes that its account still has, but one that names none grants all.
+		scopes := slices.DeleteFunc(slices.Clone(line.Scopes), func(scope string) bool { return !slices.Contains(account.scopes, scope) })
+		if err == nil && line.TokenID != "" && len(scopes) == 0 && len(line.Scopes) > 0 {
+			err = newRejection("account=%q has none of the token's scopes", line.Account)
+		}
+		switch {
+		case err != nil:
+			r.output.addProblem(line.number, err)
+		case line.TokenID == "":
+			r.output.AccountCount++
+		default:
+			operations, numbers = append(operations, r.buildIssuance(line, scopes)), append(numbers, line.number)
+		}
+	}
+	if err := r.secrets.sync(); err != nil {
+		return fmt.Errorf("--output: %w", err)
+	}
+	results, _ := r.client.WriteBatch(ctx, operations) // Each result has its own error.
+	for index, result := range results {
+		switch reason := client.ReasonOf(result.Err); {
+		case result.Err == nil || reason == client.ReasonAlreadyExists:
+			r.output.TokenCount++
+		case isClusterFailure(result.Err):
+			return fmt.Errorf("line %d: %w", numbers[index], result.Err)
+		default:
+			r.output.addProblem(numbers[index], result.Err)
+		}
+	}
+	r.progress.reportCount(r.output.TokenCount)
+	return nil
+}
+
+func (r *tokenReissuer) buildIssuance(line *reissueLine, scopes []string) client.IssueToken {
+	expireTime := time.Unix(min(int64(line.id.Expiry()), time.Now().Add(r.maxTTL).Unix()), 0)
+	issuance := client.IssueToken{
+		Account: line.Account, TokenID: r.secrets.findOrGenerate(line.Account, line.TokenID, expireTime),
+		Scopes: scopes, Audiences: line.Audiences, Document: line.document,
+	}
+	if registry.HasReservedScope(scopes) {
+		issuance.RevocationsPerMinute, issuance.WriteBytesPerMinute = line.RevocationsPerMinute, line.WriteBytesPerMinute
+	}
+	return issuance
+}
+
+func newRejection(format string, args ...any) error {
+	return &client.Error{Reason: client.ReasonFailedPrecondition, Message: fmt.Sprintf(format, args...)}
+}
+
+// prepareAccounts reads or recreates each account that is new in the batch. An account's line precedes those of its tokens.
+func (r *tokenReissuer) prepareAccounts(ctx context.Context, batch []*reissueLine) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentAccounts)
+	for _, line := range batch {
+		if r.accounts[line.Account] != nil {
+			continue
+		}
+		account := new(reissuedAccount)
+		r.accounts[line.Account] = account
+		group.Go(func() error {
+			live, err := r.client.GetAccount(ctx, line.Account)
+			if line.TokenID == "" && (err == nil || client.ReasonOf(err) == client.ReasonNotFound) {
+				account.replacedUID = line.AccountUID
+				live, err = r.recreateAccount(ctx, line, live)
+			}
+			if account.uid, account.scopes, account.err = formatUID(live.UID), live.Scopes, err; isClusterFailure(err) {
+				return fmt.Errorf("line %d: %w", line.number, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// recreateAccount replaces live, which is zero if the name is free, unless an earlier run has done that.
+func (r *tokenReissuer) recreateAccount(ctx context.Context, line *reissueLine, live client.Account) (client.Account, error) {
+	var operations []client.Operation
+	switch {
+	case live.UID == 0:
+	case live.State == client.StateRevoked && formatUID(live.UID) == line.AccountUID:
+		operations = append(operations, client.DeleteAccount{Name: live.Name, ExpectedRevision: live.Revision})
+	case live.State != client.StateRevoked && slices.Equal(live.Scopes, line.Scopes) && bytes.Equal(live.Document, line.document):
+		return live, nil
+	default:
+		return live, newRejection("account=%q is now another account, with uid=%s; delete it to recreate the listed one", live.Name, formatUID(live.UID))
+	}
+	results, err := r.client.WriteBatch(ctx,
+		append(operations, client.CreateAccount{Name: line.Account, Scopes: line.Scopes, Disabled: line.Disabled, Document: line.document}))
+	return client.Account{UID: results[len(results)-1].AccountUID, Scopes: line.Scopes}, err
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+)
+
+// revokedLine is one line of a list of revocations: a token, or an account if TokenID is empty.
+type revokedLine struct {
+	RevokeTime           string   `json:"revoke_time"`
+	Operation            string   `json:"operation"`
+	Account              string   `json:"account,omitempty"`
+	AccountUID           string   `json:"account_uid,omitempty"`
+	TokenID              string   `json:"token_id,omitempty"`
+	SkipReason           string   `json:"skip_reason,omitempty"`
+	Scopes               []string `json:"scopes,omitempty"`
+	Audiences            []string `json:"audiences,omitempty"`
+	Disabled             bool     `json:"disabled,omitempty"`
+	RevocationsPerMinute uint32   `json:"revocations_per_minute,omitempty"`
+	WriteBytesPerMinute  uint64   `json:"write_bytes_per_minute,omitempty"`
+	documentFields
+}
+
+// revocationListOutput is the JSON result of the revocations command. The counts of accounts and tokens omit the skipped ones.
+type revocationListOutput struct {
+	Copy            string         `json:"copy"`
+	AccountCount    int            `json:"account_count"`
+	TokenCount      int            `json:"token_count"`
+	SkippedCounts   map[string]int `json:"skipped_counts"`
+	ArchivedThrough timestamp      `json:"archived_through"`
+	HasGap          bool           `json:"has_gap"`
+}
+
+func newVaultRevocationsCommand(app *application) *cobra.Command {
+	var start, end, outputPath string
+	request, result := new(vaultv1.ListRevocationsRequest), &revocationListOutput{SkippedCounts: map[string]int{}}
+	command := &cobra.Command{
+		Use:   "revocations --principal PRINCIPAL --from TIME --output FILE",
+		Short: "List the accounts and tokens that a principal revoked",
+		Long: `Write to FILE, as JSON Lines, every account and token that a principal's revocations covered in an interval. Each is
+listed with its scopes and document, without the changes that the principal made in that interval. FILE must be
+new, and only its owner can read it. 'tessaly token reissue' takes it, and passes over the lines with a skip_reason.`,
+		Example: `  tessaly vault revocations --principal "token:$TOKEN_ID" --from '2h ago' --output revoked.jsonl`,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			now := time.Now()
+			startTime, err := parseTargetTime(start, now)
+			// Without --to, no difference between the clocks may hide the newest revocations.
+			endTime := now.AddDate(1, 0, 0)
+			if err == nil && end != "" {
+				endTime, err = parseTargetTime(end, now)
+			}
+			if err != nil {
+				return err
+			} else if endTime.Before(startTime) {
+				return newUsageError("--to=%s is before --from=%s", timestamp(endTime), timestamp(startTime))
+			}
+			request.StartTime, request.EndTime = timestamppb.New(startTime), timestamppb.New(endTime)
+			if err := writeRevocationList(command.Context(), app, request, outputPath, result); err != nil {
+				return err
+			}
+			return app.printResult(result, result.printText)
+		},
+	}
+	registerCopyFlag(command, &result.Copy)
+	command.Flags().StringVar(&request.Principal, "principal", "", "the `principal`, as 'tessaly vault timeline' names it")
+	command.Flags().StringVar(&start, "from", "", "the first `time`: RFC 3339 with an offset, or relative as in '10m ago'")
+	command.Flags().StringVar(&end, "to", "", "the last `time` (default no end)")
+	command.Flags().StringVar(&outputPath, "output", "", "the `file` to create")
+	for _, name := range []string{"principal", "from", "output"} {
+		command.MarkFlagsOneRequired(name)
+	}
+	return command
+}
+
+// writeRevocationList leaves no file if it fails, so that a part is never taken for the list.
+func writeRevocationList(ctx context.Context, app *application, request *vaultv1.ListRevocationsRequest, path string, result *revocationListOutput) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return newUsageError("--output: %w", err)
+	}
+	output := bufio.NewWriter(file)
+	err = result.copyPages(ctx, app, request, json.NewEncoder(output))
+	if err = errors.Join(err, output.Flush(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// copyPages reads every shard from the copy that is newest for the first.
+func (r *revocationListOutput) copyPages(ctx context.Context, app *application, request *vaultv1.ListRevocationsRequest, encoder *json.Encoder) error {
+	progress := newCountProgress(app, "listed", "records")
+	for shardCount := uint32(1); request.GetShard() < shardCount; {
+		answer, err := queryNewestCopy(ctx, app, r.Copy, func(ctx context.Context, audit vaultv1.AuditServiceClient) (*vaultv1.RevocationPage, error) {
+			return audit.ListRevocations(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+		page := answer.value
+		r.Copy, r.HasGap, shardCount = answer.copyName, r.HasGap || page.GetHasGap(), page.GetShardCount()
+		if through := page.GetArchivedThrough().AsTime(); time.Time(r.ArchivedThrough).IsZero() || through.Before(time.Time(r.ArchivedThrough)) {
+			r.ArchivedThrough = timestamp(through)
+		}
+		for _, record := range page.GetRecords() {
+			if err := encoder.Encode(r.countRecord(record)); err != nil {
+				return err
+			}
+		}
+		if request.PageToken = page.GetNextPageToken(); len(request.GetPageToken()) == 0 {
+			request.Shard++
+		}
+		progress.reportCount(r.AccountCount + r.TokenCount)
+	}
+	return nil
+}
+
+func (r *revocationListOutput) countRecord(record *vaultv1.RevokedRecord) revokedLine {
+	switch {
+	case record.GetSkipReason() != "":
+		r.SkippedCounts[record.GetSkipReason()]++
+	case record.GetTokenId() == "":
+		r.AccountCount++
+	default:
+		r.TokenCount++
+	}
+	return revokedLine{
+		RevokeTime: convertTimestamp(record.GetRevokeTime()).String(), Operation: record.GetOperation(), Account: record.GetAccount(),
+		AccountUID: formatUID(record.GetAccountUid()), TokenID: record.GetTokenId(), SkipReason: record.GetSkipReason(),
+		Scopes: record.GetScopes(), Audiences: record.GetAudiences(), Disabled: record.GetDisabled(), documentFields: encodeDocument(record.GetDocument()),
+		RevocationsPerMinute: record.GetRevocationsPerMinute(), WriteBytesPerMinute: record.GetWriteBytesPerMinute(),
+	}
+}
+
+func (r *revocationListOutput) printText(text io.Writer) {
+	_, _ = fmt.Fprintf(text, "Listed %d accounts and %d tokens to reissue\n", r.AccountCount, r.TokenCount)
+	var fields []field
+	for _, reason := range slices.Sorted(maps.Keys(r.SkippedCounts)) {
+		fields = append(fields, field{"skipped: " + reason, formatNonzero(uint64(r.SkippedCounts[reason]))})
+	}
+	printFields(text, append(fields, field{"archived through", r.ArchivedThrough.String()})...)
+	if r.HasGap {
+		_, _ = fmt.Fprintln(text, "the history does not cover the whole interval, so records may be missing; see 'tessaly vault status'")
+	}
+}

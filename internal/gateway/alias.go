@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"context"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// A secret that is not in the registry's format has no slot, so the shard that its digest selects holds an alias: the ID
+// of the imported token. An alias is committed before its token and never changes. So one that is present needs no proof
+// of freshness, and only the absence of one does. See journal/token-import.md.
+
+// aliasQuery reads an alias with a proof of freshness. It implements freshness.Query.
+type aliasQuery struct {
+	shard  *shard
+	digest token.Digest
+	alias  index.Alias
+	// onResult is called under the shard's lock and must not block.
+	onResult func(isProven bool)
+}
+
+// Read implements freshness.Query.
+func (q *aliasQuery) Read() freshness.Dependencies {
+	q.alias = q.shard.index.LookupAlias(q.digest)
+	return q.shard.index.ListAliasDependencies(q.digest)
+}
+
+// IsAffectedBy implements freshness.Query.
+func (q *aliasQuery) IsAffectedBy(change *index.Change) bool { return change.AffectsAliases() }
+
+// Answer implements freshness.Query.
+func (q *aliasQuery) Answer(uint64) { q.onResult(true) }
+
+// Refuse implements freshness.Query.
+func (q *aliasQuery) Refuse() { q.onResult(false) }
+
+// findAlias returns the ID of an imported token from the index, however stale that is. found is false if that does not
+// settle the question.
+func (s *shard) findAlias(digest token.Digest) (id token.ID, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.index == nil {
+		return id, false
+	}
+	alias := s.index.LookupAlias(digest)
+	return alias.ID, alias.Exists && !alias.HasTombstone
+}
+
+// tryImportedNow is tryNow for a text that is not a native token.
+func (c *check) tryImportedNow(text string) bool {
+	digest, isImportable := token.ComputeImportedDigest(text)
+	// No imported token is an admin token.
+	if !isImportable || c.access == nil {
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_MALFORMED)
+		return true
+	}
+	var err error
+	if c.shard, err = c.gateway.findShard(digest.Slot()); err != nil {
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
+		return true
+	}
+	if id, found := c.shard.findAlias(digest); found {
+		return c.tryID(id)
+	}
+	lookup := &aliasQuery{shard: c.shard, digest: digest}
+	if !c.shard.tryLease(c.arrival, c.sendTime, lookup) {
+		c.id, c.awaitsAlias = digest.ID(), true
+		return false
+	}
+	return c.decideWithoutToken(lookup.alias) || c.tryID(lookup.alias.ID)
+}
+
+// decideWithoutToken fills the response and returns true unless a current alias leads to a token.
+func (c *check) decideWithoutToken(alias index.Alias) bool {
+	switch {
+	case alias.HasTombstone:
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_REVOKED)
+	case alias.Exists:
+		return false
+	case alias.IsQuarantined:
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
+	default:
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_MALFORMED)
+	}
+	return true
+}
+
+// submitAlias waits for the alias of a submitted check, and then for its token.
+func (c *check) submitAlias() {
+	lookup := &aliasQuery{shard: c.shard, digest: c.id.Digest()}
+	lookup.onResult = func(isProven bool) {
+		switch {
+		case !isProven:
+			c.Refuse()
+		case c.decideWithoutToken(lookup.alias):
+			c.onResult(c)
+		default:
+			// The token may be on the shard whose lock is held.
+			go c.submitID(lookup.alias.ID)
+		}
+	}
+	c.shard.submit(c.arrival, c.sendTime, lookup)
+}
+
+func (c *check) submitID(id token.ID) {
+	if c.tryID(id) {
+		c.onResult(c)
+	} else {
+		c.shard.submit(c.arrival, c.sendTime, c)
+	}
+}
+
+// prefetchImportedProof is prefetchProofs for a text that is not a native token.
+func (g *Gateway) prefetchImportedProof(arrival freshness.Instant, sendTime int64, text string) {
+	digest, isImportable := token.ComputeImportedDigest(text)
+	target, err := g.findShard(digest.Slot())
+	if !isImportable || err != nil {
+		return
+	}
+	if id, found := target.findAlias(digest); found {
+		target, err = g.findShard(id.Slot())
+	}
+	if err == nil {
+		target.prefetchProof(arrival, sendTime)
+	}
+}
+
+// resolveDigestID returns the ID of the imported token that a digest ID names. It returns the digest ID itself if the
+// secret had no alias at some instant during the call.
+func (g *Gateway) resolveDigestID(ctx context.Context, digestID token.ID) (token.ID, error) {
+	target, err := g.findShard(digestID.Slot())
+	if err != nil {
+		return digestID, err
+	}
+	if id, found := target.findAlias(digestID.Digest()); found {
+		return id, nil
+	}
+	proofs := make(chan bool, 1)
+	lookup := &aliasQuery{shard: target, digest: digestID.Digest(), onResult: func(isProven bool) { proofs <- isProven }}
+	target.submit(g.readClocks(), 0, lookup)
+	select {
+	case isProven := <-proofs:
+		if !isProven {
+			return digestID, errNotFresh
+		} else if lookup.alias.Exists {
+			return lookup.alias.ID, nil
+		}
+		return digestID, nil
+	case <-ctx.Done():
+		return digestID, errNotFresh
+	}
+}
+
+// secretRevocation is a revocation that names a secret whose alias the index lacks.
+type secretRevocation struct {
+	request  *tessalyv1.RevokeTokenRequest
+	digestID token.ID
+}
+
+// resolveSecrets rewrites each revocation of a secret to name the imported token's ID, if the index has its alias, and
+// otherwise its digest ID. It returns the latter.
+func (g *Gateway) resolveSecrets(operations []*tessalyv1.Operation) (unresolved []secretRevocation) {
+	for _, operation := range operations {
+		request := operation.GetRevokeToken()
+		if request == nil {
+			continue
+		}
+		// PrepareOperation reports an error.
+		digestID, err := registry.SelectTokenID(request.GetTokenId(), request.GetImportedSha256())
+		if err != nil || !digestID.IsDigestID() {
+			continue
+		}
+		id, found := digestID, false
+		if target, err := g.findShard(digestID.Slot()); err == nil {
+			id, found = target.findAlias(digestID.Digest())
+		}
+		if !found {
+			id, unresolved = digestID, append(unresolved, secretRevocation{request, digestID})
+		}
+		request.TokenId, request.ImportedSha256 = id.String(), ""
+	}
+	return unresolved
+}
+
+// settleSecrets writes the tombstone of each secret or, if the shard has its alias, rewrites the revocation to name the
+// imported token. Either fact is permanent, so every attempt of a request then sends the same operations. A tombstone that
+// is refused stays in the request, and is refused there again.
+func (g *Gateway) settleSecrets(ctx context.Context, sender *writeSender, revocations []secretRevocation) error {
+	operations, prepared := make([]*tessalyv1.Operation, len(revocations)), make([]registry.Prepared, len(revocations))
+	for index, revocation := range revocations {
+		tombstone := &tessalyv1.RevokeTokenRequest{TokenId: revocation.digestID.String()}
+		operations[index], prepared[index].Slot = &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: tombstone}}, revocation.digestID.Slot()
+	}
+	results, err := sender.sendIdempotent(ctx, operations, prepared)
+	for index, result := range results {
+		switch result.GetError().GetReason() {
+		case tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED:
+			return apierror.FromProto(result.GetError())
+		case tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS:
+			id, err := g.resolveDigestID(ctx, revocations[index].digestID)
+			if err != nil {
+				return err
+			}
+			revocations[index].request.TokenId = id.String()
+		default:
+		}
+	}
+	return err
+}
+
+// resolveReadID returns the ID that a read names. Only a principal that may read some token waits for an alias.
+func (g *Gateway) resolveReadID(ctx context.Context, request *tessalyv1.GetTokenRequest) (token.ID, error) {
+	id, err := registry.SelectTokenID(request.GetTokenId(), request.GetImportedSha256())
+	if err != nil || !id.IsDigestID() {
+		return id, err
+	}
+	var principal *nodepb.Principal
+	if principal, err = g.Authenticate(ctx); err == nil && request.GetTimesOnly() {
+		principal, err = registry.BuildRotationReader(principal)
+	}
+	if access := registry.NewAccess(principal); err == nil {
+		err = access.RequireAny(registry.PermissionRead)
+	}
+	if err != nil {
+		return id, err
+	}
+	return g.resolveDigestID(ctx, id)
+}

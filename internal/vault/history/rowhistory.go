@@ -1,0 +1,56 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"iter"
+
+	"github.com/tessaly/registry/internal/logentry"
+)
+
+// RowHistory is the result of ScanKeyHistory for one row.
+type RowHistory struct {
+	// Position orders the rows of one scan. A later scan can continue after it, on any copy.
+	Position []byte
+	// Versions is newest first, and not empty.
+	Versions []*Version
+}
+
+// ScanKindHistories yields the rows of an indexed kind that is not restorable, after a position that may be empty.
+func (s *Shard) ScanKindHistories(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[RowHistory, error] {
+	start := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
+	return s.scanHistories(ctx, start, logentry.PrefixEnd(start), after)
+}
+
+// ScanRecordHistories yields the account and token rows of names in the order of ScanState, after a position that may be empty.
+func (s *Shard) ScanRecordHistories(ctx context.Context, names NameRange, after []byte) iter.Seq2[RowHistory, error] {
+	start, end := s.encodeNameBounds(tableAccountVersions, names)
+	return s.scanHistories(ctx, start, end, after)
+}
+
+// scanHistories omits documents.
+func (s *Shard) scanHistories(ctx context.Context, start, end, after []byte) iter.Seq2[RowHistory, error] {
+	if next := logentry.PrefixEnd(after); bytes.Compare(next, start) > 0 {
+		start = next
+	}
+	return NewScan(func(emit func(RowHistory) error) error {
+		if bytes.Compare(start, end) >= 0 {
+			return nil
+		}
+		state := s.GetState()
+		return s.scanRows(ctx, start, end, nil, func(c *cursor, _ []snapshot) error {
+			if key, _ := decodeRowPrefix(c.row); isDocument(logentry.KindOf(key)) {
+				return nil
+			}
+			row := RowHistory{Position: bytes.Clone(c.row)}
+			err := c.readHistory(state, func(version *Version) error {
+				row.Versions = append(row.Versions, version)
+				return nil
+			})
+			if err != nil || len(row.Versions) == 0 {
+				return err
+			}
+			return emit(row)
+		})
+	})
+}

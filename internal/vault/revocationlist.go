@@ -1,0 +1,380 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+const (
+	// A page of revocations ends at either limit. With one more record it stays below the 4 MiB that a client accepts.
+	maxRevocationPageBytes = 2 << 20
+	maxRevocationPageRows  = 100_000
+
+	// The first byte of a page token is its phase, and the rest a history.RowHistory.Position.
+	phaseNames = 1
+	phaseIDs   = 2
+)
+
+// The values of vaultv1.RevokedRecord.SkipReason.
+const (
+	skipDeleted           = "deleted"
+	skipExpired           = "expired"
+	skipNeverIssued       = "never_issued"
+	skipCreatedInInterval = "created_in_interval"
+	skipRevokedByOthers   = "revoked_by_others"
+)
+
+var errPageFull = errors.New("the page is full")
+
+func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
+	_, shardCount := a.server.archive.GetIdentity()
+	switch {
+	case shardCount == 0:
+		return nil, status.Error(codes.Unavailable, "the node has archived nothing yet")
+	case request.GetShard() >= shardCount:
+		return nil, status.Errorf(codes.InvalidArgument, "shard=%d, expected less than %d", request.GetShard(), shardCount)
+	case request.GetPrincipal() == "" || !request.GetStartTime().IsValid() || !request.GetEndTime().IsValid():
+		return nil, status.Error(codes.InvalidArgument, "principal, start_time and end_time are required")
+	}
+	return callShardOwner(ctx, a.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.RevocationPage, error) {
+		page, err := listRevocations(ctx, shard, request)
+		if err != nil {
+			return nil, fmt.Errorf("list revocations: shard=%d: %w", request.GetShard(), err)
+		}
+		page.ShardCount = shardCount
+		return page, nil
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RevocationPage, error) {
+		return vaultv1.NewAuditServiceClient(connection).ListRevocations(ctx, request)
+	})
+}
+
+// revocationLister builds one page. It lists first the records that the principal's revocations of names and prefixes
+// cover, in name order, and then the other tokens that it revoked by ID.
+type revocationLister struct {
+	shard   *history.Shard
+	request *vaultv1.ListRevocationsRequest
+	// byKey has every version of every revocation of a name or prefix.
+	byKey map[string][]revocationVersion
+	// ranges holds the names that the listed ones among them cover.
+	ranges []registry.NameRange
+
+	page                *vaultv1.RevocationPage
+	byteCount, rowCount int
+}
+
+type revocationVersion struct {
+	*history.Version
+	// coveredSequence is the highest created sequence that it covers.
+	coveredSequence uint64
+}
+
+func listRevocations(ctx context.Context, shard *history.Shard, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
+	l := &revocationLister{shard: shard, request: request, byKey: map[string][]revocationVersion{}}
+	l.page = &vaultv1.RevocationPage{ArchivedThrough: convertTime(shard.GetHead().GetCommitTime()), HasGap: l.hasGap()}
+	phase, after := byte(phaseNames), request.GetPageToken()
+	if len(after) > 0 {
+		phase, after = after[0], after[1:]
+	}
+	err := l.loadNameRevocations(ctx)
+	if err == nil && phase == phaseNames {
+		err, after = l.listByName(ctx, after), nil
+	}
+	if err == nil {
+		err = l.listByID(ctx, after)
+	}
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
+	return l.page, err
+}
+
+func (l *revocationLister) hasGap() bool {
+	start, end := l.request.GetStartTime().AsTime(), l.request.GetEndTime().AsTime()
+	floor := l.shard.GetState().GetExtents()[0].GetAfter()
+	return floor.GetSequence() > 0 && convertTime(floor.GetCommitTime()).AsTime().After(start) ||
+		slices.ContainsFunc(l.shard.ListGaps(), func(gap history.Gap) bool {
+			return !convertTime(gap.Last.GetCommitTime()).AsTime().Before(start) && convertTime(gap.After.GetCommitTime()).AsTime().Before(end)
+		})
+}
+
+// isSuspect reports whether the principal wrote the version in the interval.
+func (l *revocationLister) isSuspect(version *history.Version) bool {
+	commitTime := convertTime(version.CommitTime).AsTime()
+	return version.Principal == l.request.GetPrincipal() &&
+		!commitTime.Before(l.request.GetStartTime().AsTime()) && !commitTime.After(l.request.GetEndTime().AsTime())
+}
+
+func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
+	for _, kind := range []logentry.Kind{logentry.KindPrefixRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation} {
+		for row, err := range l.shard.ScanKindHistories(ctx, kind, nil) {
+			if err != nil {
+				return err
+			}
+			key := string(row.Versions[0].Key)
+			for _, version := range row.Versions {
+				var value logentry.RevocationRow
+				if err := value.UnmarshalVT(version.Value); err != nil {
+					return fmt.Errorf("decode revocation: key=%x: %w", key, err)
+				}
+				l.byKey[key] = append(l.byKey[key], revocationVersion{version, value.GetSequence()})
+			}
+			if !slices.ContainsFunc(row.Versions, l.isSuspect) {
+				continue
+			}
+			names := registry.PrefixRange(key[1:])
+			if kind != logentry.KindPrefixRevocation {
+				names.End = names.Start + "\x00"
+			}
+			l.ranges = append(l.ranges, names)
+		}
+	}
+	slices.SortFunc(l.ranges, func(a, b registry.NameRange) int { return cmp.Compare(a.Start, b.Start) })
+	return nil
+}
+
+// finishRow ends the page after a row, if it is full.
+func (l *revocationLister) finishRow(phase byte, position []byte) error {
+	if l.rowCount++; l.rowCount < maxRevocationPageRows && l.byteCount < maxRevocationPageBytes {
+		return nil
+	}
+	l.page.NextPageToken = append([]byte{phase}, position...)
+	return errPageFull
+}
+
+// listByName continues each range after the last row of the one before, so that overlapping ranges list no record twice.
+func (l *revocationLister) listByName(ctx context.Context, after []byte) error {
+	for _, names := range l.ranges {
+		for row, err := range l.shard.ScanRecordHistories(ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, after) {
+			if err == nil && logentry.KindOf(row.Versions[0].Key) == logentry.KindAccount {
+				err = l.addAccount(ctx, row.Versions)
+			} else if err == nil {
+				err = l.addToken(ctx, row.Versions, phaseNames)
+			}
+			if after = row.Position; err == nil {
+				err = l.finishRow(phaseNames, after)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
+	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindTokenRevocation, after) {
+		if index := slices.IndexFunc(row.Versions, l.isSuspect); err == nil && index >= 0 {
+			err = l.addRevokedID(ctx, row.Versions[index])
+		}
+		if err == nil {
+			err = l.finishRow(phaseIDs, row.Position)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *revocationLister) addRevokedID(ctx context.Context, revocation *history.Version) error {
+	key, err := logentry.ParseKey(revocation.Key)
+	if err != nil {
+		return err
+	}
+	marker, err := findMarker(ctx, l.shard, key.TokenID)
+	if err != nil {
+		return err
+	}
+	record := &vaultv1.RevokedRecord{Account: marker.GetAccount(), AccountUid: marker.GetAccountUid(), TokenId: key.TokenID.String(), SkipReason: skipNeverIssued}
+	if marker.GetAccount() != "" {
+		versions, err := l.readHistory(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), key.TokenID))
+		if err != nil {
+			return err
+		} else if findValue(versions) != nil {
+			return l.addToken(ctx, versions, phaseIDs)
+		}
+		record.SkipReason = skipDeleted
+	}
+	return l.addRecord(ctx, record, revocation, nil, nil)
+}
+
+func (l *revocationLister) readHistory(ctx context.Context, key []byte) (versions []*history.Version, err error) {
+	for version, err := range l.shard.ScanKeyHistory(ctx, key) {
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, version)
+	}
+	return versions, nil
+}
+
+// findValue returns the newest version that is not a deletion, or nil.
+func findValue(versions []*history.Version) *history.Version {
+	if index := slices.IndexFunc(versions, func(version *history.Version) bool { return !version.Deleted }); index >= 0 {
+		return versions[index]
+	}
+	return nil
+}
+
+// findTrusted returns the newest version up to a revocation that the principal did not write in the interval, or nil.
+func (l *revocationLister) findTrusted(versions []*history.Version, revocation *history.Version) *history.Version {
+	for _, version := range versions {
+		if version.Sequence <= revocation.Sequence && !l.isSuspect(version) {
+			return version
+		}
+	}
+	return nil
+}
+
+// listCovering returns the revocations of a name, and of its prefixes, that cover a token.
+func (l *revocationLister) listCovering(name string, createdSequence uint64) (covering []*history.Version) {
+	for _, key := range listAccountKeys(name) {
+		for _, revocation := range l.byKey[string(key)] {
+			if createdSequence <= revocation.coveredSequence {
+				covering = append(covering, revocation.Version)
+			}
+		}
+	}
+	return covering
+}
+
+// selectRevocation returns the first of the listed revocations, or nil, and whether there is any other.
+func (l *revocationLister) selectRevocation(revocations []*history.Version) (first *history.Version, hasOther bool) {
+	for _, revocation := range revocations {
+		switch {
+		case revocation.Deleted:
+		case !l.isSuspect(revocation):
+			hasOther = true
+		case first == nil || revocation.Sequence < first.Sequence:
+			first = revocation
+		}
+	}
+	return first, hasOther
+}
+
+// addAccount lists the account that the name had at its last listed revocation, if any.
+func (l *revocationLister) addAccount(ctx context.Context, versions []*history.Version) error {
+	name := string(versions[0].Name)
+	revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, name))]
+	index := slices.IndexFunc(revocations, func(revocation revocationVersion) bool { return l.isSuspect(revocation.Version) })
+	if index < 0 {
+		return nil
+	}
+	revocation, record := revocations[index].Version, &vaultv1.RevokedRecord{Account: name}
+	version := l.findTrusted(versions, revocation)
+	if version == nil || version.Deleted {
+		record.SkipReason = skipCreatedInInterval
+		if !slices.ContainsFunc(versions, l.isSuspect) {
+			record.SkipReason = skipDeleted
+		}
+		if version = findValue(versions); version == nil {
+			return nil
+		}
+	}
+	var row logentry.AccountRow
+	if err := row.UnmarshalVT(version.Value); err != nil {
+		return fmt.Errorf("decode account=%q: %w", name, err)
+	}
+	if slices.ContainsFunc(revocations, func(other revocationVersion) bool {
+		return !l.isSuspect(other.Version) && row.GetCreatedSequence() <= other.coveredSequence
+	}) {
+		record.SkipReason = skipRevokedByOthers
+	}
+	record.AccountUid, record.Scopes, record.Disabled, record.CreateTime = row.GetUid(), row.GetScopes(), row.GetDisabled(), convertTime(row.GetCreateTime())
+	return l.addRecord(ctx, record, revocation, version, logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()))
+}
+
+// addToken lists a token if it belongs to the phase: to phaseNames exactly if a listed revocation of a name covers it.
+func (l *revocationLister) addToken(ctx context.Context, versions []*history.Version, phase byte) error {
+	// Only the document differs between the versions of a token.
+	newest := findValue(versions)
+	if newest == nil {
+		return nil
+	}
+	var row logentry.TokenRow
+	key, err := logentry.ParseKey(newest.Key)
+	if err = cmp.Or(err, row.UnmarshalVT(newest.Value)); err != nil {
+		return fmt.Errorf("decode token: key=%x: %w", newest.Key, err)
+	}
+	name := string(key.Name)
+	covering := l.listCovering(name, row.GetCreatedSequence())
+	if slices.ContainsFunc(covering, l.isSuspect) != (phase == phaseNames) {
+		return nil
+	}
+	byID, err := l.readHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, key.TokenID))
+	if err != nil {
+		return err
+	}
+	revocation, hasOther := l.selectRevocation(append(covering, byID...))
+	if revocation == nil {
+		return nil
+	}
+	record := &vaultv1.RevokedRecord{
+		Account: name, AccountUid: key.UID, TokenId: key.TokenID.String(), Scopes: row.GetScopes(), Audiences: row.GetAudiences(),
+		CreateTime: convertTime(row.GetCreateTime()), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
+	}
+	trusted := l.findTrusted(versions, revocation)
+	hasAccount, err := l.hasAccount(ctx, key, revocation)
+	switch {
+	case err != nil:
+		return err
+	case !key.TokenID.Expiry().Time().After(convertTime(revocation.CommitTime).AsTime()):
+		record.SkipReason = skipExpired
+	case hasOther:
+		record.SkipReason = skipRevokedByOthers
+	case trusted == nil && l.isSuspect(versions[len(versions)-1]):
+		record.SkipReason = skipCreatedInInterval
+	case trusted != nil && trusted.Deleted || !hasAccount:
+		record.SkipReason = skipDeleted
+	}
+	// A token that was imported after the revocation has no earlier version.
+	if trusted == nil || trusted.Deleted {
+		trusted = newest
+	}
+	return l.addRecord(ctx, record, revocation, trusted, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
+}
+
+// hasAccount reports whether a token's account existed at a revocation, apart from the principal's own writes.
+func (l *revocationLister) hasAccount(ctx context.Context, tokenKey logentry.Key, revocation *history.Version) (bool, error) {
+	for version, err := range l.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccount, string(tokenKey.Name))) {
+		if err != nil {
+			return false, err
+		} else if l.findTrusted([]*history.Version{version}, revocation) != nil {
+			var row logentry.AccountRow
+			err := row.UnmarshalVT(version.Value)
+			return !version.Deleted && row.GetUid() == tokenKey.UID, err
+		}
+	}
+	return false, nil
+}
+
+// addRecord completes a record with the document that it had at version, unless that is nil.
+func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation, version *history.Version, documentKey []byte) error {
+	record.RevokeTime, record.Operation = convertTime(revocation.CommitTime), formatOperation(revocation.Operation)
+	if version != nil {
+		documents, err := l.readHistory(ctx, documentKey)
+		index := slices.IndexFunc(documents, func(document *history.Version) bool { return document.Sequence <= version.Sequence })
+		if err == nil && index >= 0 && !documents[index].Deleted {
+			if err = l.shard.LoadValues(ctx, documents[index:index+1]); err == nil {
+				record.Document, err = registry.DecompressDocument(documents[index].Value)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("read document: account=%q token_id=%s: %w", record.GetAccount(), record.GetTokenId(), err)
+		}
+	}
+	l.page.Records, l.byteCount = append(l.page.Records, record), l.byteCount+record.SizeVT()
+	return nil
+}
