@@ -61,6 +61,9 @@ func (t *readerThread) tryBind(boundCount *atomic.Int32) bool {
 	t.boundCount = boundCount
 	runtime.LockOSThread()
 	setTimeSlice(readerTimeSlice)
+	// This thread may be the one that has just left the runtime's poller, and it will not return there while the stream is
+	// busy. Every other socket and timer would wait for the monitor thread, 10 to 20 ms. A new goroutine wakes a successor.
+	go func() {}()
 	return true
 }
 
