@@ -41,9 +41,14 @@ func buildStreamOpener(connection *grpc.ClientConn, adminToken *string) func(con
 		if err != nil {
 			return opened, err
 		}
-		opened.Send, opened.Receive = stream.SendMsg, func() ([]*tessalyv1.WriteReply, error) {
-			message, err := stream.Recv()
-			return message.GetReplies(), err
+		opened.Send, opened.ReceiveAll = stream.SendMsg, func(deliver func([]*tessalyv1.WriteReply)) error {
+			for {
+				message, err := stream.Recv()
+				if err != nil {
+					return err
+				}
+				deliver(message.GetReplies())
+			}
 		}
 		return opened, nil
 	}

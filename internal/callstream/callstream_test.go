@@ -52,14 +52,16 @@ func (p *mockPeer) openStream(ctx context.Context) (stream Stream[*nodepb.WriteR
 			return ctx.Err()
 		}
 	}
-	stream.Receive = func() ([]*nodepb.WriteReply, error) {
-		select {
-		case replies := <-p.replies:
-			return replies, nil
-		case err := <-p.failures:
-			return nil, err
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	stream.ReceiveAll = func(deliver func([]*nodepb.WriteReply)) error {
+		for {
+			select {
+			case replies := <-p.replies:
+				deliver(replies)
+			case err := <-p.failures:
+				return err
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 	}
 	return stream, nil

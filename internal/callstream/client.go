@@ -24,8 +24,11 @@ type Reply interface{ GetCallId() uint64 }
 type Stream[R Reply] struct {
 	// Send is the stream's SendMsg.
 	Send func(message any) error
-	// Receive returns the replies of the next message.
-	Receive func() ([]R, error)
+	// ReceiveAll passes the replies of each message to deliver, which does not block, until the stream fails.
+	ReceiveAll func(deliver func([]R)) error
+	// TrySend, if set, may send an item without the outbox, and reports whether it did. It must not wait for the peer.
+	// otherCount is the number of the stream's other calls that have no reply.
+	TrySend func(item Item, otherCount int) bool
 }
 
 // Client makes calls on a stream that it opens on first use, and again after a failure. It is safe for
@@ -52,6 +55,8 @@ type connection[R Reply] struct {
 	// opened is closed once the stream is open, and ended once it has failed with err.
 	opened, ended chan struct{}
 	err           error
+	// trySend is set before opened is closed.
+	trySend func(item Item, otherCount int) bool
 	// replies has a channel of capacity one for each waiting call. Client.mutex guards it.
 	replies map[uint64]chan R
 }
@@ -80,12 +85,14 @@ func (c *Client[R]) Close() {
 // so a server may end a stream with those only before it reads a call.
 func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build func(callID uint64) Item) (reply R, mayHaveArrived bool, err error) {
 	replied := make(chan R, 1)
-	current, callID := c.registerCall(replied)
+	current, callID, otherCount := c.registerCall(replied)
 	if current == nil {
 		return reply, false, status.Error(codes.Unavailable, "the call stream is closed")
 	}
 	if current.waitUntilOpen(ctx, abandoned) {
-		err = current.outbox.addInTurn(ctx, abandoned, build(callID), c.MaxSendWait)
+		if item := build(callID); current.trySend == nil || !current.trySend(item, otherCount) {
+			err = current.outbox.addInTurn(ctx, abandoned, item, c.MaxSendWait)
+		}
 		mayHaveArrived = err == nil
 	}
 	if mayHaveArrived {
@@ -105,12 +112,12 @@ func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build f
 }
 
 // registerCall returns a nil connection after Close.
-func (c *Client[R]) registerCall(replied chan R) (*connection[R], uint64) {
+func (c *Client[R]) registerCall(replied chan R) (current *connection[R], callID uint64, otherCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current == nil {
 		if c.lifetime.Err() != nil {
-			return nil, 0
+			return nil, 0, 0
 		}
 		created := &connection[R]{outbox: NewOutbox(c.interval), opened: make(chan struct{}), ended: make(chan struct{}), replies: make(map[uint64]chan R)}
 		c.current = created
@@ -118,7 +125,7 @@ func (c *Client[R]) registerCall(replied chan R) (*connection[R], uint64) {
 	}
 	c.lastCallID++
 	c.current.replies[c.lastCallID] = replied
-	return c.current, c.lastCallID
+	return c.current, c.lastCallID, len(c.current.replies) - 1
 }
 
 func (c *connection[R]) waitUntilOpen(ctx context.Context, abandoned <-chan struct{}) bool {
@@ -145,29 +152,28 @@ func (c *Client[R]) runConnection(current *connection[R]) error {
 	if err != nil {
 		return err
 	}
+	current.trySend = stream.TrySend
 	close(current.opened)
 	c.goroutines.Go(func() {
-		// After io.EOF, Receive returns the stream's status.
+		// After io.EOF, ReceiveAll returns the stream's status.
 		if !errors.Is(current.outbox.Run(ctx, stream.Send), io.EOF) {
 			cancel()
 		}
 	})
-	for {
-		replies, err := stream.Receive()
-		if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
-			return err
-		} else if err != nil {
-			return status.Errorf(codes.Unavailable, "the call stream ended: %s", status.Convert(err).Message())
-		}
+	err = stream.ReceiveAll(func(replies []R) {
 		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		for _, reply := range replies {
 			if replied, isWaiting := current.replies[reply.GetCallId()]; isWaiting {
 				delete(current.replies, reply.GetCallId())
 				replied <- reply
 			}
 		}
-		c.mutex.Unlock()
+	})
+	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		return err
 	}
+	return status.Errorf(codes.Unavailable, "the call stream ended: %s", status.Convert(err).Message())
 }
 
 func (c *Client[R]) endConnection(current *connection[R], cause error) {

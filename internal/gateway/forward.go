@@ -14,8 +14,14 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
-// forwardInterval is the shortest average time between two messages with writes to one store.
-const forwardInterval = 500 * time.Microsecond
+const (
+	// forwardInterval is the shortest average time between two messages with writes to one store, without a shared link.
+	forwardInterval = 500 * time.Microsecond
+	// A store with busyCallCount writes of this gateway starts its next round once it has the acknowledgements of the last.
+	// A further write then loses no time by travelling with those, for which it waits up to maxForwardDelay.
+	busyCallCount   = 2
+	maxForwardDelay = 2 * time.Millisecond
+)
 
 // LocalStore is the store in the gateway's process.
 type LocalStore interface {
@@ -49,9 +55,18 @@ func newWriteClient(dialer Dialer, storeID uint64) *callstream.Client[*nodepb.Wr
 		if err != nil {
 			return opened, err
 		}
-		opened.Send, opened.Receive = stream.SendMsg, func() ([]*nodepb.WriteReply, error) {
-			message, err := stream.Recv()
-			return message.GetReplies(), err
+		opened.Send, opened.ReceiveAll = stream.SendMsg, func(deliver func([]*nodepb.WriteReply)) error {
+			return transport.ReceiveAll(stream.Context(), stream.Recv, func(message *nodepb.WriteReplies) error {
+				deliver(message.GetReplies())
+				return nil
+			})
+		}
+		opened.TrySend = func(item callstream.Item, otherCount int) bool {
+			var maxDelay time.Duration
+			if otherCount >= busyCallCount {
+				maxDelay = maxForwardDelay
+			}
+			return transport.TrySend(stream.Context(), &nodepb.WriteCalls{Calls: []*nodepb.WriteCall{item.(*nodepb.WriteCall)}}, maxDelay)
 		}
 		return opened, nil
 	})

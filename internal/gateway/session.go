@@ -159,20 +159,14 @@ func (s *session) follow(ctx context.Context) error {
 }
 
 func (s *session) receiveMessages(stream nodepb.ShardService_FollowClient, sender *sessionSender) error {
-	for {
-		message, err := stream.Recv()
-		if err != nil {
-			return err
-		}
+	return transport.ReceiveAll(stream.Context(), stream.Recv, func(message *nodepb.FollowResponse) error {
 		s.setReceiving(true)
-		err = s.handleMessage(message)
+		err := s.handleMessage(message)
 		if s.setReceiving(false) && err == nil {
 			err = sender.sendWithoutBlocking()
 		}
-		if err != nil {
-			return err
-		}
-	}
+		return err
+	})
 }
 
 func (s *session) handleMessage(message *nodepb.FollowResponse) error {

@@ -16,6 +16,10 @@ import (
 // of probes. Requests overlap, so a query waits for one round of them, not two.
 const requestSpacing = 500 * time.Microsecond
 
+// maxAcknowledgementDelay is how long an acknowledgement waits for the local store's, which follows a log write. The leader
+// needs both.
+const maxAcknowledgementDelay = 700 * time.Microsecond
+
 // sessionSender is the sending half of one Follow call. It sends acknowledgements at once, and grant
 // requests at most every requestSpacing.
 type sessionSender struct {
@@ -81,6 +85,9 @@ func (s *sessionSender) sendMessage() error {
 	}
 	if message.SizeVT() == 0 {
 		return nil
+	}
+	if acknowledgements := (nodepb.FollowRequest{Acknowledgements: message.GetAcknowledgements()}); s.session.gateway.options.LocalStore != nil && acknowledgements.SizeVT() == message.SizeVT() {
+		transport.DelayNextSend(s.stream.Context(), maxAcknowledgementDelay)
 	}
 	// After io.EOF, the receiver gets the stream's status.
 	if err := s.stream.Send(message); !errors.Is(err, io.EOF) {

@@ -14,12 +14,10 @@ const maxApplyWait = 300 * time.Microsecond
 // is queued or running at most once, which bounds the number of workers.
 type applyWorkers struct {
 	host *Host
-	// wake passes a start to an idle worker.
-	wake chan struct{}
 
 	mutex sync.Mutex
 	queue []queuedReplica
-	// busyCount counts the workers that will look at the queue again before they become idle.
+	// busyCount counts the workers that will look at the queue again before they end.
 	busyCount int
 	// startTime is when a worker was last started.
 	startTime time.Time
@@ -47,16 +45,15 @@ func (w *applyWorkers) startWork() {
 	if w.busyCount > 0 && min(now.Sub(w.queue[0].queueTime), now.Sub(w.startTime)) < maxApplyWait {
 		return
 	}
-	w.busyCount++
 	w.startTime = now
-	select {
-	case w.wake <- struct{}{}:
-	default:
+	if w.busyCount++; w.busyCount == 1 {
+		w.host.options.Multiplexer.Post(w.runWorker)
+	} else {
 		go w.runWorker()
 	}
 }
 
-// takeReplica returns nil if the calling worker is to become idle.
+// takeReplica returns nil if the calling worker is to end.
 func (w *applyWorkers) takeReplica() *Replica {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -71,16 +68,9 @@ func (w *applyWorkers) takeReplica() *Replica {
 
 // runWorker is not one of the host's tasks: each replica waits for its own apply tasks when it stops.
 func (w *applyWorkers) runWorker() {
-	for {
-		for r := w.takeReplica(); r != nil; r = w.takeReplica() {
-			if r.runQueuedTasks(); w.host.output.isStaged.Load() {
-				w.host.Flush()
-			}
-		}
-		select {
-		case <-w.wake:
-		case <-w.host.ctx.Done():
-			return
+	for r := w.takeReplica(); r != nil; r = w.takeReplica() {
+		if r.runQueuedTasks(); w.host.output.isStaged.Load() {
+			w.host.Flush()
 		}
 	}
 }

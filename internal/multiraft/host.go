@@ -96,7 +96,7 @@ func Open(options Options) (*Host, error) {
 		incomingSnapshotBytes: newSnapshotLimiter(options.SnapshotBytesPerSecond),
 	}
 	h.output.signal = make(chan struct{}, 1)
-	h.applyWorkers.host, h.applyWorkers.wake = h, make(chan struct{})
+	h.applyWorkers.host = h
 	var err error
 	h.log, err = raftlog.Open(raftlog.Options{
 		FS: options.FS, Directory: options.Directory, SegmentSize: options.SegmentSize,

@@ -54,6 +54,8 @@ type Options struct {
 	// RuntimeDirectory holds the high-water mark that proves, within one boot, that Directory is not
 	// an older copy. If it is empty or not on tmpfs, every restart needs replies from all other voters.
 	RuntimeDirectory string
+	// Multiplexer, if set, runs the first apply worker as its task, which usually needs no other thread.
+	Multiplexer *transport.Multiplexer
 	// BootID identifies the current boot. The default is the kernel's boot ID.
 	BootID string
 	// ElectionTimeout is the silence after which followers replace their leader. Later attempts wait up to twice that.

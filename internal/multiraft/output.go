@@ -25,7 +25,7 @@ type stagedOutput struct {
 }
 
 // sharedFrameInterval is how recent a follower's log write must be for a leader to expect another soon.
-const sharedFrameInterval = 2 * time.Millisecond
+const sharedFrameInterval = 4 * time.Millisecond
 
 // addLogWrite follows the staging of a log write. A leader needs its own copy of an entry only once a follower
 // has acknowledged it. So on a store that also follows busy groups, its write waits for one of their frames, for

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
 // service implements nodepb.RaftServiceServer.
@@ -65,13 +66,17 @@ func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch,
 	receiver := &batchReceiver{host: s.host, header: header, peer: s.host.getPeer(header.FromStoreId), stepped: map[*Replica]struct{}{}}
 	receiver.peer.incomingStreamCount.Add(1)
 	defer receiver.peer.incomingStreamCount.Add(-1)
-	for ; err == nil; batch, err = stream.Recv() {
+	handleBatch := func(batch *nodepb.RaftBatch) error {
 		if err := cmp.Or(s.host.checkRunning(), s.host.checkIncarnation(header)); err != nil {
 			return err
 		}
 		if err := receiver.receiveBatch(batch); err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
+		return nil
+	}
+	if err = handleBatch(batch); err == nil {
+		err = transport.ReceiveAll(stream.Context(), stream.Recv, handleBatch)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil

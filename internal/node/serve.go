@@ -144,6 +144,7 @@ func waitForClose(closed <-chan struct{}, timeout time.Duration) {
 
 func (n *node) newNodeServer() *transport.NodeServer {
 	server := transport.NewNodeServer(n.credentials)
+	n.pool.Multiplexer().RegisterService(server)
 	n.placement.RegisterServices(server)
 	n.recovery.RegisterNodeServices(server)
 	nodepb.RegisterNodeStatusServiceServer(server, &nodeStatusService{node: n})

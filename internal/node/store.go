@@ -67,6 +67,7 @@ func (n *node) buildStoreOptions() store.Options {
 		Raft: multiraft.Options{
 			RuntimeDirectory: n.config.RuntimeDirectory,
 			Dialer:           n.pool,
+			Multiplexer:      n.pool.Multiplexer(),
 			AuthorizeStore:   n.authorizeStore,
 			ValidateVoters:   func(_ uint32, voters []uint64) error { return placement.ValidateVoters(n.topology, voters) },
 			CanLead:          n.canLead,

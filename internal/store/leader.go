@@ -322,10 +322,11 @@ func (l *leader) propose(proposal *draft) bool {
 		Entries:       proposal.entries,
 	})
 	jobs, shard, sequence := proposal.jobs, l.replica.shard, proposal.position.GetSequence()
-	unreleasedCount, increment := &l.replica.store.rounds.unreleasedCount, int64(min(len(jobs), 1))
-	unreleasedCount.Add(increment)
+	rounds, increment := l.replica.store.rounds, min(len(jobs), 1)
+	rounds.addUnreleased(increment)
 	l.publisher.Watch(proposal.position, func(err error) {
-		unreleasedCount.Add(-increment)
+		defer rounds.multiplexer.Cork().Release()
+		rounds.addUnreleased(-increment)
 		if err == nil {
 			l.releasedSequence.set(sequence)
 		}

@@ -1,17 +1,27 @@
 package store
 
 import (
-	"context"
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/nonblocking"
+	"github.com/tessaly/registry/internal/store/follow"
+	"github.com/tessaly/registry/internal/transport"
 )
 
-// roundInterval is the shortest time between the starts of two rounds while earlier proposals await their release.
-// A write that overlaps no other never waits. See journal/write-path-cost.md.
-const roundInterval = 2 * time.Millisecond
+// A write that overlaps no other never waits for its round. See journal/shared-links.md.
+const (
+	// A write that overlaps earlier proposals waits for their release, so that its append shares a frame with their
+	// replies, but only from minRoundInterval to maxRoundInterval after the start of the last round.
+	minRoundInterval = 2 * time.Millisecond
+	maxRoundInterval = 3 * time.Millisecond
+	// No write waits while rounds are idleRoundInterval apart on average, in bursts of up to idleRoundBurst.
+	idleRoundInterval = 5 * time.Millisecond
+	idleRoundBurst    = 4
+)
 
 // maxRoundQueueBytes is the queue size from which a shard's own goroutine evaluates, in parallel with the
 // rounds. It bounds how long one shard delays the others.
@@ -20,17 +30,35 @@ const maxRoundQueueBytes = 64 << 10
 // roundScheduler proposes the small jobs of all led shards together, in rounds. The proposals of one round
 // share their messages, their fsync and the wake-ups of every later stage, which cost more than the jobs.
 type roundScheduler struct {
-	// scheduled has a value after a leader was added.
-	scheduled chan struct{}
-	// unreleasedCount is the number of proposals whose jobs await their release.
-	unreleasedCount atomic.Int64
+	multiplexer *transport.Multiplexer
+	host        *multiraft.Host
+	hub         *follow.Hub
+	timer       nonblocking.Timer
 
 	mutex   sync.Mutex
 	leaders map[*leader]struct{}
+	// unreleasedCount counts the proposals whose jobs await their release, and a round that is due or running.
+	unreleasedCount int
+	isRunning       bool
+	// isOverlapped is set if a leader of the next round was scheduled while unreleasedCount was positive.
+	isOverlapped bool
+	// idleCredit is the time by which the rounds through the one at startTime were behind one per idleRoundInterval.
+	startTime  time.Time
+	idleCredit time.Duration
+	// timerInterval is the time after startTime at which timer expires, or zero.
+	timerInterval time.Duration
 }
 
-func newRoundScheduler() *roundScheduler {
-	return &roundScheduler{scheduled: make(chan struct{}, 1), leaders: make(map[*leader]struct{})}
+// newRoundScheduler returns a scheduler whose timer the caller must close.
+func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host, hub *follow.Hub) *roundScheduler {
+	s := &roundScheduler{multiplexer: multiplexer, host: host, hub: hub, leaders: make(map[*leader]struct{})}
+	s.timer = nonblocking.NewTimer(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.timerInterval = 0
+		s.startRoundIfDue()
+	})
+	return s
 }
 
 // schedule has the leader's queued jobs proposed.
@@ -42,47 +70,68 @@ func (s *roundScheduler) schedule(target *leader) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leaders[target] = struct{}{}
-	sendSignal(s.scheduled)
+	s.leaders[target], s.isOverlapped = struct{}{}, s.isOverlapped || s.unreleasedCount > 0
+	s.startRoundIfDue()
 }
 
-// run runs rounds until ctx ends.
-func (s *roundScheduler) run(ctx context.Context, host *multiraft.Host) {
-	var leaders []*leader
-	var startTime time.Time
-	for {
-		select {
-		case <-s.scheduled:
-		case <-ctx.Done():
-			return
-		}
-		if s.unreleasedCount.Load() > 0 {
-			time.Sleep(roundInterval - time.Since(startTime))
-		}
-		startTime, leaders = time.Now(), s.takeLeaders(leaders[:0])
-		runRound(leaders)
-		host.Flush()
-		clear(leaders)
-	}
-}
-
-// takeLeaders appends the scheduled leaders to leaders, and clears the signal that they have caused.
-func (s *roundScheduler) takeLeaders(leaders []*leader) []*leader {
+// addUnreleased changes the number of proposals whose jobs await their release.
+func (s *roundScheduler) addUnreleased(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for scheduled := range s.leaders {
-		leaders = append(leaders, scheduled)
+	if s.unreleasedCount += count; count < 0 {
+		s.startRoundIfDue()
 	}
+}
+
+// startRoundIfDue sets the timer otherwise. It requires s.mutex.
+func (s *roundScheduler) startRoundIfDue() {
+	if s.isRunning || len(s.leaders) == 0 {
+		return
+	}
+	now := time.Now()
+	elapsed := min(now.Sub(s.startTime), idleRoundBurst*idleRoundInterval)
+	credit := min(s.idleCredit+elapsed, idleRoundBurst*idleRoundInterval)
+	interval := minRoundInterval
+	if s.unreleasedCount > 0 {
+		interval = maxRoundInterval
+	}
+	if s.isOverlapped && credit < idleRoundInterval && elapsed < interval {
+		if s.timerInterval != interval {
+			s.timerInterval = interval
+			s.timer.Reset(interval - elapsed)
+		}
+		return
+	}
+	if s.timerInterval != 0 {
+		s.timerInterval = 0
+		s.timer.Stop()
+	}
+	s.startTime, s.idleCredit, s.isRunning = now, max(credit-idleRoundInterval, 0), true
+	s.unreleasedCount++
+	s.multiplexer.Post(s.runRound)
+}
+
+func (s *roundScheduler) takeLeaders() []*leader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	leaders := slices.AppendSeq(make([]*leader, 0, len(s.leaders)), maps.Keys(s.leaders))
 	clear(s.leaders)
-	select {
-	case <-s.scheduled:
-	default:
-	}
+	s.isOverlapped = false
 	return leaders
 }
 
+func (s *roundScheduler) finishRound() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRunning = false
+	s.unreleasedCount--
+	s.startRoundIfDue()
+}
+
 // runRound evaluates for every leader first, so that the proposals follow each other without a gap.
-func runRound(leaders []*leader) {
+func (s *roundScheduler) runRound() {
+	defer s.finishRound()
+	leaders := s.takeLeaders()
 	drafts := make([]*draft, len(leaders))
 	for index, scheduled := range leaders {
 		if scheduled.mutex.TryLock() {
@@ -91,10 +140,15 @@ func runRound(leaders []*leader) {
 			sendSignal(scheduled.handedOver)
 		}
 	}
-	for index, scheduled := range leaders {
-		if drafts[index] != nil {
-			scheduled.proposeJobs(drafts[index])
-			scheduled.mutex.Unlock()
+	// A slow evaluation has outlasted the round's own cork.
+	defer s.multiplexer.Cork().Release()
+	s.hub.DispatchAfter(func() {
+		for index, scheduled := range leaders {
+			if drafts[index] != nil {
+				scheduled.proposeJobs(drafts[index])
+				scheduled.mutex.Unlock()
+			}
 		}
-	}
+		s.host.Flush()
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/store/statedb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
 // writeReplyInterval is the shortest average time between two messages with replies to one gateway.
@@ -50,20 +51,22 @@ func (s *shardService) WriteStream(stream nodepb.ShardService_WriteStreamServer)
 
 // receiveWrites starts the stream's calls until it fails. Admission bounds those that have no reply yet.
 func (s *shardService) receiveWrites(ctx context.Context, stream nodepb.ShardService_WriteStreamServer, replies *callstream.Outbox) error {
-	for replies.WaitForSpace(ctx, nil) {
-		message, err := stream.Recv()
-		if err != nil {
-			return err
+	return transport.ReceiveAll(ctx, stream.Recv, func(message *nodepb.WriteCalls) error {
+		if !replies.WaitForSpace(ctx, nil) {
+			return cmp.Or(context.Cause(ctx), context.Canceled)
 		}
 		for _, call := range message.GetCalls() {
 			callID := call.GetCallId()
 			s.store.StartWrite(ctx, call.GetRequest(), func(results []*tessalyv1.WriteResult, err error) {
 				failure := status.Convert(err)
-				replies.Add(&nodepb.WriteReply{CallId: callID, Results: results, StatusCode: uint32(failure.Code()), StatusMessage: failure.Message()})
+				reply := &nodepb.WriteReply{CallId: callID, Results: results, StatusCode: uint32(failure.Code()), StatusMessage: failure.Message()}
+				if !transport.TrySend(ctx, &nodepb.WriteReplies{Replies: []*nodepb.WriteReply{reply}}, 0) {
+					replies.Add(reply)
+				}
 			})
 		}
-	}
-	return ctx.Err()
+		return nil
+	})
 }
 
 func (s *shardService) Read(ctx context.Context, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {

@@ -108,7 +108,6 @@ func Open(options Options) (*Store, error) {
 		options:         options,
 		db:              db,
 		metrics:         newMetrics(options.Metrics),
-		rounds:          newRoundScheduler(),
 		pacing:          newBackgroundPacing(&options),
 		applyQueueBytes: semaphore.NewWeighted(maxApplyQueueBytes),
 		openViews:       semaphore.NewWeighted(maxOpenViews),
@@ -126,9 +125,11 @@ func Open(options Options) (*Store, error) {
 		Clock:             options.Clock,
 		MajorityTime:      options.MajorityTime,
 		Logger:            options.Logger,
+		Multiplexer:       options.Raft.Multiplexer,
 		ConfirmLeadership: s.confirmLeadership,
 		ReadLog:           s.readLog,
 	})
+	s.rounds = newRoundScheduler(options.Raft.Multiplexer, s.host, s.hub)
 	if options.Metrics != nil {
 		options.Metrics.MustRegister(statusCollector{s})
 	}
@@ -205,7 +206,6 @@ func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
 	group.Go(func() { s.hub.Run(s.running) })
-	group.Go(func() { s.rounds.run(s.running, s.host) })
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
 	group.Go(s.runScrub)
@@ -276,6 +276,7 @@ func (s *Store) waitForInterval(interval time.Duration) bool {
 // waits for the calls that stream rows, so the gRPC server must be stopped first.
 func (s *Store) Close() error {
 	s.stop(errStopped)
+	s.rounds.timer.Close()
 	return errors.Join(s.host.Close(), s.openViews.Acquire(context.Background(), maxOpenViews), s.db.Close())
 }
 

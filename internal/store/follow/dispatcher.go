@@ -1,10 +1,16 @@
 package follow
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/tessaly/registry/internal/transport"
+)
 
 // dispatcher sends the pending responses of all streams from one goroutine at a time, so that an event
 // for many gateways wakes one thread, or none. It leaves a stream that might block to that stream's own sender.
 type dispatcher struct {
+	multiplexer *transport.Multiplexer
+
 	mutex     sync.Mutex
 	scheduled []*stream
 	// isRunning is true while a goroutine is bound to dispatch the scheduled streams.
@@ -22,7 +28,7 @@ func (d *dispatcher) schedule(target *stream) {
 	d.scheduled = append(d.scheduled, target)
 	d.mutex.Unlock()
 	if d.claim() {
-		go d.dispatchAll()
+		d.multiplexer.Post(d.dispatchAll)
 	}
 }
 
@@ -34,12 +40,16 @@ func (d *dispatcher) claim() bool {
 	return !wasRunning
 }
 
+// DispatchAfter runs work, which must not block, and then sends what it has given the hub's publishers in one response
+// per gateway.
+func (h *Hub) DispatchAfter(work func()) { h.dispatcher.dispatchAfter(work) }
+
 // dispatchAfter runs work, which must not block, and then sends what it scheduled from the calling goroutine.
 func (d *dispatcher) dispatchAfter(work func()) {
 	isClaimed := d.claim()
 	work()
 	if isClaimed && d.dispatchBatch() {
-		go d.dispatchAll()
+		d.multiplexer.Post(d.dispatchAll)
 	}
 }
 

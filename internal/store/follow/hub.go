@@ -16,14 +16,16 @@ import (
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
-// Options configures a Hub. Every field is required.
+// Options configures a Hub. Every field but Multiplexer is required.
 type Options struct {
 	Lease        freshness.LeaderConfig
 	Clock        *clock.Clock
 	MajorityTime *clock.Majority
 	Logger       *slog.Logger
+	Multiplexer  *transport.Multiplexer
 	// ConfirmLeadership has the contract of multiraft.Host.ConfirmLeadership.
 	ConfirmLeadership func(claims []multiraft.Claim, report func([]multiraft.Confirmation)) error
 	// ReadLog returns a reading of the shard's Raft log and its LogTail, or nil if the store cannot vouch for that log.
@@ -44,7 +46,7 @@ type Hub struct {
 // NewHub returns a hub that leads no shard.
 func NewHub(options Options) *Hub {
 	return &Hub{
-		options: options, probations: probations{gateways: make(map[string]*gatewayRecord)},
+		options: options, dispatcher: dispatcher{multiplexer: options.Multiplexer}, probations: probations{gateways: make(map[string]*gatewayRecord)},
 		publishers: make(map[uint32]*Publisher), streams: make(map[*stream]struct{}),
 	}
 }

@@ -204,13 +204,10 @@ func (s *stream) receiveRequests() error {
 			subscriber.cancel()
 		}
 	}()
-	for {
-		request, err := s.call.Recv()
-		if err != nil {
-			return err
-		}
+	return transport.ReceiveAll(s.call.Context(), s.call.Recv, func(request *nodepb.FollowRequest) error {
 		s.hub.dispatcher.dispatchAfter(func() { s.handleRequest(request) })
-	}
+		return nil
+	})
 }
 
 func (s *stream) handleRequest(request *nodepb.FollowRequest) {
