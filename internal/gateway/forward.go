@@ -17,10 +17,10 @@ import (
 const (
 	// forwardInterval is the shortest average time between two messages with writes to one store, without a shared link.
 	forwardInterval = 500 * time.Microsecond
-	// A store with busyCallCount writes of this gateway starts its next round once it has the acknowledgements of the last.
-	// A further write then loses no time by travelling with those, for which it waits up to maxForwardDelay.
+	// At a store with busyCallCount writes of this gateway, a further one would wait for a round anyway. It may then wait up
+	// to maxForwardDelay for another frame of the shared link.
 	busyCallCount   = 2
-	maxForwardDelay = 2 * time.Millisecond
+	maxForwardDelay = 500 * time.Microsecond
 )
 
 // LocalStore is the store in the gateway's process.

@@ -14,10 +14,8 @@ import (
 
 // A write that overlaps no other never waits for its round. See journal/shared-links.md.
 const (
-	// A write that overlaps earlier proposals waits for their release, so that its append shares a frame with their
-	// replies, but only from minRoundInterval to maxRoundInterval after the start of the last round.
-	minRoundInterval = 2 * time.Millisecond
-	maxRoundInterval = 3 * time.Millisecond
+	// roundInterval is the shortest time between the starts of two rounds while earlier proposals await their release.
+	roundInterval = 2 * time.Millisecond
 	// No write waits while rounds are idleRoundInterval apart on average, in bursts of up to idleRoundBurst.
 	idleRoundInterval = 5 * time.Millisecond
 	idleRoundBurst    = 4
@@ -45,8 +43,7 @@ type roundScheduler struct {
 	// idleCredit is the time by which the rounds through the one at startTime were behind one per idleRoundInterval.
 	startTime  time.Time
 	idleCredit time.Duration
-	// timerInterval is the time after startTime at which timer expires, or zero.
-	timerInterval time.Duration
+	isTimerSet bool
 }
 
 // newRoundScheduler returns a scheduler whose timer the caller must close.
@@ -55,7 +52,7 @@ func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host,
 	s.timer = nonblocking.NewTimer(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.timerInterval = 0
+		s.isTimerSet = false
 		s.startRoundIfDue()
 	})
 	return s
@@ -78,9 +75,7 @@ func (s *roundScheduler) schedule(target *leader) {
 func (s *roundScheduler) addUnreleased(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unreleasedCount += count; count < 0 {
-		s.startRoundIfDue()
-	}
+	s.unreleasedCount += count
 }
 
 // startRoundIfDue sets the timer otherwise. It requires s.mutex.
@@ -91,20 +86,12 @@ func (s *roundScheduler) startRoundIfDue() {
 	now := time.Now()
 	elapsed := min(now.Sub(s.startTime), idleRoundBurst*idleRoundInterval)
 	credit := min(s.idleCredit+elapsed, idleRoundBurst*idleRoundInterval)
-	interval := minRoundInterval
-	if s.unreleasedCount > 0 {
-		interval = maxRoundInterval
-	}
-	if s.isOverlapped && credit < idleRoundInterval && elapsed < interval {
-		if s.timerInterval != interval {
-			s.timerInterval = interval
-			s.timer.Reset(interval - elapsed)
+	if s.isOverlapped && credit < idleRoundInterval && elapsed < roundInterval {
+		if !s.isTimerSet {
+			s.isTimerSet = true
+			s.timer.Reset(roundInterval - elapsed)
 		}
 		return
-	}
-	if s.timerInterval != 0 {
-		s.timerInterval = 0
-		s.timer.Stop()
 	}
 	s.startTime, s.idleCredit, s.isRunning = now, max(credit-idleRoundInterval, 0), true
 	s.unreleasedCount++
@@ -140,7 +127,7 @@ func (s *roundScheduler) runRound() {
 			sendSignal(scheduled.handedOver)
 		}
 	}
-	// A slow evaluation has outlasted the round's own cork.
+	// A slow evaluation may have outlasted the round's own cork.
 	defer s.multiplexer.Cork().Release()
 	s.hub.DispatchAfter(func() {
 		for index, scheduled := range leaders {
