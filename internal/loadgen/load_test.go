@@ -51,7 +51,7 @@ func TestVerifierDetectsPlantedFaults(t *testing.T) {
 		expectedViolation string
 	}{
 		{"revocation applied 50 ms after its acknowledgement", func(mock *mockRegistry) {
-			mock.revocationDelay = 50 * time.Millisecond
+			mock.staleCheckCount = int64(contendedWorkload.CheckRate / 20)
 		}, "false valid"},
 		{"lost issue", dropWrites(func(operation client.Operation) bool {
 			_, isIssue := operation.(client.IssueToken)

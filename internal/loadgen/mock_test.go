@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,16 +43,19 @@ type mockRegistry struct {
 	filterWrite func(operation client.Operation) (isApplied bool, err error)
 	// corruptAnswer changes an answer before its delivery.
 	corruptAnswer func(answer *Answer)
-	// revocationDelay keeps a revoked token of an enabled account valid for that long.
-	revocationDelay time.Duration
+	// staleCheckCount keeps a revoked token of an enabled account valid in that many checks, of any token, that start after
+	// the revocation. A duration would pass between two checks on a starved machine.
+	staleCheckCount int64
 	// ignoresScopes reports every required scope as granted.
 	ignoresScopes bool
 
-	mutex       sync.Mutex
-	accounts    map[string]mockAccount
-	tokens      map[string]mockToken
-	revocations map[string]time.Time
-	writeCounts map[string]int
+	mutex    sync.Mutex
+	accounts map[string]mockAccount
+	tokens   map[string]mockToken
+	// revocations has the value of startedCount at each revocation.
+	revocations  map[string]int64
+	startedCount atomic.Int64
+	writeCounts  map[string]int
 }
 
 // preloadMock returns a mock that holds a dataset, and the dataset's model.
@@ -59,7 +63,7 @@ func preloadMock(t *testing.T, kind DatasetKind, accountCount, tokenCount int) (
 	mock := &mockRegistry{
 		accounts:    map[string]mockAccount{},
 		tokens:      map[string]mockToken{},
-		revocations: map[string]time.Time{},
+		revocations: map[string]int64{},
 		writeCounts: map[string]int{},
 	}
 	dataset := Dataset{
@@ -104,7 +108,7 @@ func (m *mockRegistry) applyWrite(operation client.Operation) {
 		}
 		m.tokens[operation.TokenID] = mockToken{account: operation.Account, scopes: operation.Scopes, audiences: operation.Audiences}
 	case client.RevokeToken:
-		m.revocations[operation.TokenID] = time.Now()
+		m.revocations[operation.TokenID] = m.startedCount.Load()
 	}
 	m.writeCounts[kind]++
 }
@@ -124,6 +128,10 @@ func (m *mockRegistry) write(_ context.Context, operation client.Operation) (err
 }
 
 func (m *mockRegistry) computeAnswer(secret, scope string) Answer {
+	return m.computeAnswerAt(m.startedCount.Add(1), secret, scope)
+}
+
+func (m *mockRegistry) computeAnswerAt(checkNumber int64, secret, scope string) Answer {
 	id, err := token.Parse(secret)
 	if err != nil {
 		return Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, Reason: client.InvalidMalformed}
@@ -132,8 +140,8 @@ func (m *mockRegistry) computeAnswer(secret, scope string) Answer {
 	defer m.mutex.Unlock()
 	record, exists := m.tokens[id.String()]
 	account, accountExists := m.accounts[record.account]
-	revokedAt, isRevoked := m.revocations[id.String()]
-	isRevoked = isRevoked && (account.disabled || time.Since(revokedAt) >= m.revocationDelay)
+	countAtRevocation, isRevoked := m.revocations[id.String()]
+	isRevoked = isRevoked && (account.disabled || m.staleCheckCount == 0 || checkNumber > countAtRevocation+m.staleCheckCount)
 	result, reason := registry.Decide(&registry.TokenFacts{
 		Expiry: id.Expiry(), Exists: exists, Revoked: isRevoked, CreatedSequence: 2,
 		Account: registry.AccountFacts{Exists: accountExists, Disabled: account.disabled, CreatedSequence: 1},
@@ -154,8 +162,9 @@ func (m *mockRegistry) computeAnswer(secret, scope string) Answer {
 
 // StartCheck answers at a random instant between its call and the completion.
 func (m *mockRegistry) StartCheck(check *Check) {
+	checkNumber := m.startedCount.Add(1)
 	time.AfterFunc(rand.N(2*time.Millisecond), func() {
-		answer := m.computeAnswer(check.Token, check.Scope)
+		answer := m.computeAnswerAt(checkNumber, check.Token, check.Scope)
 		time.Sleep(rand.N(2 * time.Millisecond))
 		check.Complete(answer)
 	})
