@@ -191,6 +191,19 @@ func TestSnapshotsAndDescription(t *testing.T) {
 	require.Equal(t, 80, counts[logentry.KindAccount])
 	require.Zero(t, counts[logentry.KindAccountDocument])
 
+	validity, err = leader.shards.ReadValiditySnapshot(newContext(t), &nodepb.SnapshotRequest{AcceptsPackedRows: true})
+	require.NoError(t, err)
+	unpacked := new(nodepb.SnapshotChunk)
+	for _, chunk := range receiveChunks(t, validity) {
+		require.Empty(t, chunk.GetRows())
+		unpacked.Position = chunk.GetPosition()
+		require.NoError(t, logentry.UnpackRows(chunk.GetPackedRows(), func(key, value []byte) error {
+			unpacked.Rows = append(unpacked.Rows, &logentry.Row{Key: bytes.Clone(key), Value: value})
+			return nil
+		}))
+	}
+	require.Equal(t, 80, countRows([]*nodepb.SnapshotChunk{unpacked})[logentry.KindAccount])
+
 	image, err := leader.feed.ReadImage(newContext(t), &nodepb.SnapshotRequest{})
 	require.NoError(t, err)
 	chunks := receiveChunks(t, image)

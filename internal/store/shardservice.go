@@ -92,7 +92,7 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 
 func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, stream nodepb.ShardService_ReadValiditySnapshotServer) error {
 	return s.store.readView(request.GetShard(), func(view *statedb.View) error {
-		return streamRows(view, logentry.SingletonKey(logentry.FirstNonValidityKind), stream.Send)
+		return streamChunks(view, logentry.SingletonKey(logentry.FirstNonValidityKind), chunkBuilder{isPacked: request.GetAcceptsPackedRows()}, stream.Send)
 	})
 }
 
