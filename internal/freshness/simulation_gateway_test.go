@@ -138,11 +138,17 @@ func (g *simulatedGateway) tick() {
 }
 
 func (g *simulatedGateway) subscribe(leader *simulatedLeader) {
-	if g.holder.Subscribe(leader.term) {
-		g.leader = leader
-		g.requestRetransmission()
-		g.sendRequests()
+	w, previous := g.world, g.leader
+	if !g.holder.Subscribe(leader.term) {
+		return
 	}
+	// At times only the previous leader's late replies reach the gateway afterwards.
+	if previous != nil && previous != leader && w.now < faultPhase-10*time.Second && w.random.IntN(4) == 0 {
+		g.isolatedUntil, g.isolatedWith = w.now+w.drawFaultDuration(), previous
+	}
+	g.leader = leader
+	g.requestRetransmission()
+	g.sendRequests()
 }
 
 // requestRetransmission stands for both a subscription and TCP's recovery from a loss.

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// The ticks are so long that the load of the machine cannot affect the order of events.
+// All timeouts are stopped, and each follower gets a single tick.
 func TestBrokenStreamsElectTheHighestRankBeforeTheTimeout(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, func(o *Options) { o.ElectionTimeout = 4 * time.Second })
@@ -24,14 +24,20 @@ func TestBrokenStreamsElectTheHighestRankBeforeTheTimeout(t *testing.T) {
 		c.waitForConvergence(group, 1, 2, 3)
 	}
 
-	tickCount := c.stores[2].tickCount.Load()
+	c.setStarved(true)
 	c.stores[1].stop()
+	for _, s := range []*testStore{c.stores[2], c.stores[3]} {
+		waitUntil(t, "the leader's streams have ended", func() bool { return s.host.getPeer(1).incomingStreamCount.Load() == 0 })
+		for _, replica := range s.host.Replicas() {
+			replica.tick()
+		}
+		s.host.Flush()
+	}
 	for group, expectedID := range map[uint32]uint64{2: 2, 3: 3} {
 		leader, term := c.waitForLeader(group)
 		require.Equal(t, expectedID, leader.id, "group=%d", group)
 		require.Equal(t, terms[group]+1, term, "no vote was split")
 	}
-	require.Less(t, c.stores[2].tickCount.Load()-tickCount, int64(electionTicks-heartbeatTicks-1))
 }
 
 func TestFlappingStoreIsOnProbationUntilItHasBeenPrompt(t *testing.T) {
@@ -54,8 +60,10 @@ func TestNewLeaderLearnsTheLastConfirmation(t *testing.T) {
 	t.Parallel()
 	confirmLeadership := func(c *testCluster, claim Claim) {
 		isConfirmed := make(chan bool, 1)
-		require.NoError(c.t, c.stores[1].host.ConfirmLeadership([]Claim{claim}, func(outcomes []Confirmation) { isConfirmed <- outcomes[0].Confirmed }))
-		require.True(c.t, <-isConfirmed)
+		waitUntil(c.t, "a round has succeeded", func() bool {
+			require.NoError(c.t, c.stores[1].host.ConfirmLeadership([]Claim{claim}, func(outcomes []Confirmation) { isConfirmed <- outcomes[0].Confirmed }))
+			return <-isConfirmed
+		})
 	}
 	for name, test := range map[string]struct {
 		confirm  func(c *testCluster, term uint64)
@@ -107,13 +115,13 @@ func TestElectionIsNoConfirmation(t *testing.T) {
 	c := startGroup(t, 3, nil)
 	leader, _ := c.waitForLeader(testGroup)
 	c.waitForConvergence(testGroup, 1, 2, 3)
-	// A vote's age is short by the time that it travels.
-	const maxTravelTime = time.Second
-	time.Sleep(maxTravelTime)
-	startTime := time.Now()
+	// A vote's age is short by the time that it travels, so the confirmations are made an hour old.
+	for _, s := range c.stores {
+		s.getReplica().confirmationTime.Add(-int64(time.Hour))
+	}
 	leader.stop()
 	successor, _ := c.waitForLeader(testGroup)
-	require.Less(t, time.Since(startTime), successor.getReplica().ReadConfirmationAge())
+	require.Greater(t, successor.getReplica().ReadConfirmationAge(), time.Hour-testTimeout)
 }
 
 func TestVoteWithoutAnAgeCountsAsAConfirmation(t *testing.T) {

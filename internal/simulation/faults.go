@@ -53,6 +53,7 @@ var faults = []fault{
 	{"older-disk", scopeSafety, (*run).rollBackDisk},
 	{"older-majority", scopeSafety, (*run).rollBackMajority},
 	{"power-cycle", scopeSafety, (*run).cutAllPower},
+	{"cut-transfers", scopeSafety, (*run).transferDuringCuts},
 	{"failovers", scopeSafety, (*run).deposeLeaders},
 }
 
@@ -275,12 +276,15 @@ func (r *run) delayApply(target *server) func() {
 }
 
 func (r *run) transferLeadership(*server) func() {
-	shard := rand.Uint32N(r.shardCount)
+	r.transferShard(rand.Uint32N(r.shardCount))
+	return doNothing
+}
+
+func (r *run) transferShard(shard uint32) {
 	if leader := r.findLeader(shard); leader != nil {
 		r.callTestingService(leader, func(ctx context.Context, service nodepb.TestingServiceClient) error {
 			_, err := service.TransferLeader(ctx, &nodepb.TransferLeaderRequest{Shard: shard, TargetNode: pick(filter(r.servers, (*server).isStore)).Name})
 			return err
 		})
 	}
-	return doNothing
 }

@@ -54,7 +54,7 @@ var mutants = []mutant{
 		replace("freshness/probe.go", "count > len(voters)/2", "count > 0"),
 	},
 	{
-		"rule 16, a voter does not record its confirmations", "transfer,partial-partition,stall,one-way", checker.Revocation,
+		"rule 16, a voter does not record its confirmations", "cut-transfers", checker.Revocation,
 		replace("multiraft/confirmationtime.go", "		r.recordConfirmation(0)\n	}\n	return", "		_ = r\n	}\n	return"),
 	},
 	{

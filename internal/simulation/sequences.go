@@ -202,6 +202,21 @@ func (r *run) cutAllPower(target *server) func() {
 	return r.reboot(r.servers)
 }
 
+// transferDuringCuts moves the leaders while a gateway is cut off with running leases, which the new leaders must assume. Each
+// cut is too short to start a probation.
+func (r *run) transferDuringCuts(*server) func() {
+	for range 3 {
+		heal := cutLinks(r.listServerLinks(pick(filter(r.servers, (*server).isGateway))))
+		for shard := range r.shardCount {
+			go r.transferShard(shard)
+		}
+		time.Sleep(130 * time.Millisecond)
+		heal()
+		time.Sleep(drawDuration(300*time.Millisecond, 700*time.Millisecond))
+	}
+	return doNothing
+}
+
 // deposeLeaders cuts off each new leader of a shard just after its election, and lets the previous one rejoin. That
 // leaves uncommitted entries of several terms in the logs and at the gateways.
 func (r *run) deposeLeaders(*server) func() {
