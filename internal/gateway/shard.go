@@ -40,6 +40,9 @@ type shard struct {
 	receivedHash uint64
 	// hasDiverged is set from the discovery of another history at the leader until the next snapshot is installed.
 	hasDiverged atomic.Bool
+	// isSnapshotTooOld is set from when the leader's log cannot continue the snapshot, which is at snapshotSequence, until the next one.
+	isSnapshotTooOld atomic.Bool
+	snapshotSequence uint64
 	// messageTime is the time at the last message. It keeps a check that waited, or
 	// that arrived while the machine was frozen, from using the time of its arrival.
 	messageTime clock.Interval
@@ -237,7 +240,9 @@ func (s *shard) install(loaded *index.Index, id freshness.HolderID, position *lo
 	s.index = loaded
 	s.holder = freshness.NewHolder[*index.Change](id, loaded, freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())}, s.witness)
 	s.receivedHash = s.holder.Base().Hash
+	s.snapshotSequence = position.GetSequence()
 	s.hasDiverged.Store(false)
+	s.isSnapshotTooOld.Store(false)
 	if leader := s.leader.Load(); leader != nil {
 		leader.isSubscribed = false
 		leader.session.schedule(s)

@@ -23,6 +23,7 @@ func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, mess
 		return nil
 	}
 	if err != nil || message.GetSnapshotRequired() {
+		s.isSnapshotTooOld.Store(s.holder.Base().Sequence == s.snapshotSequence)
 		s.reloadLocked(message.GetDiverged())
 		return err
 	}

@@ -34,6 +34,9 @@ func (g *Gateway) keepLoaded(ctx context.Context, target *shard) {
 			// The replica that gave the last snapshot may have the other history too.
 			g.options.Logger.Warn("the leader has another history; reloading", "shard", target.number, "store_id", leader.session.storeID)
 			replicas = []*session{leader.session}
+		} else if leader != nil && target.isSnapshotTooOld.Load() {
+			// The replica that gave the last snapshot may still be behind the leader's log.
+			replicas = []*session{leader.session}
 		} else if attempt < sameZoneAttemptCount && g.hasReplicaInZone(target) {
 			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != g.options.Zone })
 		}
