@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/nonblocking"
 )
 
 // prober sends the probes of all shards in rounds, with one message per store. Rounds overlap, so a check on the barrier
@@ -39,6 +40,10 @@ func (p *prober) takeScheduled(spare []*shard) []*shard {
 func (g *Gateway) runProber(ctx context.Context) {
 	var shards []*shard
 	probesByStore := make(map[uint64][]*nodepb.LogProbe)
+	// The runtime would round a sleep up to a millisecond whenever the process is idle.
+	spacingEnded := make(chan struct{}, 1)
+	spacingTimer := nonblocking.NewTimer(func() { sendSignal(spacingEnded) })
+	defer spacingTimer.Close()
 	for {
 		select {
 		case <-g.prober.signal:
@@ -62,7 +67,8 @@ func (g *Gateway) runProber(ctx context.Context) {
 		}
 		if len(probesByStore) > 0 {
 			clear(probesByStore)
-			time.Sleep(requestSpacing - time.Since(startTime))
+			spacingTimer.Reset(requestSpacing - time.Since(startTime))
+			<-spacingEnded
 		}
 	}
 }
