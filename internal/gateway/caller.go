@@ -223,30 +223,17 @@ func buildTokenPrincipal(finished *check) *nodepb.Principal {
 	}
 }
 
-// authorizeChecks returns the caller's access, if it includes checks.
-func (c *caller) authorizeChecks(ctx context.Context, sendTime int64) (*registry.Access, error) {
-	if c.adminToken == "" {
-		return c.authorizeCertificate(time.Now())
-	}
-	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, c.gateway.readClocks(), sendTime)
-	if err != nil {
-		return nil, err
-	}
-	return c.authorizeToken(finished)
-}
-
-// tryAuthorizeChecks is authorizeChecks without waiting. isDecided is false if it would have to wait.
-func (c *caller) tryAuthorizeChecks(arrival freshness.Instant, sendTime int64) (access *registry.Access, isDecided bool, err error) {
+// tryAuthorizeChecks returns the caller's access, if it includes checks. If isDecided is false, a.check must be
+// submitted, and its result passed to authorizeToken.
+func (a *tokenAttempt) tryAuthorizeChecks(c *caller, arrival freshness.Instant, sendTime int64) (access *registry.Access, isDecided bool, err error) {
 	if c.adminToken == "" {
 		access, err = c.authorizeCertificate(time.Unix(0, arrival.Wall))
 		return access, true, err
 	}
-	attempt := tokenAttemptPool.Get().(*tokenAttempt)
-	defer tokenAttemptPool.Put(attempt)
-	if !attempt.tryNow(c, arrival, sendTime) {
+	if !a.tryNow(c, arrival, sendTime) {
 		return nil, false, nil
 	}
-	access, err = c.authorizeToken(&attempt.check)
+	access, err = c.authorizeToken(&a.check)
 	return access, true, err
 }
 

@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"unsafe"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -140,9 +138,6 @@ func (c *check) setResult(result tessalyv1.CheckResult, reason tessalyv1.Invalid
 	*c.response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
 }
 
-// checkPool holds values that have only a storage, which no response shares.
-var checkPool = sync.Pool{New: func() any { return new(check) }}
-
 // allocateCheck makes one allocation for a check and its result.
 func allocateCheck() *check {
 	storage := new(struct {
@@ -157,26 +152,29 @@ func allocateCheck() *check {
 func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, arrival freshness.Instant, sendTime int64) (*check, error) {
 	attempt := allocateCheck()
 	attempt.begin(g, access, arrival, sendTime)
-	return attempt.run(ctx, tokenString)
-}
-
-// run is runCheck for a check that has begun and has a response. If it must wait, the result is a copy.
-func (c *check) run(ctx context.Context, tokenString string) (*check, error) {
-	finished := c
-	if !c.tryNow(tokenString, c.response) {
-		results := make(chan *check, 1)
-		c.submit(func(result *check) { results <- result })
-		grpcserver.ReleaseReader(ctx)
-		select {
-		case finished = <-results:
-		case <-ctx.Done():
-			return nil, errNotFresh
+	if !attempt.tryNow(tokenString, attempt.response) {
+		var err error
+		if attempt, err = attempt.wait(ctx); err != nil {
+			return nil, err
 		}
 	}
-	if finished.response.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+	if attempt.response.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
 		return nil, errNotFresh
 	}
-	return finished, nil
+	return attempt, nil
+}
+
+// wait is submit for a caller that blocks. It fails only if ctx ends.
+func (c *check) wait(ctx context.Context) (finished *check, err error) {
+	results := make(chan *check, 1)
+	c.submit(func(result *check) { results <- result })
+	grpcserver.ReleaseReader(ctx)
+	select {
+	case finished = <-results:
+		return finished, nil
+	case <-ctx.Done():
+		return nil, errNotFresh
+	}
 }
 
 // prefetchProofs requests the proofs of freshness for tokens whose checks start only once their caller is authenticated,
@@ -191,42 +189,4 @@ func (g *Gateway) prefetchProofs(arrival freshness.Instant, sendTime int64, toke
 			}
 		}
 	}
-}
-
-// checkToken serves a protocol that has one check per request. The response is valid or invalid.
-// Unless the check had to wait, the response is storage.
-func (g *Gateway) checkToken(ctx context.Context, caller *caller, tokenString string, sendTime int64,
-	requirement registry.Requirement, storage *tessalyv1.CheckResponse,
-) (*tessalyv1.CheckResponse, error) {
-	if err := requirement.Validate(); err != nil {
-		return nil, err
-	}
-	attempt := checkPool.Get().(*check)
-	attempt.response = storage
-	defer func() {
-		attempt.storage.Detach()
-		*attempt = check{storage: attempt.storage}
-		checkPool.Put(attempt)
-	}()
-	sendTime = caller.filterSendTime(sendTime)
-	arrival := g.readClocks()
-	access, isDecided, err := caller.tryAuthorizeChecks(arrival, sendTime)
-	if !isDecided {
-		g.prefetchProofs(arrival, sendTime, tokenString)
-		access, err = caller.authorizeChecks(ctx, sendTime)
-	}
-	var finished *check
-	if err == nil {
-		attempt.begin(g, access, arrival, sendTime)
-		finished, err = attempt.run(ctx, tokenString)
-	}
-	if errors.Is(err, errNotFresh) {
-		g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Inc()
-	}
-	if err != nil {
-		return nil, err
-	}
-	requirement.Apply(finished.response)
-	g.metrics.countChecks(finished.response)
-	return finished.response, nil
 }

@@ -33,5 +33,5 @@ func (c *ConnectionChecker) Check(ctx context.Context, authorization, bootID []s
 	if err := identified.readAuthorization(authorization); err != nil {
 		return nil, err
 	}
-	return identified.gateway.checkToken(ctx, &identified, tokenString, sendTime, requirement, storage)
+	return identified.startCheck(tokenString, sendTime, requirement, storage).wait(ctx)
 }

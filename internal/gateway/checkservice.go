@@ -36,6 +36,8 @@ const (
 type checkService struct {
 	tessalyv1.UnimplementedCheckServiceServer
 	gateway *Gateway
+	// mayDefer is true if the results of Check go directly to the gRPC server, not to a protocol adapter.
+	mayDefer bool
 }
 
 func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
@@ -49,7 +51,12 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 		return nil, origin.err
 	}
 	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
-	return s.gateway.checkToken(ctx, &origin.caller, request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
+	started := origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
+	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
+		started.respondLater(call)
+		return nil, grpcserver.ErrDeferred
+	}
+	return started.wait(ctx)
 }
 
 // checkOrigin is the credential that consecutive unary checks of a connection present. It holds no decision about a token.
@@ -64,6 +71,7 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 	if err != nil {
 		return err
 	}
+	caller.lastAuthorization = new(atomic.Pointer[certificateAuthorization])
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	served := &checkStream{
@@ -73,7 +81,7 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 		end:          cancel,
 		charge:       connlimit.GetCharge(ctx),
 		waitingSlots: semaphore.NewWeighted(maxWaitingChecks),
-		resultSignal: make(chan struct{}, 1),
+		call:         grpcserver.GetCall(stream.Context()),
 	}
 	grpcserver.StartReceiving(ctx, func() bool {
 		err := served.receiveBatch(ctx)
@@ -82,7 +90,12 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 		}
 		return err == nil
 	})
-	err = served.sendDelayedResults(ctx)
+	select {
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-s.gateway.stopped:
+		err = errStopping
+	}
 	served.sendMutex.Lock()
 	served.isClosed = true
 	served.sendMutex.Unlock()
@@ -93,11 +106,12 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 }
 
 // checkStream serves one CheckStream call. The connection's reader answers what it can at once, without
-// a hand-off, and is released before any wait. The handler's goroutine sends the results of the checks that had to wait.
+// a hand-off, and is released before any wait. What had to wait continues in a posted task.
 type checkStream struct {
 	gateway *Gateway
 	caller  *caller
 	stream  tessalyv1.CheckService_CheckStreamServer
+	call    *grpcserver.Call
 	end     context.CancelCauseFunc
 	charge  *connlimit.Charge
 	// request belongs to receiveBatch, which reuses its lists.
@@ -107,9 +121,11 @@ type checkStream struct {
 	isClosed  bool
 
 	waitingSlots *semaphore.Weighted
-	resultSignal chan struct{}
 	resultMutex  sync.Mutex
 	delayed      tessalyv1.CheckStreamResponse
+	// isSendPosted is true until sendDelayedResults, which owns sending meanwhile, has found delayed empty.
+	isSendPosted bool
+	sending      tessalyv1.CheckStreamResponse
 }
 
 // checkBatch is one request message and the slots that it holds.
@@ -220,7 +236,7 @@ func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requireme
 }
 
 // serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
-// checks. If that must wait for a grant, it continues on another goroutine, so later batches share it.
+// checks. If that must wait for a grant, it continues in a posted task, so later batches share it.
 // It then takes the lists out of request, which the caller may reuse.
 func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest) error {
 	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
@@ -228,7 +244,9 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 		return err
 	}
 	sendTime := request.GetSendTimeUnixNanos()
-	access, isDecided, err := s.caller.tryAuthorizeChecks(batch.arrival, sendTime)
+	attempt := tokenAttemptPool.Get().(*tokenAttempt)
+	defer tokenAttemptPool.Put(attempt)
+	access, isDecided, err := attempt.tryAuthorizeChecks(s.caller, batch.arrival, sendTime)
 	if isDecided {
 		return s.startChecks(batch, access, err)
 	}
@@ -242,13 +260,15 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 	waiting.request.Tokens, request.Tokens = request.GetTokens(), nil
 	waiting.request.Scopes, request.Scopes = request.GetScopes(), nil
 	waiting.request.Audiences, request.Audiences = request.GetAudiences(), nil
-	go func() {
-		defer charged.addReferences(-1)
-		access, err := s.caller.authorizeChecks(ctx, sendTime)
-		if err := s.startChecks(waiting, access, err); err != nil {
-			s.end(err)
-		}
-	}()
+	attempt.check.submit(func(finished *check) {
+		s.call.Post(func() {
+			defer charged.addReferences(-1)
+			access, err := s.caller.authorizeToken(finished)
+			if err := s.startChecks(waiting, access, err); err != nil {
+				s.end(err)
+			}
+		})
+	})
 	return nil
 }
 
@@ -300,30 +320,32 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 func (s *checkStream) addDelayedResult(checkID uint64, response *tessalyv1.CheckResponse) {
 	s.resultMutex.Lock()
 	s.delayed.CheckIds, s.delayed.Results = append(s.delayed.CheckIds, checkID), append(s.delayed.Results, response)
+	wasSendPosted := s.isSendPosted
+	s.isSendPosted = true
 	s.resultMutex.Unlock()
-	sendSignal(s.resultSignal)
+	if !wasSendPosted {
+		s.call.Post(s.sendDelayedResults)
+	}
 }
 
-func (s *checkStream) sendDelayedResults(ctx context.Context) error {
-	var message tessalyv1.CheckStreamResponse
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-s.gateway.stopped:
-			return errStopping
-		case <-s.resultSignal:
-		}
-		s.resultMutex.Lock()
-		message.CheckIds, s.delayed.CheckIds = s.delayed.GetCheckIds(), message.GetCheckIds()
-		message.Results, s.delayed.Results = s.delayed.GetResults(), message.GetResults()
-		s.resultMutex.Unlock()
-		if err := s.send(&message); err != nil {
-			return err
+func (s *checkStream) sendDelayedResults() {
+	for message := &s.sending; s.takeDelayedResults(); {
+		if err := s.send(message); err != nil {
+			s.end(err)
 		}
 		s.waitingSlots.Release(int64(len(message.GetResults())))
 		message.CheckIds, message.Results = truncateForReuse(message.GetCheckIds()), truncateForReuse(message.GetResults())
 	}
+}
+
+// takeDelayedResults exchanges delayed with the empty sending, and returns false if there are no results.
+func (s *checkStream) takeDelayedResults() bool {
+	s.resultMutex.Lock()
+	defer s.resultMutex.Unlock()
+	s.sending.CheckIds, s.delayed.CheckIds = s.delayed.GetCheckIds(), s.sending.GetCheckIds()
+	s.sending.Results, s.delayed.Results = s.delayed.GetResults(), s.sending.GetResults()
+	s.isSendPosted = len(s.sending.GetResults()) > 0
+	return s.isSendPosted
 }
 
 // send encodes the message before it returns, so the caller may reuse it.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// minMessagesBeforeDetach amortizes the system calls that move a connection between the two pollers.
-	minMessagesBeforeDetach = 8
+	// minMessagesBetweenDetaches amortizes the system calls that move a connection between the two pollers.
+	minMessagesBetweenDetaches = 8
 	// maxBytesPerResume bounds the input that a runner handles for one connection. More gets its own goroutine.
 	maxBytesPerResume = 2 << 10
 )
@@ -32,7 +33,7 @@ func (noInputError) Timeout() bool   { return false }
 func (noInputError) Temporary() bool { return true }
 
 // Connection is a net.Conn whose reader can return instead of waiting for the next message. The reader calls
-// BeginMessage before each message, reads it through WrapReader's result, and calls Pause after ErrNoInput.
+// RunTasks and BeginMessage before each message, reads it through WrapReader's result, and calls Pause after ErrNoInput.
 type Connection struct {
 	// SetPoller sets these fields.
 	poller *Poller
@@ -40,7 +41,11 @@ type Connection struct {
 
 	// Only the reader uses these fields.
 	isAtBoundary bool
-	messageCount int
+	// skippedMessageCount is the number of calls of SuggestDetach that are still to be ignored.
+	skippedMessageCount int
+
+	// hasTasks mirrors len(tasks) > 0.
+	hasTasks atomic.Bool
 
 	// mutex guards the remaining fields. It is held during a system call on fileDescriptor, but never during a wait.
 	mutex sync.Mutex
@@ -52,6 +57,8 @@ type Connection struct {
 	byteCount int
 	// mayHaveInput is false from a read that has emptied the socket until the next event.
 	mayHaveInput, hasEnded, isPaused bool
+	// tasks is empty while the connection is attached.
+	tasks []Task
 	// A deadline or an unfinished write keeps the connection attached.
 	hasReadDeadline, hasWriteDeadline bool
 	writerCount                       int
@@ -94,15 +101,61 @@ func (r *messageReader) Read(buffer []byte) (int, error) {
 func (c *Connection) Pause() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isPaused = c.attached == nil && !c.mayHaveInput
+	c.isPaused = c.attached == nil && !c.mayHaveInput && len(c.tasks) == 0
 	return c.isPaused
 }
 
-// claimReader records an event, and returns true if claimant must call resume.
-func (c *Connection) claimReader(claimant *runner, hasEnded bool) bool {
+// Task is work for a connection that does not follow from its input. If isReader is true, it runs in the place of the
+// reader and under the rules of resume, and returns false if it has passed that role to another goroutine.
+type Task func(isReader bool) (isStillReader bool)
+
+// Post runs task later, and never blocks. A detached connection's reader runs it, which needs no goroutine.
+func (c *Connection) Post(task Task) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.mayHaveInput, c.hasEnded = true, c.hasEnded || hasEnded
+	if c.attached != nil {
+		c.startTask(task)
+		return
+	}
+	c.hasTasks.Store(true)
+	if c.tasks = append(c.tasks, task); c.isPaused && len(c.tasks) == 1 {
+		c.poller.addPosted(c.fileDescriptor)
+	}
+}
+
+func (c *Connection) startTask(task Task) {
+	if run := func() { task(false) }; c.poller != nil {
+		c.poller.start(run)
+	} else {
+		go run()
+	}
+}
+
+// RunTasks is called by the reader before each message. It returns false if the caller is no longer the reader.
+func (c *Connection) RunTasks() (isStillReader bool) {
+	for c.hasTasks.Load() {
+		if task := c.takeTask(); task != nil && !task(true) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Connection) takeTask() (task Task) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.tasks) > 0 {
+		task, c.tasks[0], c.tasks = c.tasks[0], nil, c.tasks[1:]
+	}
+	c.hasTasks.Store(len(c.tasks) > 0)
+	return task
+}
+
+// claimReader records an event, and returns true if claimant must call resume.
+func (c *Connection) claimReader(claimant *runner, cause event) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.mayHaveInput, c.hasEnded = c.mayHaveInput || cause.hasInput, c.hasEnded || cause.hasEnded
 	if !c.isPaused {
 		return false
 	}
@@ -125,13 +178,13 @@ func (c *Connection) releaseRunner() {
 	c.runner = nil
 }
 
-// SuggestDetach is called by the reader after each message that suits the poller. It detaches the connection
-// after several calls. If that fails, for example for lack of a file descriptor, the connection stays attached.
+// SuggestDetach is called by the reader after each message that suits the poller. It detaches the connection at
+// the first call, and again after several more. If that fails, for example for lack of a file descriptor, the connection stays attached.
 func (c *Connection) SuggestDetach() {
-	if c.messageCount++; c.messageCount < minMessagesBeforeDetach || c.poller == nil {
+	if c.skippedMessageCount--; c.skippedMessageCount > 0 || c.poller == nil {
 		return
 	}
-	c.messageCount = 0
+	c.skippedMessageCount = minMessagesBetweenDetaches
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.attached == nil || c.writerCount > 0 || c.hasReadDeadline || c.hasWriteDeadline || runtime.GOMAXPROCS(0) < minProcessorCount {
@@ -162,6 +215,10 @@ func (c *Connection) attachLocked() *nonblocking.Connection {
 		c.poller.removeConnection(c.fileDescriptor)
 		// Unlike net.FileConn, this needs no second file descriptor, and so cannot fail.
 		c.attached = nonblocking.NewConnection(fileConnection{os.NewFile(uintptr(c.fileDescriptor), "socket"), c})
+		for _, task := range c.tasks {
+			c.startTask(task)
+		}
+		c.tasks = nil
 		if c.releaseRunner(); c.isPaused {
 			c.isPaused = false
 			c.poller.start(c.resume)

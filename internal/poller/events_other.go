@@ -9,9 +9,10 @@ type eventSet struct{}
 
 type eventBuffer struct{}
 
-func newEventSet() (*eventSet, error)                        { return nil, errors.ErrUnsupported }
-func (*eventSet) add(int) error                              { return errors.ErrUnsupported }
-func (*eventSet) remove(int)                                 {}
-func (*eventSet) interrupt()                                 {}
-func (*eventSet) close()                                     {}
-func (*eventSet) collect(*eventBuffer, bool) ([]event, bool) { return nil, true }
+func newEventSet() (*eventSet, error)                                 { return nil, errors.ErrUnsupported }
+func (*eventSet) add(int) error                                       { return errors.ErrUnsupported }
+func (*eventSet) remove(int)                                          {}
+func (*eventSet) wake()                                               {}
+func (*eventSet) interrupt()                                          {}
+func (*eventSet) close()                                              {}
+func (*eventSet) collect([]event, *eventBuffer, bool) ([]event, bool) { return nil, true }

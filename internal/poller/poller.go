@@ -44,6 +44,10 @@ type Poller struct {
 	mutex sync.RWMutex
 	// connections holds the detached connections by their file descriptors.
 	connections []*Connection
+
+	// postedMutex guards posted, the file descriptors of the paused connections that have a task, oldest first.
+	postedMutex sync.Mutex
+	posted      []int
 }
 
 // New returns nil on a system other than Linux. start must run its argument on another goroutine without blocking.
@@ -103,10 +107,35 @@ func (p *Poller) removeConnection(fileDescriptor int) {
 	p.connections[fileDescriptor] = nil
 }
 
-// event says that a socket may have input. One that was collected before its file descriptor was reused
+// addPosted requires that the connection stays detached until it returns.
+func (p *Poller) addPosted(fileDescriptor int) {
+	p.postedMutex.Lock()
+	p.posted = append(p.posted, fileDescriptor)
+	isFirst := len(p.posted) == 1
+	p.postedMutex.Unlock()
+	// A runner sets isWaiting before it last looks at the list.
+	if isFirst && p.isWaiting.Load() {
+		p.events.wake()
+	}
+}
+
+// takePosted appends up to batchSize events.
+func (p *Poller) takePosted(events []event) []event {
+	p.postedMutex.Lock()
+	defer p.postedMutex.Unlock()
+	count := min(len(p.posted), batchSize)
+	for _, fileDescriptor := range p.posted[:count] {
+		events = append(events, event{fileDescriptor: fileDescriptor})
+	}
+	p.posted = p.posted[count:]
+	return events
+}
+
+// event says that a connection may have input or a task. One that was collected before its file descriptor was reused
 // reaches the wrong connection, and only causes reads that find nothing.
 type event struct {
 	fileDescriptor int
+	hasInput       bool
 	// hasEnded is true if the input ends with an error or end of file, for which no further event follows.
 	hasEnded bool
 }
@@ -117,8 +146,11 @@ type runner struct {
 	// current is the connection whose reader the owner is running. Whoever clears it becomes the owner.
 	current atomic.Pointer[Connection]
 	buffer  eventBuffer
-	// unserved is a part of buffer.
+	batch   [batchSize]event
+	// unserved is a part of batch.
 	unserved []event
+	// isSaturated is true if the batch was full, and no further runner could start.
+	isSaturated bool
 }
 
 func (r *runner) run() {
@@ -128,7 +160,7 @@ func (r *runner) run() {
 		r.poller.mutex.RLock()
 		connection := r.poller.connections[next.fileDescriptor]
 		r.poller.mutex.RUnlock()
-		if connection != nil && connection.claimReader(r, next.hasEnded) {
+		if connection != nil && connection.claimReader(r, next) {
 			connection.resume()
 			if !r.current.CompareAndSwap(connection, nil) {
 				return
@@ -137,21 +169,27 @@ func (r *runner) run() {
 	}
 }
 
-// collectEvents returns false if the runner has ended.
+// collectEvents returns false if the runner has ended. Tasks complete requests, so they precede new input: under
+// overload the backlog then stays in the kernel, where it costs nothing and delays no other goroutine.
 func (r *runner) collectEvents() bool {
 	p := r.poller
+	if r.isSaturated {
+		// The goroutines that renew leases and commit writes may need more than the one processor that is left.
+		runtime.Gosched()
+	}
 	for mayWait := false; ; mayWait = true {
 		if mayWait {
 			p.isWaiting.Store(true)
 		}
-		events, isInterrupted := p.events.collect(&r.buffer, mayWait)
+		events, isInterrupted := p.takePosted(r.batch[:0]), false
+		if len(events) == 0 {
+			events, isInterrupted = p.events.collect(events, &r.buffer, mayWait)
+		}
 		if mayWait {
 			p.isWaiting.Store(false)
 			p.scheduleProbe()
 		}
-		if r.unserved = events; len(events) == batchSize {
-			p.addRunner()
-		}
+		r.unserved, r.isSaturated = events, len(events) == batchSize && !p.addRunner()
 		if len(events) > 0 {
 			return true
 		}
@@ -181,8 +219,10 @@ func (p *Poller) probe() {
 }
 
 // addRunner leaves one processor for the runtime's poller, which runs only on a processor that has no other work.
-func (p *Poller) addRunner() {
-	if count := p.runnerCount.Load(); count > 0 && int(count) < runtime.GOMAXPROCS(0)-1 && p.runnerCount.CompareAndSwap(count, count+1) {
+func (p *Poller) addRunner() (isStarted bool) {
+	count := p.runnerCount.Load()
+	if isStarted = count > 0 && int(count) < runtime.GOMAXPROCS(0)-1 && p.runnerCount.CompareAndSwap(count, count+1); isStarted {
 		p.start((&runner{poller: p}).run)
 	}
+	return isStarted
 }

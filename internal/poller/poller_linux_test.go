@@ -174,7 +174,7 @@ func (p *echoPair) getState() (isAttached, isPaused bool) {
 }
 
 func (p *echoPair) exchangeUntilPaused(t *testing.T) {
-	for range minMessagesBeforeDetach {
+	for range minMessagesBetweenDetaches {
 		require.NoError(t, p.exchange(10))
 	}
 	require.Eventually(t, func() bool { _, isPaused := p.getState(); return isPaused }, testTimeout, pollInterval)
@@ -294,7 +294,7 @@ func TestConnectionOutlivesThePoller(t *testing.T) {
 	server := startServer(t)
 	pair := server.connect(t)
 	server.poller.Close()
-	for range 2 * minMessagesBeforeDetach {
+	for range 2 * minMessagesBetweenDetaches {
 		require.NoError(t, pair.exchange(10))
 	}
 	isAttached, _ := pair.getState()

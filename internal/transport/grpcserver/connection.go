@@ -66,6 +66,7 @@ type connection struct {
 	unstarted []*stream
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
+	inlineRunCount      uint64
 	// thread is set once the present reader has received a stream's message inline, among few connections.
 	thread *readerThread
 
@@ -86,12 +87,32 @@ type socket struct {
 	// owner is nil during the handshake.
 	owner  *connection
 	ticket *connlimit.Ticket
+	// isHandshaking is true during the TLS handshake, when only one goroutine reads and writes.
+	isHandshaking atomic.Bool
+	handshake     handshakeSlot
+}
+
+// Close may be called more than once.
+func (s *socket) Close() error {
+	s.handshake.cancel()
+	return s.Connection.Close()
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if s.isHandshaking.Load() {
+		s.handshake.release()
+	}
+	return s.Connection.Write(data)
 }
 
 func (s *socket) Read(buffer []byte) (size int, err error) {
 	defer func() { s.ticket.AddInput(size) }()
 	if s.owner == nil {
-		return s.Connection.Read(buffer)
+		s.handshake.release()
+		if size, err = s.Connection.Read(buffer); err == nil && s.isHandshaking.Load() {
+			err = s.handshake.acquire()
+		}
+		return size, err
 	}
 	s.owner.prepareToBlock()
 	if thread := s.owner.thread; thread != nil {
@@ -108,6 +129,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 		sendWindow: initialWindow, streamSendWindow: initialWindow,
 	}
 	c.output.shrunk.L = &c.mutex
+	c.socket.handshake.initialize(server.handshakeSlots, server.options.HandshakeTimeout)
 	c.socket.SetPoller(server.poller, c.readFrames)
 	return c
 }
@@ -126,7 +148,11 @@ func (c *connection) performHandshake() error {
 	if err := c.socket.SetDeadline(time.Now().Add(options.HandshakeTimeout)); err != nil {
 		return err
 	}
+	c.socket.isHandshaking.Store(true)
 	secure, authInfo, err := options.Credentials.ServerHandshake(&c.socket)
+	c.socket.isHandshaking.Store(false)
+	c.socket.handshake.release()
+	c.socket.handshake.cancel()
 	if err != nil {
 		return err
 	}
@@ -185,7 +211,7 @@ func (c *connection) readFrames() {
 	var thread *readerThread
 	c.thread = nil
 	defer func() { thread.unbind() }()
-	for {
+	for c.socket.RunTasks() {
 		ready, err := c.readFrame()
 		switch {
 		case errors.Is(err, poller.ErrNoInput):

@@ -1,10 +1,45 @@
 package grpcserver
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // An inline call runs on its connection's reader, which may be a goroutine that the poller shares among connections.
-// stream.isReader is true meanwhile. Whoever clears it decides who reads next: the reader itself when the call's
+// stream.inlineRun is not zero meanwhile. Whoever clears it decides who reads next: the reader itself when the call's
 // code has returned, or releaseReader, which starts another reader and leaves the first goroutine to the call.
+
+// ErrDeferred is the result of a unary handler that has arranged for a call of Call.Respond.
+var ErrDeferred = errors.New("the response is deferred")
+
+// Call continues a call after a wait, during which it needs no goroutine.
+type Call stream
+
+// GetCall returns nil unless ctx is exactly the context of a Server's handler.
+func GetCall(ctx context.Context) *Call {
+	call, _ := ctx.(*callContext)
+	return (*Call)(call)
+}
+
+// Post runs task later, also if the call has ended or c is nil. It never blocks. Tasks may overlap, and may run
+// inline: see ReleaseReader.
+func (c *Call) Post(task func()) {
+	if c == nil {
+		go task()
+		return
+	}
+	c.connection.socket.Post(func(isReader bool) bool {
+		if isReader {
+			return (*stream)(c).runInline(task)
+		}
+		task()
+		return false
+	})
+}
+
+// Respond ends a unary call whose handler returns ErrDeferred. It must be called once, also if the client has cancelled the
+// call. It waits for flow control.
+func (c *Call) Respond(response any, err error) { (*stream)(c).respond(response, err) }
 
 // ReleaseReader must precede every wait of an inline call other than those inside its stream's methods. The connection is
 // then read by another goroutine. It has no effect if ctx is not that of a call which occupies a reader.
@@ -16,7 +51,7 @@ func ReleaseReader(ctx context.Context) {
 
 // releaseReader may be called by any goroutine that does not hold the mutex.
 func (s *stream) releaseReader() {
-	if c := s.connection; s.isReader.CompareAndSwap(true, false) {
+	if c := s.connection; s.inlineRun.Swap(0) != 0 {
 		c.socket.ReleaseRunner()
 		c.server.workers.start(c.readFrames)
 	}
@@ -24,10 +59,16 @@ func (s *stream) releaseReader() {
 
 // runInline calls code on the reader. It returns false if the calling goroutine is no longer the reader.
 func (s *stream) runInline(code func()) (isStillReader bool) {
-	s.isReader.Store(true)
+	// The number keeps a released goroutine from ending a later reader's run.
+	s.connection.inlineRunCount++
+	run := s.connection.inlineRunCount
+	s.inlineRun.Store(run)
 	code()
-	return s.isReader.CompareAndSwap(true, false)
+	return s.inlineRun.CompareAndSwap(run, 0)
 }
+
+// isInline reports whether the reader is running the call's code. It flushes the output before it next waits.
+func (s *stream) isInline() bool { return s.inlineRun.Load() != 0 }
 
 // StartReceiving replaces a goroutine that calls receive until it returns false. receive must call RecvMsg once, on the
 // stream whose context is ctx. Its calls never overlap, and each starts when a message or the request's end has arrived,

@@ -108,6 +108,58 @@ func TestPolledStreamNeedsNoReaderAndSurvivesAClosedWindow(t *testing.T) {
 	exchangeUntilPolled()
 }
 
+func TestDeferredCallsWaitWithoutGoroutines(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	server := startServer(t, nil)
+	var callers errgroup.Group
+	var posts []func()
+	for _, size := range []int{0, 1, 10, 100, 1000} {
+		client, _ := server.dial(t)
+		callUntilPolled(t, client)
+		callers.Go(func() error {
+			return callEcho(t.Context(), client, append([]byte(deferredPrefix), buildRandomBytes(size)...))
+		})
+		posts = append(posts, <-server.service.deferred)
+	}
+	require.Eventually(t, func() bool { return !hasReaderGoroutine() && countGoroutinesIn("(*stream).runHandler") == 0 }, testTimeout, pollInterval)
+	for _, post := range posts {
+		post()
+	}
+	require.NoError(t, callers.Wait())
+}
+
+// A lost task would keep its call, and so its connection, for ever.
+func TestPostedTasksRunWhileConnectionsMoveAndClose(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	server := startServer(t, nil)
+	go func() {
+		for {
+			select {
+			case post := <-server.service.deferred:
+				time.AfterFunc(rand.N(200*time.Microsecond), post)
+			case <-server.workers.stopped:
+				return
+			}
+		}
+	}()
+	var callers errgroup.Group
+	for range 16 {
+		callers.Go(func() (err error) {
+			for range 10 {
+				client, connection := server.dial(t)
+				for index := 0; index < 50 && err == nil; index++ {
+					err = callEcho(t.Context(), client, append([]byte(deferredPrefix), buildRandomBytes(1<<(rand.N(20)/19*17))...))
+				}
+				time.AfterFunc(rand.N(300*time.Microsecond), func() { _ = connection.Close() })
+				_ = callEcho(t.Context(), client, []byte(deferredPrefix)) // It races with the close.
+			}
+			return err
+		})
+	}
+	require.NoError(t, callers.Wait())
+	server.waitForConnectionCount(t, 0)
+}
+
 func countFileDescriptors(t *testing.T) int {
 	entries, err := os.ReadDir("/proc/self/fd")
 	require.NoError(t, err)

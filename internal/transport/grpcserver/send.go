@@ -127,7 +127,7 @@ func (s *stream) SetTrailer(values metadata.MD) {
 func (s *stream) SendMsg(message any) error {
 	err := s.queueMessage(message)
 	s.connection.mutex.Lock()
-	if !s.isReader.Load() {
+	if !s.isInline() {
 		s.connection.flushAndUnlock()
 		return err
 	}

@@ -3,6 +3,7 @@
 //
 //   - A call that needs no wait runs on the goroutine that read it, and its response leaves in one write. So does
 //     each message of a stream that uses StartReceiving.
+//   - A call that waits can do so without a goroutine, and continue on that reader: see Call.
 //   - Any other call runs on a worker, which writes its own frames unless a write is in progress.
 //   - Among many connections, one that carries only such inline calls has no reader goroutine: package poller reads it.
 //   - An idle connection holds no output buffer, and a connection's HPACK state holds no pointer per entry.
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -72,6 +74,8 @@ type Server struct {
 	methods  map[string]*method
 	services map[string]grpc.ServiceInfo
 	workers  workerPool
+	// handshakeSlots has a size of handshakeCapacity.
+	handshakeSlots *semaphore.Weighted
 	// poller is set by Serve, and may be nil.
 	poller *poller.Poller
 	// connectionCount is len(connections).
@@ -94,7 +98,7 @@ func New(options Options) *Server {
 	return &Server{
 		options: options, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{},
 		workers:     workerPool{tasks: make(chan func()), stopped: make(chan struct{})},
-		connections: map[*connection]struct{}{},
+		connections: map[*connection]struct{}{}, handshakeSlots: semaphore.NewWeighted(handshakeCapacity),
 	}
 }
 

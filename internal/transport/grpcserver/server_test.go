@@ -33,6 +33,8 @@ const (
 	testWindow   = 64 << 10
 	// waitingPayload is the payload of a unary call that waits for echoService.release.
 	waitingPayload = "wait"
+	// deferredPrefix starts the payload of a unary call whose response a task sends, once echoService.deferred has posted it.
+	deferredPrefix = "defer"
 )
 
 // echoService returns each request's payload. UnaryCall is an inline method.
@@ -41,6 +43,7 @@ type echoService struct {
 	// inspect, if set, may fail a unary call.
 	inspect      func(context.Context) error
 	release      chan struct{}
+	deferred     chan func()
 	waitingCount atomic.Int32
 	sentCount    atomic.Int32
 }
@@ -50,6 +53,10 @@ func (e *echoService) UnaryCall(ctx context.Context, request *testpb.SimpleReque
 		if err := e.inspect(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if call := GetCall(ctx); bytes.HasPrefix(request.GetPayload().GetBody(), []byte(deferredPrefix)) {
+		e.deferred <- func() { call.Post(func() { call.Respond(&testpb.SimpleResponse{Payload: request.GetPayload()}, nil) }) }
+		return nil, ErrDeferred
 	}
 	if string(request.GetPayload().GetBody()) == waitingPayload {
 		e.waitingCount.Add(1)
@@ -137,7 +144,7 @@ func newTestServer(service *echoService, adjust ...func(*Options)) *Server {
 func startServer(t *testing.T, inspect func(context.Context) error, adjust ...func(*Options)) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	service := &echoService{inspect: inspect, release: make(chan struct{})}
+	service := &echoService{inspect: inspect, release: make(chan struct{}), deferred: make(chan func(), 1024)}
 	server := &testServer{Server: newTestServer(service, adjust...), service: service, address: listener.Addr().String()}
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()

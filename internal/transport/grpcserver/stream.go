@@ -27,9 +27,9 @@ type stream struct {
 	// cancelable is created under the connection's mutex when it is first needed, so a call that never waits
 	// has no channel and no timer.
 	cancelable atomic.Pointer[cancelableContext]
-	// isReader is true while the handler, or receive, runs on the connection's reader.
-	isReader atomic.Bool
-	id       uint32
+	// inlineRun identifies the code of the call that the connection's reader is running, or is zero.
+	inlineRun atomic.Uint64
+	id        uint32
 	// isStarted and isAlone belong to the reader. isAlone is true if the call ran inline without another on its
 	// connection. completeRequestBytes is set before the handler starts.
 	isStarted, isAlone   bool
@@ -145,12 +145,9 @@ func (s *stream) start() {
 
 // runHandler charges the call until its response is queued, which a client's flow control can delay without a limit.
 func (s *stream) runHandler() {
-	ticket := s.connection.socket.ticket
-	ticket.StartCall()
-	defer ticket.FinishCall()
-	defer s.charge.Close()
+	s.connection.socket.ticket.StartCall()
 	// An inline call has no goroutine of its own.
-	if byteCount := s.metadataBytes; !s.isReader.Load() || byteCount > maxUnchargedBytes {
+	if byteCount := s.metadataBytes; !s.isInline() || byteCount > maxUnchargedBytes {
 		if err := s.charge.Add(connlimit.CallOverheadBytes + byteCount); err != nil {
 			s.finish(err)
 			return
@@ -158,9 +155,12 @@ func (s *stream) runHandler() {
 	}
 	if s.method.handleUnary == nil {
 		s.finish(s.method.handleStream(s.method.service, s))
-		return
+	} else if response, err := s.method.handleUnary(s.method.service, s.Context(), s.receiveOnlyMessage, nil); !errors.Is(err, ErrDeferred) {
+		s.respond(response, err)
 	}
-	response, err := s.method.handleUnary(s.method.service, s.Context(), s.receiveOnlyMessage, nil)
+}
+
+func (s *stream) respond(response any, err error) {
 	if err == nil {
 		err = s.queueMessage(response)
 	}
@@ -189,11 +189,13 @@ func (s *stream) finish(result error) {
 	s.received.release()
 	delete(c.streams, s.id)
 	c.finishIfUnused()
-	if s.isReader.Load() {
+	if s.isInline() {
 		c.mutex.Unlock()
 	} else {
 		c.flushAndUnlock()
 	}
+	s.charge.Close()
+	c.socket.ticket.FinishCall()
 }
 
 // reset ends the stream with RST_STREAM. The caller holds the mutex.
