@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxRatePerLoop keeps a loop's thread 60% busy at 30 µs per check.
-	maxRatePerLoop = 20_000
+	// maxRatePerLoop keeps a loop's thread 75% busy at 50 µs per check.
+	maxRatePerLoop = 15_000
 	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
 	maxSendsBetweenPolls = 8
 	// redialDelay follows a failed dial.

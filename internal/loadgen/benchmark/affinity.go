@@ -96,6 +96,10 @@ func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, g
 			names = append(names, node.Name)
 		}
 	}
+	if o.Callers.Protocol == ProtocolFleet {
+		// The fleet's callers cost more than its servers, which therefore divide half of the cores.
+		coreCount = coreCount * 5 / 6
+	}
 	return names, computeLiveNodeCoreCount(coreCount, o.Cluster)
 }
 
@@ -111,7 +115,7 @@ func (t *Target) confineProcesses(options *Options, gateways []*tessalyv1.Endpoi
 	if t.coreSets, err = assignCores(cores, nodes, dedicatedNames, coresPerNode); err != nil {
 		return nil, err
 	}
-	if options.CoresPerGateway == 0 {
+	if options.CoresPerGateway == 0 && options.Callers.Protocol != ProtocolFleet {
 		t.coreSets.separateGenerator(options.Restore != nil || options.Fault == FaultIsolateVault)
 	}
 	restore = func() error { return setOwnAffinity(cores) }
