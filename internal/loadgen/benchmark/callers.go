@@ -94,7 +94,11 @@ func (s *CallerSet) createAdminIdentity(ctx context.Context, prefix string) (cli
 // addCaller gives writes their own connections, so that documents do not delay checks. Writes always
 // fail over, which resolves those that were in flight through a failed gateway.
 func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, identity client.Options, options CallerOptions, connectionCount int) error {
-	writer, err := client.New(buildClientOptions(identity, gateway.Zone, s.Gateways...))
+	writeGateways := s.Gateways
+	if options.Failover {
+		writeGateways = s.target.endpoints
+	}
+	writer, err := client.New(buildClientOptions(identity, gateway.Zone, writeGateways...))
 	if err != nil {
 		return err
 	}
