@@ -36,7 +36,7 @@ call selects it with one option. The listener tells the two apart by ALPN, and t
   goroutine writes that. While this backlog is empty, a producer may send from its own goroutine.
 - **System calls bypass the scheduler**, which otherwise wakes its monitor thread. This was not measured by itself. Builds with the race detector use
   the ordinary calls, from which it learns that a write precedes the read of its data.
-- **The server waits up to 1 s for the client to close**, because closing a socket with unread data resets it and can discard the status.
+- **The server waits up to 30 s for the client to close**, because closing a socket resets it at the next probe, which discards what the client has not read. The first limit, 1 s, cut off slow clients.
 
 ## Verifying certificates
 

@@ -78,6 +78,24 @@ func exchangeMessage(stream grpc.ClientStream) error {
 	return stream.RecvMsg(new(wrapperspb.BytesValue))
 }
 
+func TestSlowClientReceivesEveryMessageOfAnEndedCall(t *testing.T) {
+	t.Parallel()
+	const messageCount, readDelay = 24, 100 * time.Millisecond
+	cluster, listener := pkitest.NewCluster(t), listenLocally(t)
+	serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, func(stream grpc.ServerStream) (err error) {
+		for index := 0; index < messageCount && err == nil; index++ {
+			err = stream.SendMsg(wrapperspb.Bytes(make([]byte, 64<<10)))
+		}
+		return err
+	})
+	stream := openDirectStream(t.Context(), t, dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener))
+	for index := range messageCount {
+		time.Sleep(readDelay)
+		require.NoError(t, stream.RecvMsg(new(wrapperspb.BytesValue)), "index=%d", index)
+	}
+	require.Equal(t, io.EOF, stream.RecvMsg(new(wrapperspb.BytesValue)))
+}
+
 func TestDirectStreamKeepsOrderAndContents(t *testing.T) {
 	t.Parallel()
 	cluster := pkitest.NewCluster(t)

@@ -18,9 +18,9 @@ import (
 	"github.com/tessaly/registry/internal/pki"
 )
 
-// lingerTimeout bounds the wait for the client to close a direct stream after its status. Closing a
-// socket with unread data resets it, which can discard the status.
-const lingerTimeout = time.Second
+// lingerTimeout bounds the wait for the client to read a direct stream to its status and close it. Closing the socket
+// earlier discards what the client has not read. A silent client fails the stream sooner.
+const lingerTimeout = 30 * time.Second
 
 var errNoDirectMetadata = status.Error(codes.Internal, "a direct stream carries no metadata")
 

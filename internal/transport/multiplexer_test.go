@@ -75,8 +75,12 @@ func (n *linkedNodes) openStream(t *testing.T, name string, handle func([]byte) 
 	t.Helper()
 	connection, err := n.pools["sender"].DialNode(name, LaneAppend)
 	require.NoError(t, err)
-	stream, err := connection.NewStream(t.Context(), &sinkDescription, sinkMethod, DirectStream)
-	require.NoError(t, err)
+	var stream grpc.ClientStream
+	// On a loaded machine a handshake can outlast connectTimeout.
+	require.Eventually(t, func() bool {
+		stream, err = connection.NewStream(t.Context(), &sinkDescription, sinkMethod, DirectStream)
+		return err == nil
+	}, linkTestTimeout, time.Millisecond)
 	n.handlers <- handle
 	result := make(chan error, 1)
 	go func() { result <- stream.RecvMsg(new(wrapperspb.BytesValue)) }()

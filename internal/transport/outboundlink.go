@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -111,7 +112,7 @@ func (l *outboundLink) runStream() error {
 		l.isOpen.Store(true)
 		_, err = stream.readFrame(&payload)
 	}
-	return errors.Join(errors.New("the peer has refused or ended the link"), err)
+	return cmp.Or(err, errors.New("the peer has refused or ended the link"))
 }
 
 // hasSpace requires Multiplexer.mutex. It charges the budget if it returns true.
