@@ -21,10 +21,13 @@ const (
 )
 
 // The documents of an incident are stored in two different compressed formats.
-var (
-	incidentAccountDocument = dataset.Generator{Seed: 1}.BuildDocument(0, dataset.Shape{Content: dataset.ContentJSON, Size: 1 << 10})
-	incidentTokenDocument   = dataset.Generator{Seed: 1}.BuildDocument(1, dataset.Shape{Content: dataset.ContentJSON, Size: 32 << 10})
-)
+const incidentAccountDocumentBytes, incidentTokenDocumentBytes = 1 << 10, 32 << 10
+
+// buildIncidentDocument must not initialize a package variable: the generator's corpus would then be built in every node and
+// command that a test starts.
+func buildIncidentDocument(size int) []byte {
+	return dataset.Generator{Seed: 1}.BuildDocument(0, dataset.Shape{Content: dataset.ContentJSON, Size: size})
+}
 
 // incident is a deletion of two accounts, each with a token. The test revokes the second token.
 type incident struct {
@@ -35,8 +38,8 @@ type incident struct {
 // prepareIncident creates the accounts and waits until the vault has them.
 func (c *restoreCluster) prepareIncident() incident {
 	result := incident{kept: c.createAccountWithToken("app/kept"), revoked: c.createAccountWithToken("app/revoked")}
-	c.commitWrite(client.UpdateToken{TokenID: result.kept.TokenID, Document: incidentTokenDocument})
-	result.target = c.commitWrite(client.UpdateAccount{Name: "app/kept", Document: &incidentAccountDocument}).CommitTime
+	c.commitWrite(client.UpdateToken{TokenID: result.kept.TokenID, Document: buildIncidentDocument(incidentTokenDocumentBytes)})
+	result.target = c.commitWrite(client.UpdateAccount{Name: "app/kept", Document: new(buildIncidentDocument(incidentAccountDocumentBytes))}).CommitTime
 	c.waitForArchive(result.target)
 	return result
 }
@@ -59,8 +62,8 @@ func (c *restoreCluster) restoreIncident(i incident) {
 	require.Equal(c.t, restoreCounts{AccountsRecreated: 2, AccountsRemoved: 1, TokensRecreated: 2}, job.restoreCounts)
 	c.requireValid(i.kept.Token)
 	c.requireInvalid(i.revoked.Token, reasonRevoked)
-	require.Equal(c.t, string(incidentAccountDocument), c.runner.runJSON(exitSuccess, "account", "get", "app/kept").Document)
-	require.Equal(c.t, string(incidentTokenDocument), c.runner.runJSON(exitSuccess, "token", "get", i.kept.TokenID).Document)
+	require.Equal(c.t, string(buildIncidentDocument(incidentAccountDocumentBytes)), c.runner.runJSON(exitSuccess, "account", "get", "app/kept").Document)
+	require.Equal(c.t, string(buildIncidentDocument(incidentTokenDocumentBytes)), c.runner.runJSON(exitSuccess, "token", "get", i.kept.TokenID).Document)
 }
 
 func TestRestoreKeepsRevocationThatTheVaultLacks(t *testing.T) {
