@@ -27,8 +27,12 @@ func (r *Replica) Inspect() *nodepb.InspectedReplica {
 	last := r.log.LastPosition()
 	// A restart can take the state machine back to an earlier configuration, where it stays until the replica is verified.
 	configuration := r.applied.Configuration
-	if recorded := r.record.AppliedVoters; recorded.GetIndex() > r.applied.Index && !recorded.Joint {
+	switch recorded := r.record.AppliedVoters; {
+	case recorded.GetIndex() <= r.applied.Index:
+	case !recorded.Joint:
 		configuration = Configuration{Voters: recorded.StoreIds}
+	case len(recorded.OutgoingStoreIds) > 0:
+		configuration = Configuration{Voters: recorded.IncomingStoreIds, OutgoingVoters: recorded.OutgoingStoreIds}
 	}
 	return &nodepb.InspectedReplica{
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),

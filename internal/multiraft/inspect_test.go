@@ -28,3 +28,31 @@ func TestInspectReportsTheNewestVotersAfterTheStateMachineHasGoneBack(t *testing
 	require.False(t, inspected.Verified)
 	require.Equal(t, []uint64{1, 2, 4}, inspected.Voters)
 }
+
+// proposeUncheckedChange proposes a configuration that ChangeConfiguration would refuse, or would wait for.
+func (r *Replica) proposeUncheckedChange(target Configuration) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer r.flush()
+	return r.node.ProposeConfChange(buildConfigurationChange(r.configuration, target))
+}
+
+func TestInspectReportsARecordedJointConfiguration(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, _ := c.pinLeader()
+	flushed, durable := leader.getMachine(testGroup).getState(), leader.durable
+	// Store 9 does not exist, so the group cannot leave the joint configuration.
+	incoming := []uint64{leader.id, 9}
+	require.NoError(t, leader.getReplica().proposeUncheckedChange(Configuration{Voters: incoming}))
+	waitUntil(t, "the configuration is joint", func() bool { return leader.getReplica().Status().Configuration.IsJoint() })
+	require.NoError(t, leader.host.log.WaitDurable())
+	for _, s := range c.stores {
+		s.stop()
+	}
+	durable.setState(testGroup, flushed)
+	leader.start()
+
+	inspected := leader.getReplica().Inspect()
+	require.Equal(t, [][]uint64{incoming, {1, 2, 3}}, [][]uint64{inspected.Voters, inspected.OutgoingVoters})
+}

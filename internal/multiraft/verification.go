@@ -65,6 +65,9 @@ func (r *Replica) recordVoters(index uint64) {
 		return
 	}
 	r.record.AppliedVoters = &nodepb.VoterSet{Index: index, StoreIds: r.configuration.listVoters(), Joint: r.configuration.IsJoint()}
+	if recorded := r.record.AppliedVoters; recorded.Joint {
+		recorded.IncomingStoreIds, recorded.OutgoingStoreIds = r.configuration.Voters, r.configuration.OutgoingVoters
+	}
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
 		err = r.log.Enqueue(raftlog.Write{Metadata: metadata}, func(err error) {

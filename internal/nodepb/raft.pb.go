@@ -1194,9 +1194,12 @@ type VoterSet struct {
 	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	StoreIds []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	// store_ids is the union of a joint configuration's two voter sets.
-	Joint         bool `protobuf:"varint,3,opt,name=joint,proto3" json:"joint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Joint bool `protobuf:"varint,3,opt,name=joint,proto3" json:"joint,omitempty"`
+	// The two voter sets of a joint configuration. Only ReplicaRecord.applied_voters has them, unless an earlier version wrote it.
+	IncomingStoreIds []uint64 `protobuf:"fixed64,4,rep,packed,name=incoming_store_ids,json=incomingStoreIds,proto3" json:"incoming_store_ids,omitempty"`
+	OutgoingStoreIds []uint64 `protobuf:"fixed64,5,rep,packed,name=outgoing_store_ids,json=outgoingStoreIds,proto3" json:"outgoing_store_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VoterSet) Reset() {
@@ -1248,6 +1251,20 @@ func (x *VoterSet) GetJoint() bool {
 		return x.Joint
 	}
 	return false
+}
+
+func (x *VoterSet) GetIncomingStoreIds() []uint64 {
+	if x != nil {
+		return x.IncomingStoreIds
+	}
+	return nil
+}
+
+func (x *VoterSet) GetOutgoingStoreIds() []uint64 {
+	if x != nil {
+		return x.OutgoingStoreIds
+	}
+	return nil
 }
 
 // ReplicaRecord is a disk format: the host's metadata of one group in the Raft log.
@@ -1463,11 +1480,13 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x123\n" +
 	"\aapplied\x18\x05 \x01(\v2\x19.tessaly.node.v1.VoterSetR\aapplied\x123\n" +
-	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\"S\n" +
+	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\"\xaf\x01\n" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
-	"\x05joint\x18\x03 \x01(\bR\x05joint\"\xa5\x04\n" +
+	"\x05joint\x18\x03 \x01(\bR\x05joint\x12,\n" +
+	"\x12incoming_store_ids\x18\x04 \x03(\x06R\x10incomingStoreIds\x12,\n" +
+	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xa5\x04\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +

@@ -10,6 +10,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/placement"
 	"github.com/tessaly/registry/internal/store"
@@ -114,10 +115,14 @@ func (s survey) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names [
 	if s.hasAnswered(slices.Concat(newest.Voters, newest.OutgoingVoters)) && !hasUnreachableFloor {
 		return false
 	}
-	return !getConfiguration(newest).HasQuorum(func(storeID uint64) bool {
+	isAbsent := func(storeID uint64) bool {
 		answer := s.findStore(storeID)
 		replica, isNamed := answer.GetReplicas()[group], len(names) == 0 || slices.Contains(names, answer.GetNode().GetName())
 		return !hasState(replica, placed) || !isNamed && !canVoteFor(replica, newest)
+	}
+	// Either set of a joint configuration may have committed alone: before its leader entered it, or after one left it.
+	return !slices.ContainsFunc([][]uint64{newest.Voters, newest.OutgoingVoters}, func(voters []uint64) bool {
+		return multiraft.Configuration{Voters: voters}.HasQuorum(isAbsent)
 	})
 }
 

@@ -21,6 +21,12 @@ func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 	}
 	running := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, true, 0) }
 	rebooted := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, false, 0) }
+	// Store 4 replaces store 3.
+	joint := func(storeID uint64) *nodepb.InspectGroupsResponse {
+		answer := buildAnswer(storeID, []uint64{1, 2, 4}, false, 0)
+		answer.Replicas[group].OutgoingVoters = threeVoters
+		return answer
+	}
 	leader := running(1)
 	leader.Replicas[group].Leading = true
 	for name, test := range map[string]struct {
@@ -37,6 +43,9 @@ func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 		"another store is named":          {answers: survey{running(1), rebooted(2)}, names: []string{"a1"}},
 		"one of two rebooted is named":    {answers: survey{rebooted(1), rebooted(2)}, names: []string{"b1"}},
 		"one of only two voters is down":  {answers: survey{buildAnswer(1, threeVoters[:2], true, 0)}, expected: true},
+		"one joint voter is down":         {answers: survey{joint(2), joint(3), joint(4)}, expected: true},
+		"two incoming voters are down":    {answers: survey{joint(2), joint(3)}},
+		"two outgoing voters are down":    {answers: survey{joint(2), joint(4)}},
 		"no log meets the floor": {
 			answers: survey{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
 		},
