@@ -1,0 +1,48 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// isAnsweringProbe reports whether the store answers a probe of shard 0 from a gateway whose index is at base.
+func (n *testNode) isAnsweringProbe(base *logentry.Position) bool {
+	log, logTail := n.store.readLog(0)
+	probe := freshness.Probe{Base: freshness.Position{Sequence: base.GetSequence(), Hash: logentry.ShortenHash(base.GetHash())}}
+	return logTail != nil && logTail.AnswerProbe(probe, log, new(nodepb.ProbeReply))
+}
+
+// writeAndProbe creates an account, and returns its position once the store answers a probe with that base.
+func (n *testNode) writeAndProbe(name string) *logentry.Position {
+	n.write(buildCreateAccount(name, nil))
+	base := n.store.getReplica(0).getNewestState().GetPosition()
+	waitUntil(n.cluster.t, "the store answers a probe", func() bool { return n.isAnsweringProbe(base) })
+	return base
+}
+
+func TestProbeIsRefusedInAnEndedEpoch(t *testing.T) {
+	t.Parallel()
+	const epoch = 1 << 40
+	leader := startCluster(t, nil).waitForLeader(0)
+	base := leader.writeAndProbe("account")
+	require.NoError(t, leader.store.options.Topology.Update(&nodepb.Topology{
+		Version: epoch, ClusterId: testClusterID, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{Epoch: epoch}},
+	}))
+	require.False(t, leader.isAnsweringProbe(base))
+}
+
+func TestProbeIsRefusedForABaseBeforeAChangeOfTheConfiguration(t *testing.T) {
+	t.Parallel()
+	leader := startCluster(t, nil).waitForLeader(0)
+	base := leader.writeAndProbe("first")
+	leader.writeAndProbe("second")
+	require.True(t, leader.isAnsweringProbe(base))
+	require.NoError(t, leader.getRaft().ChangeConfiguration(t.Context(), leader.getRaft().Status().Configuration.Voters, []uint64{99}))
+	leader.writeAndProbe("third")
+	require.False(t, leader.isAnsweringProbe(base))
+}
