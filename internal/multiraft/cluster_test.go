@@ -105,11 +105,7 @@ func (c *testCluster) bootstrap(group uint32, voters ...uint64) {
 	// becomes its vote floor. Until it has the entry, it counts as the one failure that the group tolerates.
 	for _, id := range voters {
 		replica := c.stores[id].host.Replica(group)
-		waitUntil(c.t, "the voter is verified and has reached its vote floor", func() bool {
-			replica.mutex.Lock()
-			defer replica.mutex.Unlock()
-			return replica.IsVerified() && !replica.log.LastPosition().IsOlderThan(replica.getVoteFloor())
-		})
+		waitUntil(c.t, "the voter is verified and has reached its vote floor", func() bool { return replica.Status().HasVerifiedLog() })
 	}
 }
 

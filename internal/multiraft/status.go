@@ -37,6 +37,10 @@ type Status struct {
 	Followers []FollowerStatus
 }
 
+// HasVerifiedLog reports whether the log has every entry that the replica may have acknowledged. A majority of such
+// voters can elect a leader, since the newest of their logs meets each of their vote floors.
+func (s Status) HasVerifiedLog() bool { return s.Verified && !s.Recovering }
+
 // FollowerStatus is a leader's view of another member.
 type FollowerStatus struct {
 	StoreID    uint64

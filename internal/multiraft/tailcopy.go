@@ -21,8 +21,8 @@ import (
 const (
 	// tailChunkBytes bounds one ReadLog response, unless it has a single entry.
 	tailChunkBytes = 4 << 20
-	// maxTailCopyBytes exceeds what a leader leaves uncommitted. A replica that is further behind keeps a vote floor,
-	// which the voter that has committed with that leader can reach.
+	// maxTailCopyBytes exceeds what a leader leaves uncommitted. A replica that is further behind keeps a vote floor
+	// until a leader has brought it up to date; see Status.HasVerifiedLog.
 	maxTailCopyBytes = 2 * maxUnappliedProposalBytes
 )
 

@@ -45,3 +45,48 @@ func TestRebootedVotersCopyTheNewestTail(t *testing.T) {
 	require.Subset(t, values, []string{"committed", "tail"})
 	require.False(t, slices.Contains(values, "replaced"))
 }
+
+// cutPowerWhenApplied returns the last index of a store that restarts with no unapplied entry.
+func (c *testCluster) cutPowerWhenApplied(s *testStore) (lastIndex uint64) {
+	waitUntil(c.t, "the store has stopped with its whole log applied", func() bool {
+		c.waitForConvergence(testGroup, s.id)
+		log := s.getReplica().log
+		appliedIndex := s.getMachine(testGroup).TruncatableIndex()
+		s.losePower()
+		if lastIndex = log.LastPosition().Index; lastIndex != appliedIndex {
+			s.start()
+		}
+		return lastIndex == appliedIndex
+	})
+	return lastIndex
+}
+
+// Store 3 can copy no tail, so it takes part below its vote floor. It could not vote for a store that lacks the end of
+// the newest log, and may have acknowledged entries that it does not have.
+func TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsVoteFloor(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, retainLittle)
+	rebooted := c.stores[3]
+	lastIndex := c.cutPowerWhenApplied(rebooted)
+	c.commitMany(testGroup, "v", 40)
+	for _, id := range []uint64{1, 2} {
+		waitUntil(t, "the log is truncated", func() bool { return c.stores[id].getReplica().FirstIndex() > lastIndex+10 })
+	}
+	c.stores[1].stop()
+	c.stores[2].stop()
+	c.setStarved(true) // No store campaigns.
+	isVouching := func() []bool {
+		_, isReadable := rebooted.getReplica().ReadUnappliedLog()
+		return []bool{rebooted.getReplica().Status().HasVerifiedLog(), isReadable}
+	}
+	rebooted.start()
+	require.Equal(t, []bool{false, false}, isVouching(), "during the inquiry")
+
+	c.stores[1].start()
+	c.stores[2].start()
+	waitUntil(t, "store 3 takes part in the group", rebooted.getReplica().IsVerified)
+	require.Equal(t, []bool{false, false}, isVouching(), "below the vote floor")
+
+	c.setStarved(false)
+	waitUntil(t, "store 3 has caught up", func() bool { return slices.Equal(isVouching(), []bool{true, true}) })
+}

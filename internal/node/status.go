@@ -95,7 +95,7 @@ func (n *node) buildStoreStatus() *tessalyv1.StoreStatus {
 			state.AppliedIndex = shard.AppliedIndex
 		}
 		result.Replicas = append(result.Replicas, &tessalyv1.ReplicaStatus{
-			Group: state.Group, Leading: state.IsLeader, Term: state.Term, Verified: state.Verified,
+			Group: state.Group, Leading: state.IsLeader, Term: state.Term, Verified: state.HasVerifiedLog(),
 			FirstIndex: state.FirstIndex, LastIndex: state.LastIndex, CommitIndex: state.CommitIndex, AppliedIndex: state.AppliedIndex,
 			Leader:        placement.NameStore(n.topology, state.LeaderID),
 			Voters:        placement.NameStores(n.topology, state.Configuration.Voters),

@@ -32,10 +32,7 @@ type server struct {
 
 func (s *server) isStore() bool   { return s.HasRole(config.RoleStore) }
 func (s *server) isGateway() bool { return s.HasRole(config.RoleGateway) }
-func (s *server) truncatesLog() bool {
-	return s.Raft.RetainedLogSize < config.DefaultNode().Raft.RetainedLogSize
-}
-func (s *server) String() string { return s.Name }
+func (s *server) String() string  { return s.Name }
 
 // createServers chooses the layout and the settings of the cluster, and writes its certificates and configurations.
 func (r *run) createServers() error {

@@ -67,7 +67,10 @@ var mutants = []mutant{
 	},
 	{
 		"voter verified below a vote floor", "older-majority,kill", checker.Availability,
-		replace("multiraft/tailcopy.go", "q.tail.isAbandoned ||", "true ||"),
+		slices.Concat(
+			replace("multiraft/tailcopy.go", "q.tail.isAbandoned ||", "true ||"),
+			replace("multiraft/status.go", "s.Verified && !s.Recovering", "s.Verified"),
+		),
 	},
 	{
 		"store leads although it cannot apply", "slow-apply,restart", checker.Availability,

@@ -213,13 +213,12 @@ func (r *run) runLivenessPhase() bool {
 	r.zoneAhead = ""
 	minority := r.selectZone(order[0])
 	// The status does not show a joint configuration, whose old half has lost the erased voter. The second wait outlasts it.
-	hasErasedDisk := r.hasErasedDisk
-	if hasErasedDisk && !r.waitForRecovery() {
-		return false
-	}
-	// An older disk that needs a snapshot is verified before it has the lost entries, which only the minority may hold.
-	if (hasErasedDisk || r.hasLostDisk && minority[0].truncatesLog()) && !r.waitForRecovery() {
-		return false
+	if r.hasErasedDisk {
+		for range 2 {
+			if !r.waitForRecovery() {
+				return false
+			}
+		}
 	}
 	if !r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error { return r.waitUntilVoting(ctx, order[1:], nil) }) {
 		return false
