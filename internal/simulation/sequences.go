@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -179,6 +180,9 @@ func (r *run) trustDisks(ctx context.Context, endpoint string) error {
 		return err
 	}
 	output, err := r.readCommandOutput(ctx, "recovery", "status", "--json", "--endpoint", endpoint)
+	if bytes.Contains(output, []byte(`"forming"`)) {
+		return fmt.Errorf("a shard without a leader may be quarantined: %s", output)
+	}
 	if err != nil || !bytes.Contains(output, []byte(`"quarantined"`)) {
 		return err
 	}
