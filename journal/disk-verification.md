@@ -88,8 +88,21 @@ A floor at the reported commit index is unsafe, because the tail may be committe
 So the voter copies the tail first. That equals a delayed append from the leader of the tail's last term. The copy carries the source's commit
 index, on which Raft's rule for configuration changes depends. Every voter is asked, so the second rebooted one can copy from the first.
 
-The floor remains for a replica that needs a snapshot or a long catch-up, and beside a peer of the first release. What that replica lacks is
-committed, so another voter has it and copies the short rest.
+The floor remains for a replica that needs a snapshot or a long catch-up, and beside a peer of the first release.
+
+The first argument for that was wrong: "what the replica lacks is committed, so another voter has it and copies the short rest". Only a rebooted
+voter copies. In the simulation a leader was cut off from its one follower, truncated its log, and reported an uncommitted tail to a third voter that had just rebooted.
+That one could copy nothing and would not vote for the follower. Both were reported as verified when the leader's zone was cut off, 50 ms later.
+
+| Option | Verdict |
+|---|---|
+| Vote for the follower | Unsafe: the rebooted disk may have acknowledged that tail. |
+| Stay in the inquiry until the log is complete | Only a leader sends a snapshot, and only to a replica that takes part. Its vote may also be needed to elect that leader. |
+| Let running voters copy the tail too | It gains little: the reporter can be elected, and then replicates its tail, in about the same time. Not built. |
+| **Take part, but be reported as verified only at the floor** | Chosen. Of two verified voters, the newer log meets both floors. |
+
+So the wait itself remains, from the report until one other voter has the tail. An older disk that needs a snapshot is the same case, and the simulation no
+longer waits it out. `cluster status --wait` already waited, through the node's problems.
 
 ## A replaced disk
 

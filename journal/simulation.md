@@ -47,7 +47,7 @@ differed. The two changes of that row were made together, so which one sufficed 
   a joint configuration whose old half has lost that voter, and a voter judged by the outdated configuration on an older disk.
 - One is a real limit. An older disk whose missing entries the others have truncated counts as verified before its snapshot arrives. If
   the only voter with those entries fails in between, the shard waits for it (4 of 400 seeds). No rule could serve there, since the entries
-  exist nowhere else, so runs that truncate their logs wait for the copy before a liveness phase.
+  exist nowhere else, so such a replica is now reported as verified only after the copy.
 
 ## 2,500 seeds with the quorum barrier
 
@@ -55,9 +55,13 @@ No seed gave a wrong answer. Five lacked service:
 
 | Seeds | Cause | Outcome |
 |---|---|---|
-| 3 | `trust-disk` skipped a shard and exited with 0. The shard's replica had moved, and a crash had taken the state machine back to the earlier configuration, so the replaced voter counted as absent. | Fixed: `Inspect` reports the recorded voters. The three seeds then passed. A recorded configuration that is joint is still not used, because the record does not keep its two halves. |
+| 3 | `trust-disk` skipped a shard and exited with 0. The shard's replica had moved, and a crash had taken the state machine back to the earlier configuration, so the replaced voter counted as absent. | Fixed: `Inspect` reports the recorded voters. The three seeds then passed. |
 | 1 | A disk was rolled back while a rebooted store was being verified against it, so no log met the vote floor. | Documented as needing an operator. The simulation now loses a disk only while every voter is verified. |
-| 1 | After a reboot, a voter counted as verified while its log lacked reported entries, and the zone that had reported them was then cut off. No disk was older. The zone with the third voter had two stores. | Open, and left visible. Why the entries were not copied was not traced; a log that starts at a snapshot is the likely cause. |
+| 1 | After a reboot, a voter counted as verified while its log lacked reported entries, and the zone that had reported them was then cut off. No disk was older. The zone with the third voter had two stores. | Fixed: such a voter is [not reported as verified](disk-verification.md#copying-the-tail-instead-of-keeping-a-floor). |
+
+In later batches a run did not recover after `trust-disk`, and the fault was the simulated operator's. It read `recovery status` once, during a leader transfer, when the quarantined
+shard showed as forming, and never accepted the loss. It now asks again. Three more such seeds passed when replayed: they had run in a build with a vendor directory,
+which has other schedules, so their cause is not known. Keep the verbose log of a failure from the build that found it.
 
 ## The workload
 

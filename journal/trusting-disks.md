@@ -41,6 +41,15 @@ The vault's acknowledgements have no hash, so they miss a deposed leader's tail 
 The first version skipped a group that had a leader, as a forced recovery does. On a loaded machine a leader outlasted its quorum until the command
 ran, and its shards stayed down: 6 of 16 runs of `TestRebootDuringOutageWaitsForOperator` failed. Only the quorum decides now.
 
+## Joint configurations
+
+A restart can take the state machine back to an earlier configuration, so the replica record keeps the newest applied one. It had only the union of a joint
+configuration's two sets, and the command then counted by the earlier voters. The record now keeps both sets.
+
+The test for that showed a second fault. The reachable stores were trusted unless the absent ones were a joint quorum. But a majority of one set suffices to commit
+before the leader applies the joint configuration, or after it has left it. Such a group now needs a forced recovery. A change that is in the
+newest log, but that its store has never applied, is still not counted.
+
 ## Divergence
 
 A replica now compares each append and heartbeat with what it has applied, and stops at a difference. Reloading by itself was rejected:
