@@ -60,8 +60,8 @@ func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateL
 	if len(scopes) == 0 && len(audiences) == 0 && limits == (registry.RateLimits{}) {
 		return 0
 	}
-	encoded := append(t.encoded[:0], make([]byte, profileHeaderSize)...)
-	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(len(scopes))), uint64(len(audiences)))
+	var header [profileHeaderSize]byte
+	encoded := binary.AppendUvarint(binary.AppendUvarint(append(t.encoded[:0], header[:]...), uint64(len(scopes))), uint64(len(audiences)))
 	for _, list := range [...][]string{scopes, audiences} {
 		for _, text := range list {
 			encoded = binary.AppendUvarint(encoded, uint64(t.symbols.findOrAdd(text)))
