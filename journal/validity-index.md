@@ -5,6 +5,8 @@
 Every gateway holds 30 million tokens and 2 million accounts in at most 64 bytes per token, with no allocation per look-up and no long pause
 when it grows. A Go map needs about 84 bytes per entry before the garbage collector's headroom doubles that.
 
+This page is about tokens that share a few lists. [Varied data](compact-index.md) changed the lists, the names and the loading.
+
 ## Layout
 
 The key must contain expiry and slot as well as the digest. A client that generates its own token also builds the ID, and with a key of only the
