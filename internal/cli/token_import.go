@@ -18,8 +18,13 @@ import (
 )
 
 const (
-	// tokenBatchCount gives each of 16 shards one entry per batch.
-	tokenBatchCount = 4000
+	// The records of a batch double while it takes under half of targetBatchDuration, and halve when it takes longer than
+	// that. The client abandons and repeats an attempt after 2 s, which would add load to a cluster that is already slow.
+	minTokenBatchCount  = 125
+	maxTokenBatchCount  = 4000
+	targetBatchDuration = 600 * time.Millisecond
+	// defaultImportTimeout lets a batch outlast a failover or an overload, which would otherwise end a long import.
+	defaultImportTimeout = 2 * time.Minute
 	// maxListedProblems bounds the bad records that a command lists.
 	maxListedProblems = 100
 )
@@ -69,7 +74,7 @@ type tokenImportOutput struct {
 }
 
 func newTokenImportCommand(app *application) *cobra.Command {
-	importer := &tokenImporter{app: app}
+	importer := &tokenImporter{app: app, batchCount: minTokenBatchCount}
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Import the tokens of another system by their SHA-256",
@@ -86,14 +91,18 @@ accounts must exist. FILE is JSON Lines, or CSV with a header, with these fields
 
 A secret's account and expiry can never be changed, so begin with --dry-run, which lists the bad records.
 The import stops after the first batch that has one. Run it again to continue: a repeat changes nothing
-that is done, and never revives a token. --start-line skips the records that are known to be done.`,
+that is done, and never revives a token. --start-line skips the records that are known to be done.
+The default timeout is 2m for each batch.`,
 		Example: `  tessaly token import tokens.csv --dry-run
   tessaly token import tokens.csv
-  psql -c "COPY token_export TO STDOUT (FORMAT csv, HEADER)" | tessaly token import -`,
+  psql -c "COPY (TABLE token_export) TO STDOUT (FORMAT csv, HEADER)" | tessaly token import -`,
 		Args: requireArgument("FILE"),
 		RunE: func(command *cobra.Command, args []string) error {
 			if importer.concurrency < 1 {
 				return newUsageError("--concurrency=%d, expected at least 1", importer.concurrency)
+			}
+			if !command.Flags().Changed("timeout") {
+				app.timeout = defaultImportTimeout
 			}
 			input, err := app.openInput(args[0])
 			if err != nil {
@@ -109,7 +118,7 @@ that is done, and never revives a token. --start-line skips the records that are
 	}
 	command.Flags().BoolVar(&importer.output.DryRun, "dry-run", false, "check every record against the cluster, and change nothing")
 	command.Flags().IntVar(&importer.startLine, "start-line", 0, "skip the records above this `line`")
-	command.Flags().IntVar(&importer.concurrency, "concurrency", 4, "`number` of batches in flight; lower it if other writes slow down")
+	command.Flags().IntVar(&importer.concurrency, "concurrency", 8, "`number` of batches in flight; lower it if other writes slow down")
 	return command
 }
 
@@ -121,6 +130,8 @@ type tokenImporter struct {
 	concurrency int
 
 	output tokenImportOutput
+	// batchCount is the number of records in the next batch.
+	batchCount int
 	// isStopped is set once no further batch may be sent.
 	isStopped bool
 	// inFlight is in the file's order.
@@ -134,8 +145,9 @@ type firstLine struct{ number, contentHash uint32 }
 type tokenBatch struct {
 	lines []tokenLine
 	size  int
-	// results has one element for each line once finished is closed.
+	// results has one element for each line, and duration is set, once finished is closed.
 	results  []client.ImportResult
+	duration time.Duration
 	finished chan struct{}
 }
 
@@ -150,7 +162,7 @@ func (i *tokenImporter) importLines(ctx context.Context, lines iter.Seq[tokenLin
 			line.err = i.checkRepeatedSecret(seed, &line)
 		}
 		batch.lines, batch.size = append(batch.lines, line), batch.size+line.size
-		if len(batch.lines) == tokenBatchCount || batch.size >= maxImportBatchSize || line.err != nil && !i.output.DryRun {
+		if len(batch.lines) >= i.batchCount || batch.size >= maxImportBatchSize || line.err != nil && !i.output.DryRun {
 			i.startBatch(ctx, batch)
 			sentCount, batch = sentCount+len(batch.lines), new(tokenBatch)
 			if i.finishBatches(i.concurrency - 1); i.isStopped || line.err != nil && !i.output.DryRun {
@@ -185,7 +197,9 @@ func (i *tokenImporter) startBatch(ctx context.Context, batch *tokenBatch) {
 	options := client.ImportOptions{DryRun: i.output.DryRun}
 	go func() {
 		defer close(batch.finished)
+		startTime := time.Now()
 		batch.send(ctx, i.client, options)
+		batch.duration = time.Since(startTime)
 	}()
 }
 
@@ -222,7 +236,11 @@ func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, op
 func (i *tokenImporter) finishBatches(remainingCount int) {
 	for len(i.inFlight) > remainingCount {
 		batch := i.inFlight[0]
-		<-batch.finished
+		if <-batch.finished; batch.duration > targetBatchDuration {
+			i.batchCount = max(min(i.batchCount, len(batch.lines)/2), minTokenBatchCount)
+		} else if batch.duration < targetBatchDuration/2 {
+			i.batchCount = min(max(i.batchCount, 2*len(batch.lines)), maxTokenBatchCount)
+		}
 		for index, result := range batch.results {
 			i.countResult(batch.lines[index].number, result)
 		}

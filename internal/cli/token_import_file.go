@@ -88,11 +88,11 @@ func readTokenLines(input io.Reader) iter.Seq[tokenLine] {
 				yield(tokenLine{number: lines.number, err: errNoHeader})
 				return
 			}
-			lines.hasText = textCount > 0
 		}
 		if err := lines.getError(); err != nil {
 			yield(tokenLine{number: lines.number + 1, err: err})
-		} else if lines.hasText {
+		} else {
+			// A failed export leaves an empty file, which must not pass for one without revocations.
 			yield(tokenLine{number: 1, err: errNoHeader})
 		}
 	}
@@ -104,7 +104,8 @@ var errNoHeader = errors.New(`expected a JSON object, or a CSV header with the c
 type lineReader struct {
 	scanner *bufio.Scanner
 	number  int
-	hasText bool
+	// lineEnd is the byte that ends the first line, and so every line. It is zero until that is known.
+	lineEnd byte
 	// unread is the part of the current line that Read has not returned.
 	unread []byte
 }
@@ -112,12 +113,25 @@ type lineReader struct {
 func newLineReader(input io.Reader) *lineReader {
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(encoding.Nop.NewDecoder())))
 	scanner.Buffer(make([]byte, 64<<10), maxImportLineSize)
-	scanner.Split(splitLinesWithEnds)
-	return &lineReader{scanner: scanner}
+	reader := &lineReader{scanner: scanner}
+	scanner.Split(reader.splitLine)
+	return reader
 }
 
-func splitLinesWithEnds(data []byte, atEnd bool) (advance int, line []byte, err error) {
-	if advance = bytes.IndexByte(data, '\n') + 1; advance == 0 && atEnd {
+// splitLine keeps a line's end. It turns a lone carriage return, which old spreadsheets write, into a line feed.
+func (r *lineReader) splitLine(data []byte, atEnd bool) (advance int, line []byte, err error) {
+	if r.lineEnd == 0 {
+		index := bytes.IndexAny(data, "\r\n")
+		if !atEnd && (index < 0 || data[index] == '\r' && index == len(data)-1) {
+			return 0, nil, nil
+		}
+		if r.lineEnd = '\n'; index >= 0 && !bytes.HasPrefix(bytes.TrimLeft(data[index:], "\r"), []byte("\n")) {
+			r.lineEnd = '\r'
+		}
+	}
+	if advance = bytes.IndexByte(data, r.lineEnd) + 1; advance > 0 {
+		data[advance-1] = '\n'
+	} else if atEnd {
 		advance = len(data)
 	}
 	if advance == 0 {

@@ -23,7 +23,7 @@ func TestTokenFilesAsPeopleSaveThemGiveTheSameRecords(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expandDigests(exported))
 	require.NoError(t, err)
 	for name, content := range map[string]string{
-		"PostgreSQL": exported, "JSON Lines": jsonLines, "UTF-16": utf16,
+		"PostgreSQL": exported, "JSON Lines": jsonLines, "UTF-16": utf16, "CR": strings.ReplaceAll(exported, "\n", "\r"),
 		"BOM, CRLF and blank rows":      byteOrderMark + strings.ReplaceAll("\n"+exported, "\n", "\r\n,,,,,\r\n\r\n"),
 		"JSON with a BOM and CRLF":      byteOrderMark + strings.ReplaceAll("\n"+jsonLines, "\n", "\r\n\r\n"),
 		"a title, semicolons and space": "Tokens\nsep=;\n SHA256; Account; Expire Time; Scopes; Audiences; Revoked;\n$1; a/b ;2030-01-31 12:00:00.5+00;read write;\"[\"\"x,y\"\"]\";FALSE;\n$2;;;;;TRUE;",
@@ -46,6 +46,7 @@ func TestBadTokenRecordIsReportedWithItsLine(t *testing.T) {
 		expectedLine           int
 	}{
 		{"a,$1\n", "CSV header", 1},
+		{"", "CSV header", 1},
 		{"name,hash\n", "CSV header", 1},
 		{"\naccount,sha256,expires_at\n", `unknown column "expires_at"`, 2},
 		{"account,sha256,account\n", "repeated", 1},
