@@ -64,7 +64,7 @@ func (r *races) repeat(ctx context.Context, stop <-chan struct{}, primary *gatew
 	})
 }
 
-// runRace issues a token, or invalidates a spare one, while every gateway checks it.
+// runRace issues or imports a token, or invalidates a spare one, while every gateway checks it.
 func (r *races) runRace(w *worker, ctx context.Context) {
 	token, hasToken := r.takeSpareToken(w)
 	kind := pick(w, []history.Kind{
@@ -78,8 +78,10 @@ func (r *races) runRace(w *worker, ctx context.Context) {
 			return
 		}
 	}
-	request := w.buildRequest(kind, token.account)
-	if !hasToken {
+	var request history.Request
+	if !hasToken && w.hasChance(importPercent) {
+		token, request = w.generateImport(token.account)
+	} else if request = w.buildRequest(kind, token.account); !hasToken {
 		token = w.pickToken(token.account)
 	}
 	r.mutex.Lock()
@@ -93,7 +95,13 @@ func (r *races) runRace(w *worker, ctx context.Context) {
 			reveal()
 		}
 	})
-	if w.write(ctx, kind, request, 50).Outcome != history.OK {
+	var written *history.Event
+	if token.isImported() && (kind == history.IssueToken || kind == history.RevokeToken) {
+		written = w.writeBySecret(ctx, kind, request, token.secret)
+	} else {
+		written = w.write(ctx, kind, request, 50)
+	}
+	if written.Outcome != history.OK {
 		return
 	}
 	r.checkEverywhere(ctx, token, 0, nil)

@@ -58,6 +58,10 @@ func (w *worker) read(ctx context.Context, destination *gateway, q query) *histo
 			event.Result, err = history.Result{State: history.StateAbsent}, nil
 		}
 	}
+	if q.isImported() && event.Result.State == convertInvalidReason(client.InvalidMalformed) {
+		// The secret has no alias yet.
+		event.Result.State = history.StateAbsent
+	}
 	w.recorder.AddResult(event, err)
 	if event.Result.TokenIDs != "" {
 		w.accounts.addListedTokens(q.account, event.Result.TokenIDs)

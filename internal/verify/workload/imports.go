@@ -1,0 +1,54 @@
+package workload
+
+import (
+	"context"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/dataset"
+	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/verify/history"
+)
+
+// importPercent of the races' tokens are imported. Each has a new account, where an import means the same as an issuance.
+const importPercent = 30
+
+func (c credential) isImported() bool { return c.secret != "" && !token.HasNativePrefix(c.secret) }
+
+// generateImport returns a token that is not yet imported, and the request that the history records for its import.
+func (w *worker) generateImport(account string) (credential, history.Request) {
+	secret := dataset.Generator{}.ImportedSecret(w.random.Uint64())
+	digest, _ := token.ComputeImportedDigest(secret)
+	generated := credential{account, digest.BuildID(token.SlotOf(account), token.NoExpiry).String(), secret}
+	w.accounts.mutex.Lock()
+	defer w.accounts.mutex.Unlock()
+	w.accounts.tokens[account] = append(w.accounts.tokens[account], generated)
+	return generated, history.Request{Account: account, NewTokenID: generated.id, Document: digestDocument(nil)}
+}
+
+// writeBySecret makes one attempt to import a token, for history.IssueToken, or else to revoke it by its secret.
+func (w *worker) writeBySecret(ctx context.Context, kind history.Kind, request history.Request, secret string) *history.Event {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	request.ID = w.generateValue()
+	event := &history.Event{Kind: kind, Node: w.primary.name, Protocol: protocolClient, Request: request, Start: w.recorder.Now()}
+	var result client.WriteResult
+	var err error
+	if digest := client.ComputeSHA256(secret); kind == history.IssueToken {
+		var results []client.ImportResult
+		results, err = w.primary.leaseClient.ImportTokens(ctx, []client.ImportedToken{{Account: request.Account, SHA256: digest}}, client.ImportOptions{})
+		// After any other result, an attempt that the client or the gateway repeated has or may have imported it.
+		if result, event.Outcome = results[0].WriteResult, history.Unknown; results[0].Outcome == client.ImportImported {
+			event.Outcome = history.OK
+		}
+	} else {
+		result, err = w.primary.leaseClient.Write(ctx, client.RevokeImportedToken{SHA256: digest}, client.WithRequestID(request.ID))
+		event.Outcome = classifyClientError(err)
+	}
+	if event.Outcome == history.OK {
+		event.Result = history.Result{CommitTime: history.Time(result.CommitTime.UnixNano()), Revision: result.Revision, AccountUID: result.AccountUID}
+	} else if err != nil {
+		event.Detail = err.Error()
+	}
+	w.recorder.Add(event)
+	return event
+}
