@@ -1,0 +1,68 @@
+# Importing existing tokens
+
+## Problem
+
+Only `tsr_` secrets passed a check, so adopting the registry meant reissuing 30 million tokens. A company has only their SHA-256. A native token
+carries its expiry and its account's slot, and the whole design rests on that: one shard decides a check, and the sweep may forget a revocation once the
+ID's expiry is below the watermark. A foreign secret carries neither.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Store the token on its digest's shard | Reasoned only. A check needs proofs from two shards, and a rotation or an account's restore is no longer one shard's write. |
+| Look the digest up in every shard | Reasoned only. An invalid answer needs a proof from all of them, and no shard can make the digest unique. |
+| An alias that is swept with its token | Reasoned only. After the sweep, an import with a later expiry revives a revoked secret. |
+| **An immutable alias on the digest's shard** | Chosen. A present alias needs no proof, so a check needs one, as for a native token. It costs a permanent row. |
+
+## Decisions
+
+**The tombstone is an ordinary revocation.** A secret's *digest ID* has the highest expiry and the digest's own slot. Its revocation is never swept, counts
+against the quota of never-issued IDs, is reapplied from the vault after a recovery, and is understood by a leader of the first release. The only new rule is
+that the shard rejects it if the alias exists, after which the gateway revokes the alias's ID, where the permission on the account is checked. Without that
+rule, anyone with a revoke scope could derive the digest ID from a public token ID. The request's fingerprint is computed after this resolution, so a repeat
+that resolved differently is refused instead of receiving another operation's stored result.
+
+**Three steps, not two.** With the alias first, one misspelled account name binds the secret to a wrong slot for good. So the account's shard first evaluates
+the token without writing. That is also the dry run. All steps are idempotent, so they need no request rows, and resuming is repeating. The price is that a
+token which a repeated attempt finds is counted as existing.
+
+**Created sequence 1.** With its real sequence, a token imported after its account's tokens were revoked would be valid. Refusing such imports would miss a
+revocation that a recovery lost and a restore brings back. With sequence 1, the existing rule covers both.
+
+**`MALFORMED` stays the reason** for text without an alias, which keeps callers working. It now needs a proof: with that removed, an isolated gateway called a
+just-imported token invalid, and `TestImportedTokensOnEveryProtocol` failed on both paths.
+
+**Upgrades.** Each node publishes a format level in the topology, and imports wait for all. A cluster of the first release, upgraded node by node, refused them until
+its last node. Its vault, left at the first release, then archived the aliases, ran a restore and verified its segments, so the vault has no level.
+
+**The file reader refuses unknown columns.** Ignoring `revoked_at` or `expires_at` would grant access silently. Of 73 generated variants of a CSV and a JSON Lines
+file, none was misread, except that an empty file was a success: in the catch-up step, that is a failed export hiding revocations. It is now an error. Lone carriage
+returns were rejected, and are now read.
+
+**Listing revocations** scans the vault's existing index, since a new table would need every archive to be indexed again. It costs one pass over the shard's
+revocation rows. A record is listed without the principal's own writes of the interval: otherwise a thief who changes an account's scopes and then revokes it
+has the operator recreate the changed one. `token reissue` syncs each new secret to its file before it issues it, so a repeat neither loses nor duplicates one.
+
+## Measurements
+
+One 32-core machine with a load average of 150 to 350 from other work; three nodes, three vault copies, 12 shards; 2 million tokens on 130,000 accounts with varied
+names, from CSV. The import left 8.8 GB on disk, so 30 million did not fit. One run each.
+
+| Batches | Result |
+|---|---|
+| 8 of 4,000 in flight, 10 s timeout | **Failed** after 1.08 million in 141 s. 575,000 were sent more than once: batches outlasted the client's first attempt of 2 s, and the repeats added load. 282 µs of live CPU per token. |
+| 8 of 125 to 4,000, sized to take 300 to 600 ms | 2 million in 67 s, or 30,000/s; 9,000 repeated. CPU per token: 157 µs on the three live nodes, 45 µs on the vault, 9 µs in the command. |
+
+The target of 30 million in 10 minutes is 50,000/s, which is 11 cores at that cost. It is not shown. Evaluation is 38% of a node's CPU, mostly point reads, of which
+the validating step repeats about half; they will get slower when the rows outgrow the cache. Each shard evaluates serially, so 12 shards allow about 200,000/s.
+
+An alias takes 30.8 bytes of gateway memory (target 40). Parsing and both look-ups took 3.8, 2.9, 3.3 and 3.2 µs for imported secrets against 4.6, 2.5, 2.3 and 2.4 µs for native
+ones, alternating, with 2 million of each. At 150,000 checks/s through the Go client, the servers' CPU per check was 9.0, 14.0, 19.3 and 30.6 µs against 10.5, 11.9, 14.1 and 21.9,
+and p99 was 23, 26, 12 and 13 ms against 25, 24, 13 and 32. The machine's load fell throughout and each imported run came second, so that neither shows nor refutes the 20% target.
+
+## Left open
+
+- A recovery that loses an alias while the account's shard keeps the token's revocation by ID lets an operator import the secret as another ID, after accepting the loss.
+  Reapplying the vault's aliases like its revocations would close this wherever the vault has them.
+- A gateway's snapshot load grows the alias table step by step, instead of building it once as it does the token table.
