@@ -71,6 +71,13 @@ rounds' goroutine and the idle apply workers, and gives the node's own gateway i
 
 So revocation latency and CPU trade against each other through the interval, at roughly 100 µs per write for each millisecond of interval, and no setting meets both targets.
 
+**At the standard load** (warm-up 4 s), the servers used 8.6 cores before, 7.5 with rounds 2 ms apart and tasks on other goroutines, and 7.1 with rounds upon the release. A write cost 924, 769 and 674 µs.
+Revocation p99 was 17.4, 10.4 and 12.4 ms, and check p99 6.7, 3.7 and 2.1 ms. Those check figures may include a probation (see below), which was not verified.
+
+**On a saturated machine there is no gain.** Six alternating pairs on a shared machine with a load average of 60 to 330 cost 567, 470, 643, 755, 745 and 657 µs per write before, and 589, 547, 712, 718, 705 and 826 µs after.
+Socket writes halved there too, but late wake-ups had already made the batches large. One pair each at the peak rate gave 148 and 146 µs for small writes, and 251 and 274 µs with documents.
+The idle machine's figures have not been repeated three times.
+
 ## The tail at a low rate
 
 The first guess was the gateway's reserved revocations. They did expire every second, so that two revocations per second and gateway paid a further round trip; they now last while they are used.
@@ -80,6 +87,9 @@ The cause was the [thread for a busy stream](check-latency.md#a-thread-for-a-bus
 thread and waits in `poll`. No thread then waits in the runtime's poller, so all other sockets and timers stall until the stream pauses or the monitor thread polls, 10 ms later. At a high rate, any other
 wake-up ends that at once. Binding now starts an empty goroutine, which makes the runtime wake a successor.
 
+With both fixes and the shared links, at 300 writes/s and 9,000 checks/s, revocation p50 / p99 fell from 9.1 / 32.0 to 6.1 / 8.1 ms, check p99 from 6.0 to 0.7 ms, and the servers' cores from 2.45 to 2.06. That run
+had rounds upon the release, which hardly ever wait at this rate. Three alternating pairs on the shared machine gave a revocation p99 of 42, 36 and 33 ms before, and 22, 21 and 15 ms after. The three changes were not measured separately.
+
 A second effect confused the measurements: the benchmark's preload can make a gateway late enough for a probation, which outlasts a warm-up of 2 s.
 
 ## What remains
@@ -88,6 +98,7 @@ A profile with rounds upon the release is flat. The scheduler and the monitor th
 streams 10%, and the state database 6%.
 
 - A write still passes three goroutines on its way in and two on its way out. Callbacks instead would save an estimated 70 µs.
+- Gateways and stores in separate processes were not measured. They would lose the frames that the two roles share.
 - A leader decodes and hashes its own entries again (under 1%), and `CLOCK_BOOTTIME` is a system call, 20 times per write (1%).
 - An idle cluster uses 0.5 cores, for 2,900 context switches per node and second. Its tickers, of 20, 40, 50 and 100 ms, are not aligned.
 - A principal below 600 revocations per minute reserves nothing, so each of its revocations first pays a round trip to the counting leader.
