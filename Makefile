@@ -16,11 +16,14 @@ test:
 	$(GO) test -tags testhooks -timeout 1h ./...
 	$(GO) test -run TestReleaseBuild ./internal/vault
 
-# The race detector multiplies CPU time, so few packages run at once: in-process clusters that are starved for a
-# second lose their leaders. The freshness simulation has one goroutine, so a few seeds are enough here. Its mutants
-# run in child processes without the detector, exactly as in `make test`.
+# The race detector multiplies CPU time, and in-process clusters that are starved for a second lose their leaders. So few
+# packages run at once, and none beside ./tests: each of its nodes is a session, and Linux divides the CPUs among sessions.
+# The freshness simulation has one goroutine, so a few seeds are enough here. Its mutants run in child processes without
+# the detector, exactly as in `make test`.
 test-race:
-	TESSALY_SEED_COUNT=10 $(GO) test -race -tags testhooks -timeout 1h -p 4 -skip TestSimulationDetectsRemovedRules ./tests ./...
+	TESSALY_SEED_COUNT=10 $(GO) test -race -tags testhooks -timeout 1h -p 4 -skip TestSimulationDetectsRemovedRules \
+		$$($(GO) list ./... | grep -v '/tests$$')
+	$(GO) test -race -tags testhooks -timeout 1h ./tests
 
 # Simulates SEED_COUNT clusters, on all cores. `make simulate SEED=n` replays one with its logs and its history.
 # FAULTS=kill,pause limits the faults.
