@@ -120,6 +120,9 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 
 func TestDemoPassesAndRemovesItsCluster(t *testing.T) {
 	runner, directory := newStandaloneRunner(t)
+	ctx, cancel := context.WithTimeout(t.Context(), longTestTimeout)
+	defer cancel()
+	runner.ctx = ctx
 	var report struct {
 		Passed bool  `json:"passed"`
 		Steps  []any `json:"steps"`

@@ -56,7 +56,7 @@ func startLifeCycle(t *testing.T, seed uint64) *lifeCycle {
 	overrides := buildShortLogOverrides()
 	overrides["testing.watermark_lag"] = "1s"
 	base := startClusterWithVault(t, devcluster.Options{ConfigOverrides: overrides, VaultConfigOverrides: map[string]any{"flush_interval": "50ms"}})
-	base.extendTimeout(modelTestTimeout)
+	base.extendTimeout(longTestTimeout)
 	c := &lifeCycle{
 		modelCluster: newModelCluster(base, newRegistryModel()),
 		random:       rand.New(rand.NewPCG(seed, 0)), generator: dataset.Generator{Seed: seed, Prefix: lifeCyclePrefix},

@@ -20,8 +20,10 @@ const runCommandVariable = "TESSALY_TEST_RUN_COMMAND"
 
 const (
 	// testTimeout limits one test from the moment that it may start its cluster.
-	testTimeout  = 3 * time.Minute
-	pollInterval = 20 * time.Millisecond
+	testTimeout = 3 * time.Minute
+	// longTestTimeout replaces it in the tests that take five to seven minutes of CPU time with the race detector.
+	longTestTimeout = 5 * testTimeout
+	pollInterval    = 20 * time.Millisecond
 )
 
 // clusterSlots bounds the number of clusters that run at once, and with it their CPU use and their fsyncs.

@@ -15,10 +15,6 @@ import (
 	"github.com/tessaly/registry/client"
 )
 
-// modelTestTimeout replaces testTimeout in a test that reads every record many times. With the race detector, one takes
-// about six minutes of CPU time.
-const modelTestTimeout = 5 * testTimeout
-
 // registryModel is the expected content of a registry that receives one write at a time. It is written from
 // docs/semantics.md and shares no code with the registry. Fixtures store it as JSON, so its field names are a format.
 type registryModel struct {

@@ -114,7 +114,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 // startFromArchive starts a cluster on the archive's disks, with new certificates, addresses and runtime directories.
 func startFromArchive(t *testing.T, archive string) (*modelCluster, *releasedData) {
 	acquireClusterSlot(t)
-	ctx, cancel := context.WithTimeout(t.Context(), modelTestTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), longTestTimeout)
 	t.Cleanup(cancel)
 	files, data := readArchive(t, archive), new(releasedData)
 	require.NoError(t, json.Unmarshal(files[releasedDataFile], data))

@@ -44,9 +44,11 @@ type agingCluster struct {
 
 func startAgingCluster(t *testing.T) *agingCluster {
 	clockFile := filepath.Join(t.TempDir(), "clock.toml")
-	return &agingCluster{clockFile: clockFile, restoreCluster: startRestoreCluster(t, devcluster.Options{
-		VaultConfigOverrides: map[string]any{"testing.clock_file": clockFile, "flush_interval": "10ms"},
-	})}
+	base := startClusterWithVault(t, devcluster.Options{VaultConfigOverrides: map[string]any{"testing.clock_file": clockFile, "flush_interval": "10ms"}})
+	base.extendTimeout(longTestTimeout)
+	c := &agingCluster{clockFile: clockFile, restoreCluster: newRestoreCluster(base)}
+	c.startBackgroundLoad()
+	return c
 }
 
 // stepVaultClock makes the vault's wall clock differ by step from the time that has elapsed.

@@ -36,6 +36,8 @@ type plantedBug struct {
 	checker string
 	proxy   faultyProxy
 	options verify.Options
+	// extraDuration lengthens a run.
+	extraDuration time.Duration
 }
 
 func startVerifiedCluster(t *testing.T) *devcluster.Cluster {
@@ -48,16 +50,18 @@ func startVerifiedCluster(t *testing.T) *devcluster.Cluster {
 
 func (b plantedBug) buildReport(t *testing.T, cluster *devcluster.Cluster) *verify.Report {
 	options := b.options
-	options.Target, options.Cluster, options.Duration, options.Progress = b.proxy.start(t, cluster), cluster, plantedBugDuration, io.Discard
+	options.Target, options.Cluster, options.Duration, options.Progress = b.proxy.start(t, cluster), cluster, plantedBugDuration+b.extraDuration, io.Discard
 	recorded, err := verify.Record(t.Context(), options)
 	require.NoError(t, err)
 	return verify.BuildReport(recorded)
 }
 
-// requireDetection records with further seeds on a machine so slow that one short run does not trigger the bug.
+// requireDetection records further and longer runs on a machine so slow that a short one does not trigger the bug. A stale read,
+// for example, is wrong only from 2 s after the write.
 func (b plantedBug) requireDetection(t *testing.T, cluster *devcluster.Cluster) {
 	for deadline := time.Now().Add(testTimeout); !slices.Contains(b.buildReport(t, cluster).ListFailedCheckers(), b.checker); b.options.Seed++ {
 		require.True(t, time.Now().Before(deadline), "checker=%s did not report the bug", b.checker)
+		b.extraDuration += plantedBugDuration
 	}
 }
 
