@@ -19,6 +19,7 @@ func TestGatewayLoadsFromTheLeaderIfItsZoneIsBehindTheLog(t *testing.T) {
 	require.NoError(t, c.KillNodes("b1"))
 	require.NoError(t, c.WipeData("b1"))
 	c.startNodes("b1")
+	c.waitUntil(func() error { return c.SetBalancingSuspended(c.ctx, true) })
 	c.pinLeader(ledgerAccount, "b1")
 
 	require.NoError(t, c.StopNodes("gateway-a1"))
