@@ -53,6 +53,22 @@ var mutants = []mutant{
 		"rule 13, one reply suffices", "partition,failovers", checker.Revocation,
 		replace("freshness/probe.go", "count > len(voters)/2", "count > 0"),
 	},
+	// The next two also shrink a buffer, which alone causes only refusals. A run is too short to fill it.
+	{
+		"rule 14, a voter answers without the base", "failovers,stall,one-way,partial-partition", checker.Revocation,
+		slices.Concat(
+			replace("store/follow/logtail.go", "hasBase && (base.Hash == hash || base.Hash == 0)", "(hasBase || hash == 0)"),
+			replace("store/follow/logtail.go", "maxCommittedTailBytes = 512 << 10", "maxCommittedTailBytes = 1"),
+			replace("store/follow/tail.go", "targetChunkBytes = 64 << 10", "targetChunkBytes = 1"),
+		),
+	},
+	{
+		"rule 14, a voter answers without its unapplied entries", "failovers,store-partition,stall,one-way", checker.Revocation,
+		slices.Concat(
+			replace("multiraft/unapplied.go", " || applied.Index+uint64(len(u.entries)) != r.lastIndex", ""),
+			replace("multiraft/unapplied.go", "maxTrackedBytes = 2 << 20", "maxTrackedBytes = 0"),
+		),
+	},
 	{
 		"rule 16, a voter does not record its confirmations", "cut-transfers", checker.Revocation,
 		replace("multiraft/confirmationtime.go", "		r.recordConfirmation(0)\n	}\n	return", "		_ = r\n	}\n	return"),
