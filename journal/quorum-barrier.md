@@ -71,3 +71,21 @@ Probation alone does little for a delayed node, because its store kept its leade
 
 The abstract simulation gained voters with diverging logs. Two old mutants then survived, both about the roster: writes that a stall left pending blocked every check of its five rows,
 the stale ones too. The simulated leader now proposes no write during such a stall.
+
+The refusals of rule 14 overlap, and most need a state that a short run rarely reaches, so the simulation of whole nodes misses the removal of most single ones.
+
+| Removed refusal | Seeds with a stale answer | Covered by |
+|---|---|---|
+| The base is missing | 1 of 93; 41 of 60 with a committed tail of one entry | That second mutant |
+| Unapplied entries are not in memory | 24 of 60 with none kept in memory | That mutant |
+| Unverified | 0 of 100; 0 of over 100 together with the missing base | `TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsVoteFloor` |
+| Below the vote floor | 0 of 100, with the tail copy removed too | The same test |
+| Another hash; another epoch | Not tried: an epoch starts at other sequences, and retires the earlier replicas | `TestProbeReportsTheLogAboveItsBase`, `TestProbeIsRefusedInAnEndedEpoch` |
+| A change of the configuration, unapplied or applied | Not measured | `TestUnappliedLogIsRefusedWithAChangeOfTheConfiguration`, `TestProbeIsRefusedForABaseBeforeAChangeOfTheConfiguration` |
+| Replies of two configurations; one set of a joint one | Not measured | `TestProbeNeedsAMajorityOfOneConfiguration` |
+
+Each of those tests was seen to fail without its refusal. The two small buffers alone gave no violation in 40 seeds.
+
+A second reading of rules 12 to 16 found no stale answer, and one dependence that no rule states. A subscription names no term, so a store that has lost and regained the
+leadership serves it in the later term. That is safe only because the gateway has then received nothing in the earlier term: it subscribes twice to one term on one stream only
+after a reload, and each cause of a reload also ends the earlier subscription or its leader. A new cause must keep that, or subscriptions must name their term.
