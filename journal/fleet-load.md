@@ -55,10 +55,7 @@ The median is a quarter. The tail follows the machine's other load, and the lag 
 - **30,000 checks/s per loop.** At the full load a check cost 30 µs, so six loops were 90% busy. They held the rate, with a median latency of 135 ms, in the one run
   in which a third of the machine was idle. The limit is now 20,000.
 
-## Not established
+## At the full load
 
-No run at the full load had a quiet machine, so the generator's lag there is unknown, for both designs. With the machine saturated, neither held the rate, and the
-goroutine pool mostly completed more checks, probably because it has more threads to be scheduled. The nine loops exceed the generator's default 8 processors. If the
-lag is high on a quiet machine, try a `GOMAXPROCS` above the number of loops first.
-
-The echo of `transports` had 7 cores per server, and now has the gateways' 6.
+On a quiet machine a check costs the generator 40 to 50 µs, not 30. Nine loops on 8 cores had a lag p99 of 274 ms, so a loop now sends 15,000 checks/s, and the servers get
+half of the cores. [Serving the fleet load](fleet-serving.md) has the runs.

@@ -75,3 +75,9 @@ The rounds of probes are now spaced by a kernel timer. On a saturated machine, w
 
 At most one TLS handshake per three processors computes at a time. One holds its slot from the arrival of input until its next read or write, so a silent client holds none.
 The HTTP listener has no such bound.
+
+## Not measured
+
+- The bound on handshakes, a reconnect storm, three times the capacity, the kernel timer by itself, and a gateway without a store.
+- The gain of the poller, the raw system calls, `grpcstream` and the hand-written codecs on this load, and the cost of the memory budgets. Runs that switched the poller, the raw calls
+  and the budgets off met a load average of 140 to 180, at which most did not hold their rate.
