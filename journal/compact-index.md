@@ -59,15 +59,26 @@ and the load from 3.9 and 3.7 to 1.9 s. Not tried: compressing the chunks, whose
 
 ## Look-ups and the whole process
 
-CPU time from profiles, both versions at the same time on an overloaded machine, one run. The varied look-up includes reading the name and the scopes' text, as a response does.
+`BenchmarkVariedData -tokens 6000000` on a quiet 32-core machine, three processes of each version at the same time. A look-up includes reading the name and the scopes' text.
 
-| Benchmark | Strings | Cells and symbols |
+| | Strings | Cells, symbols and staging |
 |---|---|---|
-| Varied, 6 million tokens, uniform and Zipf keys | 3.1 µs, of which `Lookup` 1.8 | 2.7 µs, of which `Lookup` 2.1 |
-| One shared list, 30 million tokens | 1.21 µs | 1.18 µs |
+| Uniform keys, ns | 1,630; 1,669; 1,717 | 1,474; 1,538; 1,583 |
+| Zipf keys, ns | 1,262; 1,283; 1,334 | 1,028; 1,088; 1,122 |
+| Load on one thread, s | 8.4; 8.5; 8.9 | 5.2; 5.2; 5.3 |
 
-`tessaly bench check --dataset varied --cold-start --tokens 3000000`, at a ninth of the standard check rate, had no wrong answer. The index took 59.5 bytes per token, and 64.9 after the restart.
-The process had 409 and 318 MB more. At 30 million that predicts 71 to 76 bytes per token.
+With one shared list and 30 million tokens, a look-up took 1.21 µs of CPU before and 1.18 after, in one run on a busy machine.
+
+A cluster without a vault then loaded 2 million accounts and 30 million varied tokens on the quiet machine, with default settings under `ulimit -d` of 8 GiB. The fullest shard
+reached 48% of its limit. One gateway was restarted alternately with each version, at `GOMAXPROCS=8`, from stores of the new one:
+
+| Gateway | Ready, s | Its CPU, s | The store's CPU, s | Resident bytes per token |
+|---|---|---|---|---|
+| Before | 14.0; 12.6 | 94; 85 | 45; 35 | 248; 253 |
+| After | 5.9; 5.2; 5.3 | 30; 30; 29 | 37; 28; 26 | 67.0; 67.1; 68.1 |
+
+After 10 s of the standard rates, with no wrong answer and no failure, it had 66.6 bytes per token, of which the index took 60.6. With 3 million tokens, the process once had 409 MB
+beyond its index, which would make 74. The state database took 168 bytes per token.
 
 ## Bytes on disk
 

@@ -73,4 +73,4 @@ The tests raise `store.minimum_free_space` instead of filling a disk.
 ## The default limits under the benchmarks
 
 On a machine with 125 GiB, nothing was refused for a quota in a load of 30 million uniform tokens, in 300,000 deletes with their restore, or in 70 s of 6,000 varied writes per second from
-one admin token. 30 million varied tokens were not loaded.
+one admin token. 30 million varied tokens [loaded later](compact-index.md#look-ups-and-the-whole-process) with 8 GiB.
