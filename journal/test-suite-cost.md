@@ -13,6 +13,8 @@ All figures are from a 32-core machine that other work kept at a load average of
 | The race step repeated the freshness mutants | They run in child processes without the detector | The race step skips them. |
 | Each simulation mutant started one seed per core | Most were detected by over 20 of the 32 | The mutants run side by side and divide the cores. |
 
+Afterwards `tests` took 342 s instead of about 650 s, and `internal/simulation` 127 s instead of 404 s, in one run each and at different loads.
+
 The first version of the last change was much worse on an empty build cache: ten builds each compiled the patched runtime and every package. One build now goes first.
 
 ## Why nothing runs side by side
@@ -20,6 +22,10 @@ The first version of the last change was much worse on an empty build cache: ten
 With eight clusters under the race detector, in-process tests took up to 100 s that otherwise take seconds, and eight of them failed. The load average seemed to explain it, but the
 nodes of the same run were far less affected. Linux's autogroups divide saturated CPUs equally among sessions. Each node is a session, so over 50 of them competed with the
 one session that holds `go test`, the compiler and every in-process test. The race step now runs `tests` after the other packages, and the steps of CI stay sequential.
+
+Three tests on real processes reached their 3-minute timeout in that run while they were still progressing. Alone, with the race detector, the demo takes 5.3 CPU-minutes and the retention test 6.8, more
+than two cores supply in that time, so they now have the timeout of the model tests. The damage test takes 2.0 and keeps its timeout. `TestReleasedDataOpensWhole` is no cheaper: in a sample of 53 s its
+test process used 3 s of CPU, the link proxy 14 s and the nodes 72 s.
 
 ## Tests that passed without testing
 
