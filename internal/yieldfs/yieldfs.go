@@ -6,7 +6,8 @@
 // core they waited up to 490 ms each, which caused elections (journal/separate-machines.md). A writer that yields
 // joins the global queue behind them.
 //
-// It also buffers those files, for which Pebble makes a system call per 4 KiB.
+// It also buffers those files, for which Pebble makes a system call per 4 KiB, and adds the directory syncs that
+// make a manifest rotation safe against a power loss.
 package yieldfs
 
 import (
@@ -34,6 +35,9 @@ func Wrap(inner vfs.FS) vfs.FS { return fileSystem{inner} }
 type fileSystem struct{ vfs.FS }
 
 func (s fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := s.syncDirectoryIfMarker(name); err != nil {
+		return nil, err
+	}
 	created, err := s.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
 		return created, err
