@@ -106,3 +106,23 @@ the output could exceed the reserve. The sample is not stored, so what was delet
 
 The test first watched `tessaly_store_state_disk_bytes`, which stayed high in 2 of 6 runs although the files were gone after the shutdown. It now lists the directory, and passed 8 of 8. The cause in
 Pebble's figure was not traced.
+
+## A marker without its manifest
+
+Simulation seed 206882 at commit 27c2d81 (vendored build) left a node unable to start after a power loss: `could not open manifest file "MANIFEST-000012"`.
+The simulated disk is right. On every open and manifest rotation, Pebble v2.1.7 creates and syncs the manifest, creates a marker that names it, removes the old
+marker, and only then syncs the directory. POSIX does not make a new directory entry durable with the file's sync, and does not order unsynced entries, so the marker
+can survive without the manifest. The removal could also survive without the new marker, which the simulated disk does not model. Neither was reproduced on a real file system.
+
+`internal/yieldfs`, which the store and the vault's index share, now syncs the directory before it creates or removes a marker. That is two more syncs per rotation.
+One test clones the disk at each sync of a rotation, and failed with the same error before the change. A second checks that the new marker is durable before the removal, and also failed.
+
+## A failed write of a blob file
+
+If the last write, the sync or the close of a blob file fails, as on a full disk, Pebble v2.1.7 calls `Abort` on the writable that `Finish` has already cleared, and
+panics. No newer v2 release exists. The store's file system now fails the database and reports success for the blob file. It returns the error from the sync of the
+table, which Pebble finishes after the blob file and before it updates the manifest. The test injects `ENOSPC`, panicked with the same stack before the change, and checks that the
+reopened database has the previous index. The vault's index has no blob files.
+
+Two panics remain possible on a full disk, by reading Pebble's code. A failed manifest write is fatal by design. A blob rewrite has no table, so its errors still reach Pebble. Returning
+them from the directory sync was rejected: Pebble skips that sync if a concurrent job has made one, and would then commit a truncated file.

@@ -24,6 +24,8 @@ type blobGuard struct {
 	db *DB
 	// rewrittenNumber is the input of the running blob rewrite. Pebble runs one at a time.
 	rewrittenNumber atomic.Uint64
+	// blobWriteError is the first error that a blobOutput did not return to Pebble.
+	blobWriteError atomic.Pointer[error]
 }
 
 func (db *DB) installBlobGuard() {
@@ -59,7 +61,8 @@ func verifyBlobFooter(file vfs.File) error {
 	return err
 }
 
-// Create verifies the input of a blob rewrite, which creates its output before it reads.
+// Create verifies the input of a blob rewrite, which creates its output before it reads. It wraps the other
+// blob and table files, see blobOutput.
 func (g *blobGuard) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == blobRewriteCategory {
 		inputPath := g.db.getPath(dataFile{g.rewrittenNumber.Load(), blobSuffix})
@@ -70,8 +73,19 @@ func (g *blobGuard) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		if err != nil {
 			return nil, g.db.failIfDamaged(inputPath, err)
 		}
+		// A rewrite has no table that could return the error of a blobOutput.
+		return g.FS.Create(path, category)
 	}
-	return g.FS.Create(path, category)
+	file, err := g.FS.Create(path, category)
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasSuffix(path, blobSuffix):
+		return blobOutput{File: file, guard: g, path: path}, nil
+	case strings.HasSuffix(path, tableSuffix):
+		return tableOutput{File: file, guard: g}, nil
+	}
+	return file, nil
 }
 
 // checkFilesExist finds the blob files that are missing before Pebble starts, which it would never try to open.
