@@ -11,6 +11,8 @@ const (
 	cutOffTimeout = 850 * time.Millisecond
 	// maxOutstandingRequests bounds the grant requests, and the probes, that can still be matched with a reply.
 	maxOutstandingRequests = 1024
+	// maxRequestsInFlight unanswered grant requests, or probes, delay the next one. Each reply costs a pass over the waiters.
+	maxRequestsInFlight = 8
 
 	// noFloor is the floor of a query that nothing covers yet.
 	noFloor = math.MaxUint64
@@ -153,6 +155,7 @@ func (h *Holder[Change]) Tick(now Instant) {
 		return candidate.deadline <= now.Monotonic || h.isUnreachable(now, candidate.kind)
 	})
 	g := &h.grants
+	g.hasTicked = true
 	g.isDue = g.isDue || now.Monotonic-g.last.sendTime.Monotonic >= g.renewalInterval
 	for _, candidate := range h.waiters {
 		g.isDue = g.isDue || candidate.kind != awaitsRelease && candidate.firstRequest > g.last.number

@@ -9,6 +9,10 @@ import (
 // majority of the voters has answered a later probe, the query is current unless a change that they report, or that is
 // pending here, could alter it. That needs no leader and no clock.
 
+// A reply grows with the holder's lag, and its cost adds to that lag. So the rate of probes falls when their latency rises: with
+// maxRequestsInFlight unanswered ones, or a late one, the next waits for a quorum or for probeRetryTicks. See journal/quorum-barrier.md.
+const probeRetryTicks = 5
+
 // probeState is what a holder has asked of the voters.
 type probeState[Change any] struct {
 	isDue       bool
@@ -21,6 +25,10 @@ type probeState[Change any] struct {
 	isFailing bool
 	// tickNumber is lastNumber at the last tick.
 	tickNumber uint64
+	// idleTickCount is the number of ticks since the last probe.
+	idleTickCount int
+	// lateNumber is lastNumber at the tick before the last. Probes up to it are late.
+	lateNumber uint64
 }
 
 // probeRound is one probe and its replies.
@@ -36,16 +44,22 @@ type probeRound[Change any] struct {
 
 func (p *probeState[Change]) tick() {
 	p.isFailing = p.isFailing || len(p.outstanding) > 0 && p.outstanding[0].number <= p.tickNumber
-	p.tickNumber = p.lastNumber
+	p.lateNumber, p.tickNumber = p.tickNumber, p.lastNumber
+	p.idleTickCount++
 }
 
 // NeedsProbe reports whether CreateProbe is due.
-func (h *Holder[Change]) NeedsProbe() bool { return !h.isClosed && h.probes.isDue }
+func (h *Holder[Change]) NeedsProbe() bool {
+	p := &h.probes
+	isCongested := len(p.outstanding) >= maxRequestsInFlight || len(p.outstanding) > 0 && p.outstanding[0].number <= p.lateNumber
+	return !h.isClosed && p.isDue && (!isCongested || p.idleTickCount >= probeRetryTicks)
+}
 
 // CreateProbe returns the next probe, for all voters. The caller reads now before it sends the probe.
 func (h *Holder[Change]) CreateProbe(now Instant) Probe {
 	p, round := &h.probes, &probeRound[Change]{sentRequest: h.createSentRequest(now), received: h.received}
 	p.outstanding, p.lastNumber, p.isDue = appendOutstanding(p.outstanding, round), round.number, false
+	p.idleTickCount = 0
 	return Probe{Holder: h.id, Number: round.number, Base: h.base, Term: h.term, Received: h.received}
 }
 

@@ -2,6 +2,7 @@ package freshness_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +47,35 @@ func TestProbeNeedsAMajorityOfOneConfiguration(t *testing.T) {
 		}
 		require.Equal(t, test.expected, query.isAnswered, name)
 	}
+}
+
+// Each reply costs the holder more as it lags, so an unbounded rate of requests keeps it from catching up.
+func TestUnansweredRequestsLowerTheRateOfRequests(t *testing.T) {
+	holder, now := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil), freshness.Instant{}
+	probeCount, requestCount := 0, 0
+	var lastProbe freshness.Probe
+	// 400 ms of queries, one per 500 µs, with a tick every 20 ms and no reply.
+	for step := 1; step <= 800; step++ {
+		now.Monotonic += 500 * time.Microsecond
+		if holder.Submit(now, 0, new(recordingQuery)); step%40 == 0 {
+			holder.Tick(now)
+		}
+		if holder.NeedsProbe() {
+			lastProbe, probeCount = holder.CreateProbe(now), probeCount+1
+		}
+		if holder.NeedsRequest() {
+			holder.CreateRequest(now, true)
+			requestCount++
+		}
+	}
+	require.Equal(t, 8+4, probeCount, "the window, and then one probe per 100 ms")
+	require.Equal(t, 8+18, requestCount, "the window fills at the second tick, and then one request follows per tick")
+
+	now.Monotonic += time.Millisecond
+	holder.Submit(now, 0, new(recordingQuery))
+	require.False(t, holder.NeedsProbe())
+	for _, voter := range []uint64{1, 2} {
+		holder.ReceiveProbeReply(freshness.ProbeReply[change]{Holder: lastProbe.Holder, Number: lastProbe.Number, Voter: voter, Voters: []uint64{1, 2, 3}})
+	}
+	require.True(t, holder.NeedsProbe(), "a quorum opens the window")
 }
