@@ -13,7 +13,7 @@ ID's expiry is below the watermark. A foreign secret carries neither.
 | Store the token on its digest's shard | Reasoned only. A check needs proofs from two shards, and a rotation or an account's restore is no longer one shard's write. |
 | Look the digest up in every shard | Reasoned only. An invalid answer needs a proof from all of them, and no shard can make the digest unique. |
 | An alias that is swept with its token | Reasoned only. After the sweep, an import with a later expiry revives a revoked secret. |
-| **An immutable alias on the digest's shard** | Chosen. A present alias needs no proof, so a check needs one, as for a native token. It costs a permanent row. |
+| **An immutable alias on the digest's shard** | Chosen. It costs a permanent row, and a check needs a proof from [two shards](#a-recovery-can-lose-an-alias). |
 
 ## Decisions
 
@@ -44,6 +44,17 @@ returns were rejected, and are now read.
 revocation rows. A record is listed without the principal's own writes of the interval: otherwise a thief who changes an account's scopes and then revokes it
 has the operator recreate the changed one. `token reissue` syncs each new secret to its file before it issues it, so a repeat neither loses nor duplicates one.
 
+## A recovery can lose an alias
+
+The simulation reported a revoked token as active in 4 of 10,200 seeds (201887, 201952, 209386 and 209526 at 27c2d81, vendored). Each has a recovery. The digest's shard
+loses the alias while the account's shard keeps the token. A revocation of the secret then finds no alias and writes only a tombstone. `GetToken` and `ListTokens` read
+only the account's shard, and reported the token as active. They now read the tombstone too, with a proof.
+
+The first design also used a present alias without a proof, because it never changes. A recovery breaks that: a gateway that has not seen the new epoch has the lost alias, and
+the account's shard proves the token valid. Gateways that were paused during the recovery answered a check with valid after an acknowledged revocation.
+A check now needs both proofs, which it requests concurrently. The check measurements below predate this.
+`TestSecretStaysRevokedAfterARecoveryLostItsAlias` builds this state.
+
 ## Measurements
 
 One 32-core machine with a load average of 150 to 350 from other work; three nodes, three vault copies, 12 shards; 2 million tokens on 130,000 accounts with varied
@@ -65,4 +76,6 @@ and p99 was 23, 26, 12 and 13 ms against 25, 24, 13 and 32. The machine's load f
 
 - A recovery that loses an alias while the account's shard keeps the token's revocation by ID lets an operator import the secret as another ID, after accepting the loss.
   Reapplying the vault's aliases like its revocations would close this wherever the vault has them.
+- The account's shard does not see a tombstone, so it still rotates a token by ID whose alias was lost and whose secret was then revoked.
+- A revocation of a secret still uses an unproven alias. A gateway of the old epoch revokes the old ID, which misses a second import with another account or expiry.
 - A gateway's snapshot load grows the alias table step by step, instead of building it once as it does the token table.

@@ -13,8 +13,9 @@ import (
 )
 
 // A secret that is not in the registry's format has no slot, so the shard that its digest selects holds an alias: the ID
-// of the imported token. An alias is committed before its token and never changes. So one that is present needs no proof
-// of freshness, and only the absence of one does. See journal/token-import.md.
+// of the imported token. An alias is committed before its token and never changes, but a recovery can lose it, and the
+// secret can then get a tombstone. So a check or a token's state needs a proof of freshness from that shard too. See
+// journal/token-import.md.
 
 // aliasQuery reads an alias with a proof of freshness. It implements freshness.Query.
 type aliasQuery struct {
@@ -65,9 +66,6 @@ func (c *check) tryImportedNow(text string) bool {
 		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
 		return true
 	}
-	if id, found := c.shard.findAlias(digest); found {
-		return c.tryID(id)
-	}
 	lookup := &aliasQuery{shard: c.shard, digest: digest}
 	if !c.shard.tryLease(c.arrival, c.sendTime, lookup) {
 		c.id, c.awaitsAlias = digest.ID(), true
@@ -93,6 +91,7 @@ func (c *check) decideWithoutToken(alias index.Alias) bool {
 
 // submitAlias waits for the alias of a submitted check, and then for its token.
 func (c *check) submitAlias() {
+	c.gateway.prefetchTokenProof(c.arrival, c.sendTime, c.shard, c.id.Digest())
 	lookup := &aliasQuery{shard: c.shard, digest: c.id.Digest()}
 	lookup.onResult = func(isProven bool) {
 		switch {
@@ -123,11 +122,16 @@ func (g *Gateway) prefetchImportedProof(arrival freshness.Instant, sendTime int6
 	if !isImportable || err != nil {
 		return
 	}
-	if id, found := target.findAlias(digest); found {
-		target, err = g.findShard(id.Slot())
-	}
-	if err == nil {
-		target.prefetchProof(arrival, sendTime)
+	target.prefetchProof(arrival, sendTime)
+	g.prefetchTokenProof(arrival, sendTime, target, digest)
+}
+
+// prefetchTokenProof requests the proof for the token that an unproven alias names, so that it does not follow the alias's.
+func (g *Gateway) prefetchTokenProof(arrival freshness.Instant, sendTime int64, aliasShard *shard, digest token.Digest) {
+	if id, found := aliasShard.findAlias(digest); found {
+		if target, err := g.findShard(id.Slot()); err == nil {
+			target.prefetchProof(arrival, sendTime)
+		}
 	}
 }
 
@@ -231,4 +235,45 @@ func (g *Gateway) resolveReadID(ctx context.Context, request *tessalyv1.GetToken
 		return id, err
 	}
 	return g.resolveDigestID(ctx, id)
+}
+
+// applyTombstones corrects the state of each imported token whose secret has a tombstone. The account's shard lacks that
+// revocation if a recovery had lost the alias.
+func (g *Gateway) applyTombstones(ctx context.Context, records []*tessalyv1.Token) error {
+	lookups, proofs, arrival := map[*tessalyv1.Token]*aliasQuery{}, make(chan bool, len(records)), g.readClocks()
+	for _, record := range records {
+		state := record.GetState()
+		if !record.GetImported() || state == tessalyv1.RecordState_RECORD_STATE_REVOKED || state == tessalyv1.RecordState_RECORD_STATE_EXPIRED {
+			continue
+		}
+		id, err := token.ParseID(record.GetTokenId())
+		if err != nil {
+			return err
+		}
+		target, err := g.findShard(id.Digest().Slot())
+		if err != nil {
+			return err
+		}
+		lookups[record] = &aliasQuery{shard: target, digest: id.Digest(), onResult: func(isProven bool) { proofs <- isProven }}
+		target.submit(arrival, 0, lookups[record])
+	}
+	for range len(lookups) {
+		select {
+		case isProven := <-proofs:
+			if !isProven {
+				return errNotFresh
+			}
+		case <-ctx.Done():
+			return errNotFresh
+		}
+	}
+	for record, lookup := range lookups {
+		switch alias := lookup.alias; {
+		case alias.HasTombstone:
+			record.State = tessalyv1.RecordState_RECORD_STATE_REVOKED
+		case !alias.Exists && alias.IsQuarantined && record.GetState() == tessalyv1.RecordState_RECORD_STATE_ACTIVE:
+			record.State = tessalyv1.RecordState_RECORD_STATE_QUARANTINED
+		}
+	}
+	return nil
 }

@@ -27,7 +27,7 @@ type check struct {
 
 	id    token.ID
 	shard *shard
-	// awaitsAlias is set if tryNow has found no alias, and no proof that there is none. id is then the digest ID.
+	// awaitsAlias is set if tryNow has no proof of freshness for the secret's alias. id is then the digest ID.
 	awaitsAlias bool
 
 	response *tessalyv1.CheckResponse

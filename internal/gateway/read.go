@@ -106,6 +106,11 @@ func (r *admittedRead) readShard(ctx context.Context, target *shard, request *no
 	if _, err := release.wait(ctx); err != nil {
 		return nil, err
 	}
+	if !request.GetStale() {
+		if err := g.applyTombstones(ctx, response.GetTokens()); err != nil {
+			return nil, err
+		}
+	}
 	return response, g.metrics.denials.recordError(r.principal.GetName(), apierror.FromProto(response.GetError()))
 }
 
