@@ -77,5 +77,5 @@ and p99 was 23, 26, 12 and 13 ms against 25, 24, 13 and 32. The machine's load f
 - A recovery that loses an alias while the account's shard keeps the token's revocation by ID lets an operator import the secret as another ID, after accepting the loss.
   Reapplying the vault's aliases like its revocations would close this wherever the vault has them.
 - The account's shard does not see a tombstone, so it still rotates a token by ID whose alias was lost and whose secret was then revoked.
-- A revocation of a secret still uses an unproven alias. A gateway of the old epoch revokes the old ID, which misses a second import with another account or expiry.
+- A revocation of a secret proves its alias too, at the cost of one round trip per request. Otherwise a gateway of the old epoch would revoke the old ID, and miss a second import with another account or expiry. That case is reasoned, and has no test.
 - A gateway's snapshot load grows the alias table step by step, instead of building it once as it does the token table.

@@ -135,61 +135,77 @@ func (g *Gateway) prefetchTokenProof(arrival freshness.Instant, sendTime int64, 
 	}
 }
 
+// proveAliases returns the alias of each digest, as it was at some instant during the call.
+func (g *Gateway) proveAliases(ctx context.Context, digests []token.Digest) ([]index.Alias, error) {
+	if len(digests) == 0 {
+		return nil, nil
+	}
+	lookups, proofs, arrival := make([]aliasQuery, len(digests)), make(chan bool, len(digests)), g.readClocks()
+	for position, digest := range digests {
+		target, err := g.findShard(digest.Slot())
+		if err != nil {
+			return nil, err
+		}
+		lookups[position] = aliasQuery{shard: target, digest: digest, onResult: func(isProven bool) { proofs <- isProven }}
+		target.submit(arrival, 0, &lookups[position])
+	}
+	for range lookups {
+		select {
+		case isProven := <-proofs:
+			if !isProven {
+				return nil, errNotFresh
+			}
+		case <-ctx.Done():
+			return nil, errNotFresh
+		}
+	}
+	aliases := make([]index.Alias, len(lookups))
+	for position := range lookups {
+		aliases[position] = lookups[position].alias
+	}
+	return aliases, nil
+}
+
 // resolveDigestID returns the ID of the imported token that a digest ID names. It returns the digest ID itself if the
 // secret had no alias at some instant during the call.
 func (g *Gateway) resolveDigestID(ctx context.Context, digestID token.ID) (token.ID, error) {
-	target, err := g.findShard(digestID.Slot())
-	if err != nil {
+	aliases, err := g.proveAliases(ctx, []token.Digest{digestID.Digest()})
+	if err != nil || !aliases[0].Exists {
 		return digestID, err
 	}
-	if id, found := target.findAlias(digestID.Digest()); found {
-		return id, nil
-	}
-	proofs := make(chan bool, 1)
-	lookup := &aliasQuery{shard: target, digest: digestID.Digest(), onResult: func(isProven bool) { proofs <- isProven }}
-	target.submit(g.readClocks(), 0, lookup)
-	select {
-	case isProven := <-proofs:
-		if !isProven {
-			return digestID, errNotFresh
-		} else if lookup.alias.Exists {
-			return lookup.alias.ID, nil
-		}
-		return digestID, nil
-	case <-ctx.Done():
-		return digestID, errNotFresh
-	}
+	return aliases[0].ID, nil
 }
 
-// secretRevocation is a revocation that names a secret whose alias the index lacks.
+// secretRevocation is a revocation that names a secret.
 type secretRevocation struct {
 	request  *tessalyv1.RevokeTokenRequest
 	digestID token.ID
 }
 
-// resolveSecrets rewrites each revocation of a secret to name the imported token's ID, if the index has its alias, and
-// otherwise its digest ID. It returns the latter.
-func (g *Gateway) resolveSecrets(operations []*tessalyv1.Operation) (unresolved []secretRevocation) {
+// resolveSecrets rewrites each revocation of a secret to name the imported token's ID, if the secret has an alias, and
+// otherwise its digest ID. It returns the latter. A stale alias may be one that a recovery lost, so each needs a proof.
+func (g *Gateway) resolveSecrets(ctx context.Context, operations []*tessalyv1.Operation) (unresolved []secretRevocation, err error) {
+	var revocations []secretRevocation
+	var digests []token.Digest
 	for _, operation := range operations {
 		request := operation.GetRevokeToken()
 		if request == nil {
 			continue
 		}
 		// PrepareOperation reports an error.
-		digestID, err := registry.SelectTokenID(request.GetTokenId(), request.GetImportedSha256())
-		if err != nil || !digestID.IsDigestID() {
-			continue
+		if digestID, err := registry.SelectTokenID(request.GetTokenId(), request.GetImportedSha256()); err == nil && digestID.IsDigestID() {
+			revocations, digests = append(revocations, secretRevocation{request, digestID}), append(digests, digestID.Digest())
 		}
-		id, found := digestID, false
-		if target, err := g.findShard(digestID.Slot()); err == nil {
-			id, found = target.findAlias(digestID.Digest())
-		}
-		if !found {
-			id, unresolved = digestID, append(unresolved, secretRevocation{request, digestID})
-		}
-		request.TokenId, request.ImportedSha256 = id.String(), ""
 	}
-	return unresolved
+	aliases, err := g.proveAliases(ctx, digests)
+	for position, alias := range aliases {
+		revocation, id := revocations[position], alias.ID
+		if !alias.Exists || alias.HasTombstone {
+			id, unresolved = revocation.digestID, append(unresolved, revocation)
+		}
+		revocation.request.TokenId, revocation.request.ImportedSha256 = id.String(), ""
+	}
+	return unresolved, err
 }
 
 // settleSecrets writes the tombstone of each secret or, if the shard has its alias, rewrites the revocation to name the
@@ -240,7 +256,8 @@ func (g *Gateway) resolveReadID(ctx context.Context, request *tessalyv1.GetToken
 // applyTombstones corrects the state of each imported token whose secret has a tombstone. The account's shard lacks that
 // revocation if a recovery had lost the alias.
 func (g *Gateway) applyTombstones(ctx context.Context, records []*tessalyv1.Token) error {
-	lookups, proofs, arrival := map[*tessalyv1.Token]*aliasQuery{}, make(chan bool, len(records)), g.readClocks()
+	var imported []*tessalyv1.Token
+	var digests []token.Digest
 	for _, record := range records {
 		state := record.GetState()
 		if !record.GetImported() || state == tessalyv1.RecordState_RECORD_STATE_REVOKED || state == tessalyv1.RecordState_RECORD_STATE_EXPIRED {
@@ -250,30 +267,16 @@ func (g *Gateway) applyTombstones(ctx context.Context, records []*tessalyv1.Toke
 		if err != nil {
 			return err
 		}
-		target, err := g.findShard(id.Digest().Slot())
-		if err != nil {
-			return err
-		}
-		lookups[record] = &aliasQuery{shard: target, digest: id.Digest(), onResult: func(isProven bool) { proofs <- isProven }}
-		target.submit(arrival, 0, lookups[record])
+		imported, digests = append(imported, record), append(digests, id.Digest())
 	}
-	for range len(lookups) {
-		select {
-		case isProven := <-proofs:
-			if !isProven {
-				return errNotFresh
-			}
-		case <-ctx.Done():
-			return errNotFresh
-		}
-	}
-	for record, lookup := range lookups {
-		switch alias := lookup.alias; {
+	aliases, err := g.proveAliases(ctx, digests)
+	for position, alias := range aliases {
+		switch record := imported[position]; {
 		case alias.HasTombstone:
 			record.State = tessalyv1.RecordState_RECORD_STATE_REVOKED
 		case !alias.Exists && alias.IsQuarantined && record.GetState() == tessalyv1.RecordState_RECORD_STATE_ACTIVE:
 			record.State = tessalyv1.RecordState_RECORD_STATE_QUARANTINED
 		}
 	}
-	return nil
+	return err
 }

@@ -52,7 +52,10 @@ func (g *Gateway) write(
 		requestID = requestid.Generate()
 	}
 	sender := &writeSender{gateway: g, principal: principal, arrival: arrival, class: class, size: size}
-	secrets := g.resolveSecrets(operations)
+	secrets, err := g.resolveSecrets(ctx, operations)
+	if err != nil {
+		return nil, err
+	}
 	if len(secrets) > 0 {
 		// A tombstone is a revocation, so it must follow the charge.
 		if err := g.chargeRevocations(ctx, principal, operations); err != nil {
