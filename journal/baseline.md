@@ -1,6 +1,6 @@
 # Baselines
 
-Two tagged commits are the references for later changes. [Performance](../docs/performance.md) has the comparisons.
+Two tagged commits are the references for later changes. [The first release's measurements](performance-first-release.md) have the comparisons.
 
 | Tag | Commit | Reference for |
 |---|---|---|
@@ -41,7 +41,24 @@ tessaly bench restore --tokens 1000000   # 300,000 deleted accounts
 | 2 | 6.20 s | 2.95 s | 49,742 | 123 | 0.66 s | 106 s |
 | 3 | 4.59 s | 2.03 s | 49,738 | 64 | 0.61 s | 1 s |
 
-In those runs the restore time rose with the host's noise. The later alternating runs in [Performance](../docs/performance.md) were quieter, and gave 5.0 to 5.7 s.
+In those runs the restore time rose with the host's noise. The later alternating runs in [the first release's measurements](performance-first-release.md) were quieter, and gave 5.0 to 5.7 s.
 
 The delay proxy of `baseline-vault` [limits the vault's feed](vault-ingest.md#the-feed-was-limited-by-the-test-network) to 60 MB/s per copy. That slowed a
 2 GB restore to 43 MB/s, so a gain at that size is partly the harness's. It does not show at 0.5 GB, which the baseline restores at 99 to 120 MB/s.
+
+## Varied data
+
+Commit `3830dad` is the reference for varied data. `67ce6ce` cannot be one: it never finishes a restore of compressible documents. These runs are of that commit's change to
+the gateway on top of `173ce7c`; the two commits between them change only how Pebble writes files.
+
+```sh
+tessaly bench check --dataset varied --tokens 1500000 --warm-up 8s --duration 8s [--restore-bytes 1GiB] [--no-core-sets]
+```
+
+| Run | Check p50 | p99 | p99.9 | Revocation p99 | Restore of 420 MB as stored | Server cores | CPU wait |
+|---|---|---|---|---|---|---|---|
+| No restore | 0.41 | 2.9 | 6.9 | 13.4 | | 9.0 | 4 s |
+| Overwrite and restore | 1.13 | 89 | 143 | 241 | 15.0 s | 14.2 | 18 s |
+| The same without core sets | 2.7 | 50 | 132 | 152 | 6.7 s | 17.2 | 2 s |
+
+The overwrite is not paced, and the slowest seconds are the first, while it runs. At `173ce7c`, a similar run with the restore failed 84,250 checks; see [the probes' window](quorum-barrier.md#a-collapse-on-separate-machines).

@@ -67,6 +67,28 @@ changes were measured together. Their effects are separate: only the proposal's 
 The host was busier during the later commit's runs (19 to 68 s of CPU wait against 4 to 100 s). A key is now pending during the log write too, so some of the higher check p99 is real.
 Probation alone does little for a delayed node, because its store kept its leaders.
 
+## A collapse on separate machines
+
+Three nodes of 8 vCPUs on separate machines, 600,000 tokens, the standard rates with failover, and one zone cut off or without power. `67ce6ce` failed no check there, apart from one run with a late generator.
+With the barrier and short leases, the two surviving gateways often lost every lease for the rest of the run. A quiet single machine had never shown it in these faults.
+
+A profile had half a core in probe replies, on the one goroutine that also reads updates and grants. A reply lists every change that the gateway has not received, so it grows with the gateway's lag, and decoding it
+adds to the lag. Once grants are later than the 140 ms of a lease, all checks take the barrier path, which sends 2,000 rounds of probes per second however many are unanswered. Every reply also costs a pass over the waiters.
+
+| Variant | Runs with failed checks | Longest write, ms |
+|---|---|---|
+| Unbounded, a goroutine per waiting check (`df2ea91`) | 6 of 6 | 3,000 to 5,000 |
+| Unbounded, waiters without goroutines (`27c2d81`) | 5 of 10, with 12,000 to 183,000 per zone | 1,000 to 5,900 in those; 270 to 570 in the others |
+| Leases of 750 + 250 ms | 0 of 1 | 1,270 to 2,090 |
+| Six unanswered probes, then one per tick | 1 of 1 | 4,000 to 5,000 |
+| **Eight unanswered probes or a late one, then one per 100 ms; eight unanswered grant requests, then one per tick** | 0 of 8 | 250 to 700 |
+
+The variants did not alternate, and the last one's three changes were not measured separately. The first guesses were the client's hedges and the network's bandwidth. The lease count in the gateways' metrics
+pointed at the cause, and one clean run had wrongly suggested that the collapse was gone.
+
+The window has a cost: the surviving zones' check p99 was 9 to 15 ms in four runs, and 115 to 215 ms in four. Runs without a collapse had 11 to 56 ms before. The likely cause is a check that waits for the
+100 ms after a late probe, during the election. A shorter wait, or a window in bytes, is untried.
+
 ## The simulations
 
 The abstract simulation gained voters with diverging logs. Two old mutants then survived, both about the roster: writes that a stall left pending blocked every check of its five rows,
