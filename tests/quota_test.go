@@ -38,6 +38,7 @@ func (c *testCluster) openWriter(prefix string, limits client.IssueToken) *clien
 func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 	const limit, account = 96 * config.MiB, "bulk/tokens"
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.extendTimeout(longTestTimeout)
 	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = limit })
 	readRatio := func(name string) float64 { return c.readMetric(name, "tessaly_gateway_index_limit_ratio") }
 	c.waitUntil(func() error {

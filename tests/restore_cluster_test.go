@@ -126,6 +126,8 @@ func (c *restoreCluster) createBackgroundAccount(ctx context.Context, name strin
 
 // setLiveClockOffset steps every live node's clock forward, and returns when every shard commits at the new time.
 func (c *restoreCluster) setLiveClockOffset(offset time.Duration) {
+	// A shard's clock_mismatch gap starts at its last entry before the step, which must follow the test's earlier writes.
+	c.waitForArchive(time.Now())
 	c.clockStepCount.Add(1)
 	defer c.clockStepCount.Add(1)
 	for _, name := range c.listGateways() {
