@@ -39,10 +39,10 @@ func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecov
 	if _, err := m.options.AuthorizeOperator(ctx); err != nil {
 		return nil, err
 	}
-	current := m.options.Topology.Get()
-	if current == nil {
+	if m.options.Topology.Get() == nil {
 		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", m.options.Self.Name)
 	}
+	current := m.waitForPeersTopology(ctx)
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	inspect := sync.OnceValue(func() survey {
@@ -60,6 +60,20 @@ func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecov
 	}
 	calls.Wait()
 	return response, nil
+}
+
+// waitForPeersTopology returns the topology once it is as new as that of every reachable peer, or after a timeout. A node that
+// has not yet learned of a recovery would report none, or an earlier one as complete.
+func (m *Manager) waitForPeersTopology(ctx context.Context) *nodepb.Topology {
+	ctx, cancel := context.WithTimeout(ctx, 2*peerTimeout)
+	defer cancel()
+	answers, _ := m.inspectNodes(ctx, listNames(m.options.Topology.Get().Nodes))
+	for {
+		current := m.options.Topology.Get()
+		if !slices.ContainsFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion > current.Version }) || !waitForNextStep(ctx) {
+			return current
+		}
+	}
 }
 
 // describeShard asks the shard's leader, and without one says what the shard waits for.
