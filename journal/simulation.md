@@ -79,3 +79,8 @@ Its random schedules found the removal of the inquiry, the vote floor, the heart
 tests of older disks cover these now, except the heartbeat check, whose removal they missed; it has a test of its own. Its scripted schedules for the second round, the last voter and the spent vote are now tests of `inquiry`,
 and `TestCandidateRequestsVotesOnlyOnceItsTermIsDurable` covers the durable term. Those tests pin each rule, but no longer show the
 divergence that follows without it. Groups of five voters, which placement never forms, are no longer simulated.
+
+## Replay is not exact for every seed
+
+In vendored builds, `TestReplayIsExact` failed in 6 of 8 runs at `714e2db`, where seed 3 gave one of two histories. With two commits reverted, seed 1 did the same. Which seeds are affected changes with the
+code, and the source of the nondeterminism is not found.

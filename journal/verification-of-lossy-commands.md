@@ -84,3 +84,16 @@ In a cluster with a new vault and old stores, a restore after a forced recovery 
 At d9a8f17, on a machine with a load average of 40 to 160: seeds 501 (7 minutes) and 503 (6 minutes, two stores per zone) passed with the
 default faults, and 502 (7 minutes) failed as described. The life cycle passed 17 seeds on earlier commits. Without the model's rule for revocations that only the vault has,
 both default seeds fail, so they do exercise it.
+
+## A recovery that was never approved
+
+About one forced recovery in twenty stalled in `verify`, with every shard awaiting the vault (seed 273792565, and seed 903 in a longer run). `recovery status` had reached a node that
+did not yet have the new topology, and listed no shard, so the simulated operator took the recovery as complete. That is inferred from the logs and from these runs of the first seed:
+
+| Variant | Stalled |
+|---|---|
+| Unchanged | 1 of 21 |
+| `recovery force` also waits for nodes that fail one inspection | 4 of 88 |
+| `GetRecovery` refuses while a peer has a later topology | 0 of 84 |
+
+`GetRecovery` now waits for that topology instead of refusing, because a refusal would end `recovery status --wait` during ordinary rebalancing. It costs up to a second while a node is silent.
