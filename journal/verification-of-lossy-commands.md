@@ -97,3 +97,4 @@ did not yet have the new topology, and listed no shard, so the simulated operato
 | `GetRecovery` refuses while a peer has a later topology | 0 of 84 |
 
 `GetRecovery` now waits for that topology instead of refusing, because a refusal would end `recovery status --wait` during ordinary rebalancing. It costs up to a second while a node is silent.
+With the wait, 107 of 108 runs passed. The other one reported no stalled recovery, and its output was not kept, so its cause is unknown.
