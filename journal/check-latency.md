@@ -134,7 +134,7 @@ effect on revocations. Those compactions were later found to be the vault's, and
 ## A thread for a busy stream
 
 The guess above, that woken threads queue behind running ones, was right. `/proc/PID/task/*/schedstat` showed the three servers' threads waiting in run queues for 1.6 to 2.0 s per
-second while they ran for 7 s, on 18 cores. The kernel's command line (`sched_vcpu_pack`) suggests that it packs threads onto few vCPUs on purpose, and its default time slice is 2.8 ms. The earlier trial of
+second while they ran for 7 s, on 18 cores. The kernel's settings suggest that it packs threads onto few vCPUs on purpose, and its default time slice is 2.8 ms. The earlier trial of
 a 100 µs slice gave it to every thread. A waking thread preempts only one with a *longer* slice, so that trial could not have worked.
 
 A check stream's reader can instead call `poll` itself, on a locked thread that alone has the short slice. Check p99 in milliseconds, three alternating runs of 6 s with 300,000 tokens and the vault:

@@ -64,7 +64,7 @@ The versions are grpc-go 1.85.0 and Go 1.26.8.
 - `TestEachCheckCompletesOnceUnderFaults` does use several streams per gateway. With a temporary counter in the mock, each gateway received 1,389 to
   39,870 checks on streams that were opened beside another, in each of ten runs. The test does not assert that.
 - `deadcode` finds nothing in these packages but test helpers and the client's public `CheckHandlerFunc`.
-- The rows of `duplicates` for these packages are imports, constants and short functions or switch cases of the same shape. None was merged.
+- The repeated code in these packages consists of imports, constants and short functions or switch cases of the same shape. None was merged.
 
 ## Second review
 
