@@ -19,63 +19,75 @@ const (
 	maxSequence = math.MaxInt64 >> 1
 )
 
+// headWriter appends to the newest extent. One goroutine uses it, apart from RequestAppend.
+type headWriter struct {
+	shardContext
+	chain    *manifestChain
+	segments *segmentStore
+	recent   *recentPositions
+	// head is the open segment, or nil.
+	head *stagedSegment
+	// appendRequests has a value while a reader waits for entries that are not appended yet.
+	appendRequests chan struct{}
+}
+
 // Append makes consecutive encoded entries after the head durable and readable, with one fsync. If one does
 // not extend the chain, it keeps those before it and returns ErrFork.
-func (s *Shard) Append(ctx context.Context, encodedEntries [][]byte) error {
+func (w *headWriter) Append(ctx context.Context, encodedEntries [][]byte) error {
 	// The chain is checked first, so that a full disk does not hide a fork.
-	sealErr := s.SealIfDue(ctx)
-	head := s.GetHead()
-	if s.head != nil {
-		head = s.head.descriptor.GetLast()
+	sealErr := w.SealIfDue(ctx)
+	head := getHead(w.chain.getState())
+	if w.head != nil {
+		head = w.head.descriptor.GetLast()
 	}
 	entries, last, chainErr := decodeChain(head, encodedEntries)
-	if err := errors.Join(sealErr, s.archive.checkFreeSpace()); err != nil || len(entries) == 0 {
+	if err := errors.Join(sealErr, w.archive.checkFreeSpace()); err != nil || len(entries) == 0 {
 		return errors.Join(chainErr, err)
 	}
-	if s.head == nil {
+	if w.head == nil {
 		var err error
-		if s.head, err = s.createSegment(head, headSuffix); err != nil {
+		if w.head, err = w.segments.createSegment(head, headSuffix); err != nil {
 			return err
 		}
 	}
-	if err := s.head.appendFrame(encodedEntries[:len(entries)], entries, last); err != nil {
+	if err := w.head.appendFrame(encodedEntries[:len(entries)], entries, last); err != nil {
 		return err
 	}
-	s.recent.addEntries(head, entries, last)
-	s.archive.growth.addEntries(s.archive.options.Clock.Now(), entries, encodedEntries)
-	s.publishState(func() { s.unsealed = s.head.describeEntries() })
+	w.recent.addEntries(head, entries, last)
+	w.archive.growth.addEntries(w.archive.options.Clock.Now(), entries, encodedEntries)
+	w.chain.setUnsealed(w.head.describeEntries())
 	return chainErr
 }
 
 // RequestAppend asks the shard's writer to append the entries that it has buffered. It does not block.
-func (s *Shard) RequestAppend() {
+func (w *headWriter) RequestAppend() {
 	select {
-	case s.appendRequests <- struct{}{}:
+	case w.appendRequests <- struct{}{}:
 	default:
 	}
 }
 
 // GetAppendRequests returns the channel that has a value after RequestAppend.
-func (s *Shard) GetAppendRequests() <-chan struct{} { return s.appendRequests }
+func (w *headWriter) GetAppendRequests() <-chan struct{} { return w.appendRequests }
 
 // SealIfDue seals the open segment if it is large or old, or a write to it has failed.
-func (s *Shard) SealIfDue(ctx context.Context) error {
-	if s.head != nil && (s.head.file == nil || s.head.isFull() || s.options.Clock.Monotonic() >= s.head.sealTime) {
-		return s.Seal(ctx)
+func (w *headWriter) SealIfDue(ctx context.Context) error {
+	if w.head != nil && (w.head.file == nil || w.head.isFull() || w.options.Clock.Monotonic() >= w.head.sealTime) {
+		return w.Seal(ctx)
 	}
 	return nil
 }
 
 // Seal moves the open segment, if any, to the object store and lists it in a manifest.
-func (s *Shard) Seal(ctx context.Context) error {
-	if s.head == nil {
+func (w *headWriter) Seal(ctx context.Context) error {
+	if w.head == nil {
 		return nil
 	}
-	if err := s.head.seal(ctx); err != nil {
+	if err := w.head.seal(ctx); err != nil {
 		return err
 	}
-	s.head = nil
-	s.publishState(func() { s.unsealed = nil })
+	w.head = nil
+	w.chain.setUnsealed(nil)
 	return nil
 }
 

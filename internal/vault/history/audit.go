@@ -104,11 +104,11 @@ func (a *auditor) removeDamage(state *vaultpb.ShardState) {
 	}
 }
 
-func (s *Shard) recordDamage(ctx context.Context, audit *auditor) error {
+func (v *verifier) recordDamage(ctx context.Context, audit *auditor) error {
 	for _, damage := range audit.damage {
-		s.logger.Error("damaged object", "object", damage.Object, "error", damage.Err)
+		v.logger.Error("damaged object", "object", damage.Object, "error", damage.Err)
 	}
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return v.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		audit.removeDamage(state)
 		return nil
 	})
@@ -116,8 +116,8 @@ func (s *Shard) recordDamage(ctx context.Context, audit *auditor) error {
 
 // recordPartialAudit records the damage that a run over some manifests found. To derive what remains, it reads every
 // manifest through last, and takes the other segments to be intact.
-func (s *Shard) recordPartialAudit(ctx context.Context, partial *auditor, last uint64) error {
-	whole := &auditor{options: s.options, shard: s.number, state: partial.state, checkSegment: func(descriptor *vaultpb.Segment) error {
+func (v *verifier) recordPartialAudit(ctx context.Context, partial *auditor, last uint64) error {
+	whole := &auditor{options: v.options, shard: v.number, state: partial.state, checkSegment: func(descriptor *vaultpb.Segment) error {
 		name := locateSegmentObject(descriptor).Name
 		if index := slices.IndexFunc(partial.damage, func(damage Damage) bool { return damage.Object == name }); index >= 0 {
 			return partial.damage[index].Err
@@ -127,7 +127,7 @@ func (s *Shard) recordPartialAudit(ctx context.Context, partial *auditor, last u
 	if err := whole.run(ctx, partial.state.GetFirstManifest(), last); err != nil {
 		return err
 	}
-	return s.recordDamage(ctx, whole)
+	return v.recordDamage(ctx, whole)
 }
 
 func isManifestLost(state *vaultpb.ShardState, number uint64) bool {

@@ -37,7 +37,7 @@ func (s *Shard) fillGap(ctx context.Context, afterSequence uint64, receive func(
 	if index < 0 {
 		return nil
 	}
-	filler := gapFiller{shard: s, position: gaps[index].After, end: gaps[index].Last}
+	filler := gapFiller{store: s.segments, position: gaps[index].After, end: gaps[index].Last}
 	defer filler.discardSegments()
 	err := receive(&filler, batches)
 	if errors.Is(err, ErrFork) || errors.Is(err, ErrIncompleteRun) {
@@ -47,7 +47,7 @@ func (s *Shard) fillGap(ctx context.Context, afterSequence uint64, receive func(
 }
 
 type gapFiller struct {
-	shard         *Shard
+	store         *segmentStore
 	position, end *logentry.Position
 	segments      []*stagedSegment
 }
@@ -118,11 +118,11 @@ func (f *gapFiller) append(batch [][]byte) error {
 	} else if err == nil && last.GetCommitTime() > f.end.GetCommitTime() {
 		err = fmt.Errorf("%w: sequence=%d has commit_time=%d, expected at most the gap's end, %d", ErrFork, last.GetSequence(), last.GetCommitTime(), f.end.GetCommitTime())
 	}
-	if err = cmp.Or(err, f.shard.archive.checkFreeSpace()); err != nil || len(batch) == 0 {
+	if err = cmp.Or(err, f.store.archive.checkFreeSpace()); err != nil || len(batch) == 0 {
 		return err
 	}
 	if len(f.segments) == 0 || f.segments[len(f.segments)-1].file == nil {
-		staged, err := f.shard.createSegment(f.position, temporarySuffix)
+		staged, err := f.store.createSegment(f.position, temporarySuffix)
 		if err != nil {
 			return err
 		}
@@ -140,7 +140,7 @@ func (f *gapFiller) append(batch [][]byte) error {
 }
 
 func (f *gapFiller) commit(ctx context.Context) error {
-	options := f.shard.options
+	options := f.store.options
 	for _, staged := range f.segments {
 		content, err := readFile(options.FS, staged.path)
 		if err == nil {
@@ -158,7 +158,7 @@ func (f *gapFiller) commit(ctx context.Context) error {
 
 // MarkGapPermanent signs that no store and no other copy has the entries of gap.
 func (s *Shard) MarkGapPermanent(ctx context.Context, gap Gap) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		// A record that overlaps this gap describes an earlier form of it, unless it is an epoch boundary that ends later.
 		state.PermanentGaps = append(slices.DeleteFunc(state.GetPermanentGaps(), func(signed *vaultpb.PermanentGap) bool {
 			return signed.GetAfter().GetSequence() < gap.Last.GetSequence() && gap.After.GetSequence() < signed.GetLast().GetSequence() &&

@@ -103,8 +103,8 @@ func mergeMismatches(left, right []*vaultpb.ClockMismatch) []*vaultpb.ClockMisma
 }
 
 // ListClockMismatches returns, in time order, the mismatches that no operator has accepted.
-func (s *Shard) ListClockMismatches() (mismatches []*vaultpb.ClockMismatch) {
-	state := s.GetState()
+func (r *Reader) ListClockMismatches() (mismatches []*vaultpb.ClockMismatch) {
+	state := r.GetState()
 	for _, mismatch := range state.GetClockMismatches() {
 		if acceptedUntil := state.GetCommitTimesAcceptedUntil(); mismatch.GetEndTime() > acceptedUntil {
 			mismatch = proto.CloneOf(mismatch)
@@ -131,14 +131,14 @@ func (s *Shard) AdoptClockMismatch(ctx context.Context, mismatch *vaultpb.ClockM
 			return err
 		}
 	}
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.ClockMismatches = mergeMismatches(state.GetClockMismatches(), []*vaultpb.ClockMismatch{mismatch})
 		return nil
 	})
 }
 
-func (s *Shard) readEntryTimes(ctx context.Context, sequence uint64) (commitTime, receiptTime int64, err error) {
-	indexed, frame, err := s.readFrame(ctx, sequence)
+func (r *Reader) readEntryTimes(ctx context.Context, sequence uint64) (commitTime, receiptTime int64, err error) {
+	indexed, frame, err := r.readFrame(ctx, sequence)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -147,7 +147,7 @@ func (s *Shard) readEntryTimes(ctx context.Context, sequence uint64) (commitTime
 
 // AcceptCommitTimes signs that ResolveTime may rely on the commit times through the head.
 func (s *Shard) AcceptCommitTimes(ctx context.Context) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.CommitTimesAcceptedUntil = s.GetHead().GetCommitTime() + 1
 		return nil
 	})
@@ -155,30 +155,30 @@ func (s *Shard) AcceptCommitTimes(ctx context.Context) error {
 
 // checkCommitTimes returns ErrNotCovered if sequence, the last one with a commit time at or before instant, may not
 // be the last one that had committed by then. An instant in the vault's future can only be meant as a commit time.
-func (s *Shard) checkCommitTimes(ctx context.Context, instant int64, sequence uint64) (err error) {
-	state := s.GetState()
-	if instant < state.GetCommitTimesAcceptedUntil() || time.Unix(0, instant).Sub(s.options.Clock.Now()) > maxCommitTimeError {
+func (r *Reader) checkCommitTimes(ctx context.Context, instant int64, sequence uint64) (err error) {
+	state := r.GetState()
+	if instant < state.GetCommitTimesAcceptedUntil() || time.Unix(0, instant).Sub(r.options.Clock.Now()) > maxCommitTimeError {
 		return nil
 	}
-	mismatch := findMismatch(s.ListClockMismatches(), instant)
+	mismatch := findMismatch(r.ListClockMismatches(), instant)
 	if mismatch == nil && state.GetFlags().GetFutureCount() > 0 {
-		mismatch, err = s.readUnlistedMismatch(ctx, instant, sequence)
+		mismatch, err = r.readUnlistedMismatch(ctx, instant, sequence)
 	}
 	if mismatch == nil {
 		return err
 	}
 	return fmt.Errorf("%w: shard=%d: commit times contradict the vault's clock from %s to %s",
-		ErrNotCovered, s.number, formatTime(mismatch.GetStartTime()), formatTime(mismatch.GetEndTime()))
+		ErrNotCovered, r.number, formatTime(mismatch.GetStartTime()), formatTime(mismatch.GetEndTime()))
 }
 
 // readUnlistedMismatch judges the entry after sequence by its segment. Manifests from before
 // ShardState.clock_mismatches only count the entries that arrived before their commit time.
-func (s *Shard) readUnlistedMismatch(ctx context.Context, instant int64, sequence uint64) (*vaultpb.ClockMismatch, error) {
-	previous, err := s.GetCommitTime(sequence)
+func (r *Reader) readUnlistedMismatch(ctx context.Context, instant int64, sequence uint64) (*vaultpb.ClockMismatch, error) {
+	previous, err := r.GetCommitTime(sequence)
 	if err != nil || previous == instant {
 		return nil, err
 	}
-	next, receiptTime, err := s.readEntryTimes(ctx, sequence+1)
+	next, receiptTime, err := r.readEntryTimes(ctx, sequence+1)
 	if err != nil || time.Duration(next-receiptTime) <= maxCommitTimeError {
 		return nil, err
 	}

@@ -12,8 +12,8 @@ import (
 
 // CheckReplicaPosition returns ErrFork if a committed position of the live cluster contradicts the archive, and nil if
 // it agrees or the archive cannot tell. The position needs no hash. It reads only the index.
-func (s *Shard) CheckReplicaPosition(position *logentry.Position) error {
-	state, sequence := s.GetState(), position.GetSequence()
+func (r *Reader) CheckReplicaPosition(position *logentry.Position) error {
+	state, sequence := r.GetState(), position.GetSequence()
 	head := getHead(state)
 	if sequence == 0 || state.GetPendingEpoch() != nil {
 		return nil
@@ -29,7 +29,7 @@ func (s *Shard) CheckReplicaPosition(position *logentry.Position) error {
 	}
 	archived := findBound(state, sequence)
 	if archived == nil {
-		archived = s.recent.findPosition(extent.GetLast(), sequence)
+		archived = r.recent.findPosition(extent.GetLast(), sequence)
 	}
 	switch {
 	case archived != nil && len(position.GetHash()) > 0:
@@ -37,7 +37,7 @@ func (s *Shard) CheckReplicaPosition(position *logentry.Position) error {
 	case sequence == extent.GetAfter().GetSequence():
 		return nil // The end of a gap may have only an upper bound of its commit time.
 	}
-	commitTime, err := s.GetCommitTime(sequence)
+	commitTime, err := r.GetCommitTime(sequence)
 	if err == nil && commitTime != position.GetCommitTime() {
 		return fmt.Errorf("%w: sequence=%d has commit_time=%s, expected %s", ErrFork, sequence, formatTime(position.GetCommitTime()), formatTime(commitTime))
 	}
@@ -45,7 +45,7 @@ func (s *Shard) CheckReplicaPosition(position *logentry.Position) error {
 }
 
 // GetEpochStart returns the sequence from which the newest epoch is archived, which is zero for the first.
-func (s *Shard) GetEpochStart() uint64 { return getEpochStart(s.GetState()) }
+func (r *Reader) GetEpochStart() uint64 { return getEpochStart(r.GetState()) }
 
 func getEpochStart(state *vaultpb.ShardState) (sequence uint64) {
 	for _, epoch := range state.GetEpochs() {
@@ -91,9 +91,9 @@ func (l *lineage) differsFrom(other *lineage) bool {
 }
 
 // ReadRecovery returns the recovery row at a restorable sequence. It is empty if no recovery precedes that.
-func (s *Shard) ReadRecovery(ctx context.Context, sequence uint64) (*logentry.RecoveryRow, error) {
+func (r *Reader) ReadRecovery(ctx context.Context, sequence uint64) (*logentry.RecoveryRow, error) {
 	row := new(logentry.RecoveryRow)
-	version, found, err := s.GetVersion(ctx, logentry.SingletonKey(logentry.KindRecovery), sequence)
+	version, found, err := r.GetVersion(ctx, logentry.SingletonKey(logentry.KindRecovery), sequence)
 	if found {
 		err = row.UnmarshalVT(version.Value)
 	}
@@ -101,15 +101,15 @@ func (s *Shard) ReadRecovery(ctx context.Context, sequence uint64) (*logentry.Re
 }
 
 // readLineage returns nil if no state of the newest epoch is restorable.
-func (s *Shard) readLineage(ctx context.Context) (*lineage, error) {
-	state := s.GetState()
+func (r *Reader) readLineage(ctx context.Context) (*lineage, error) {
+	state := r.GetState()
 	intervals := listIntervals(state)
 	if len(intervals) == 0 || intervals[len(intervals)-1].LastSequence < getEpochStart(state) {
 		return nil, nil
 	}
 	archived := new(lineage)
 	for _, kind := range []logentry.Kind{logentry.KindRecovery, logentry.KindOrigin} {
-		version, found, err := s.GetVersion(ctx, logentry.SingletonKey(kind), intervals[len(intervals)-1].LastSequence)
+		version, found, err := r.GetVersion(ctx, logentry.SingletonKey(kind), intervals[len(intervals)-1].LastSequence)
 		if found {
 			err = archived.addRow(version.Key, version.Value)
 		}
@@ -122,13 +122,13 @@ func (s *Shard) readLineage(ctx context.Context) (*lineage, error) {
 
 // requireContinuation passes on the rows of a store's image, and ends them with ErrFork if they are of another epoch
 // or cluster than the archive. No hash connects an image beyond the head with the head, so only its rows can tell.
-func (s *Shard) requireContinuation(ctx context.Context, rows RowBatches) RowBatches {
-	head := s.GetHead().GetSequence()
+func (r *Reader) requireContinuation(ctx context.Context, rows RowBatches) RowBatches {
+	head := r.GetHead().GetSequence()
 	if head == 0 {
 		return rows
 	}
 	return NewScan(func(emit func([]*logentry.Row) error) error {
-		archived, err := s.readLineage(ctx)
+		archived, err := r.readLineage(ctx)
 		if err != nil {
 			return err
 		}

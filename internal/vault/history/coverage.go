@@ -33,18 +33,18 @@ type Gap struct {
 }
 
 // GetHead returns the newest archived position.
-func (s *Shard) GetHead() *logentry.Position { return getHead(s.GetState()) }
+func (r *Reader) GetHead() *logentry.Position { return getHead(r.GetState()) }
 
 // ListIntervals returns the restorable intervals in ascending order.
-func (s *Shard) ListIntervals() []Interval { return listIntervals(s.GetState()) }
+func (r *Reader) ListIntervals() []Interval { return listIntervals(r.GetState()) }
 
 // ListGaps returns the gaps below the head in ascending order.
-func (s *Shard) ListGaps() []Gap { return listGaps(s.GetState()) }
+func (r *Reader) ListGaps() []Gap { return listGaps(r.GetState()) }
 
 // ListUnbasedExtents returns the archived runs of entries that no image precedes, which happens only after
 // damage. The state is unknown from each one's After to just before its Last.
-func (s *Shard) ListUnbasedExtents() []*vaultpb.Extent {
-	state := s.GetState()
+func (r *Reader) ListUnbasedExtents() []*vaultpb.Extent {
+	state := r.GetState()
 	var unbased []*vaultpb.Extent
 	for _, extent := range state.GetExtents() {
 		if image := findFirstImage(state, extent); image == nil {
@@ -57,16 +57,16 @@ func (s *Shard) ListUnbasedExtents() []*vaultpb.Extent {
 }
 
 // IsRestorable reports whether the state at sequence is known.
-func (s *Shard) IsRestorable(sequence uint64) bool {
-	_, err := findBase(s.GetState(), sequence)
+func (r *Reader) IsRestorable(sequence uint64) bool {
+	_, err := findBase(r.GetState(), sequence)
 	return err == nil
 }
 
 // FindRunStart returns the lowest sequence from which every entry through last is archived, or ErrNotCovered.
-func (s *Shard) FindRunStart(last uint64) (uint64, error) {
-	extent := findExtent(s.GetState(), last)
+func (r *Reader) FindRunStart(last uint64) (uint64, error) {
+	extent := findExtent(r.GetState(), last)
 	if extent == nil || extent.GetAfter().GetSequence() == last {
-		return 0, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, last)
+		return 0, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, last)
 	}
 	return extent.GetAfter().GetSequence() + 1, nil
 }

@@ -51,26 +51,26 @@ type cursor struct {
 
 // scanRows calls visit at the first version of each row in [start, end). The rows are those of one instant,
 // at which the states at sequences were all restorable.
-func (s *Shard) scanRows(ctx context.Context, start, end []byte, sequences []uint64, visit func(*cursor, []snapshot) error) error {
+func (r *Reader) scanRows(ctx context.Context, start, end []byte, sequences []uint64, visit func(*cursor, []snapshot) error) error {
 	// The index runs ahead of the state when entries are added and behind it when they expire, so the state is
 	// read on both sides of the iterator's creation.
-	before := s.GetState()
-	iterator, err := s.archive.index.newIterator(start, end)
+	before := r.GetState()
+	iterator, err := r.archive.index.newIterator(start, end)
 	if err != nil {
 		return err
 	}
-	c := &cursor{index: s.archive.index, iterator: iterator, start: start, end: end}
+	c := &cursor{index: r.archive.index, iterator: iterator, start: start, end: end}
 	defer func() {
 		c.index.bytesRead.Add(c.bytesRead)
 		if _ = iterator.Close(); c.writes != nil {
 			_ = c.writes.Close()
 		}
 	}()
-	snapshots, floor := make([]snapshot, len(sequences)), getFloor(s.GetState()).GetSequence()
+	snapshots, floor := make([]snapshot, len(sequences)), getFloor(r.GetState()).GetSequence()
 	for index, sequence := range sequences {
 		base, err := findBase(before, sequence)
 		if err != nil || base.GetPosition().GetSequence() < floor {
-			return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
+			return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequence)
 		}
 		snapshots[index] = snapshot{base: base.GetPosition().GetSequence(), sequence: sequence, imageID: base.GetId(), extent: findExtent(before, sequence)}
 	}

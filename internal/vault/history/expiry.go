@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,23 +24,36 @@ const pruneBatchSize = 1 << 20
 // follow the vault's own locks and never return to the manifests that it has skipped.
 const overdueAge = 4 * 24 * time.Hour
 
-// EnforceRetention extends the locks of needed objects, and removes the history before the oldest needed image.
-// It signs the expiry before it deletes anything, so a missing object is never mistaken for an expired one.
-func (s *Shard) EnforceRetention(ctx context.Context) error {
-	s.maintenanceMutex.Lock()
-	// Each step runs even if another fails: deleting is what frees a full disk.
-	err := errors.Join(s.raiseFloor(ctx), s.extendLocks(ctx), s.deleteExpiredObjects(ctx))
-	s.maintenanceMutex.Unlock()
-	// Pruning is slow and touches only records below the floor, so backfills do not wait for it.
-	return errors.Join(err, s.pruneIndex(ctx))
+// expirer enforces a shard's retention. maintenanceMutex guards its fields.
+type expirer struct {
+	shardContext
+	chain            *manifestChain
+	maintenanceMutex *sync.Mutex
+
+	nextLockCheck   time.Duration
+	lockedRetention int64
+	deletedBelow    uint64
+	// deletionCursor is the last overdue manifest that deleteExpiredObjects has skipped, or zero.
+	deletionCursor uint64
 }
 
-func (s *Shard) raiseFloor(ctx context.Context) error {
-	state, last := s.getCommitted()
-	now, jumped := s.guard.Observe()
+// EnforceRetention extends the locks of needed objects, and removes the history before the oldest needed image.
+// It signs the expiry before it deletes anything, so a missing object is never mistaken for an expired one.
+func (e *expirer) EnforceRetention(ctx context.Context) error {
+	e.maintenanceMutex.Lock()
+	// Each step runs even if another fails: deleting is what frees a full disk.
+	err := errors.Join(e.raiseFloor(ctx), e.extendLocks(ctx), e.deleteExpiredObjects(ctx))
+	e.maintenanceMutex.Unlock()
+	// Pruning is slow and touches only records below the floor, so backfills do not wait for it.
+	return errors.Join(err, e.pruneIndex(ctx))
+}
+
+func (e *expirer) raiseFloor(ctx context.Context) error {
+	state, last := e.chain.getCommitted()
+	now, jumped := e.chain.guard.Observe()
 	if jumped && !state.GetClockUnconfirmed() {
-		s.logger.Error("the clock has jumped; expiry is suspended until an operator confirms it")
-		return s.commitState(ctx, func(*vaultpb.ShardState) error { return nil })
+		e.logger.Error("the clock has jumped; expiry is suspended until an operator confirms it")
+		return e.chain.commitState(ctx, func(*vaultpb.ShardState) error { return nil })
 	}
 	floor := retention.FindOldestNeededImage(state, now).GetPosition()
 	if floor.GetSequence() <= getFloor(state).GetSequence() {
@@ -47,16 +61,16 @@ func (s *Shard) raiseFloor(ctx context.Context) error {
 	}
 	first := state.GetFirstManifest()
 	for ; first < last; first++ {
-		manifest, err := s.options.readManifest(ctx, s.number, first)
+		manifest, err := e.options.readManifest(ctx, e.number, first)
 		if err == nil && !isSegmentBelow(manifest.GetSegment(), floor) {
 			break
 		} else if err != nil && !isManifestLost(state, first) {
 			return err
 		}
 	}
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return e.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		// The policy or the clock may have changed since the floor was chosen.
-		now, jumped := s.guard.Observe()
+		now, jumped := e.chain.guard.Observe()
 		if !jumped && retention.FindOldestNeededImage(state, now).GetPosition().GetSequence() == floor.GetSequence() {
 			expireState(state, floor, first)
 		}
@@ -79,72 +93,62 @@ func expireState(state *vaultpb.ShardState, floor *logentry.Position, firstManif
 
 // extendLocks visits manifests from the oldest, until one's initial lock suffices. Those after it are newer, and
 // were locked for at least as long, unless a clock that has since been corrected dated it in the future.
-func (s *Shard) extendLocks(ctx context.Context) error {
-	state, last := s.getCommitted()
-	if s.options.Clock.Monotonic() < s.nextLockCheck && state.GetRetention() == s.lockedRetention {
+func (e *expirer) extendLocks(ctx context.Context) error {
+	state, last := e.chain.getCommitted()
+	if e.options.Clock.Monotonic() < e.nextLockCheck && state.GetRetention() == e.lockedRetention {
 		return nil
 	}
 	for number := state.GetFirstManifest(); number <= last; number++ {
-		manifest, err := s.options.readManifest(ctx, s.number, number)
+		manifest, err := e.options.readManifest(ctx, e.number, number)
 		if err == nil {
-			now, _ := s.guard.Observe()
+			now, _ := e.chain.guard.Observe()
 			lockTime := retention.ComputeLockTime(time.Unix(0, manifest.GetCreateTime()), now, time.Duration(state.GetRetention()))
 			if lockTime.UnixNano() <= manifest.GetRetainUntil() && manifest.GetCreateTime() <= now.UnixNano() {
 				break
 			}
-			err = s.visitObjects(manifest, func(object objectstore.Object) error { return s.options.Store.ExtendLock(ctx, object, lockTime) })
+			err = e.chain.visitObjects(manifest, func(object objectstore.Object) error { return e.options.Store.ExtendLock(ctx, object, lockTime) })
 		}
 		if err != nil && !isDamage(err) {
 			return err
 		}
 	}
-	s.nextLockCheck, s.lockedRetention = s.options.Clock.Monotonic()+retention.LockCheckInterval, state.GetRetention()
+	e.nextLockCheck, e.lockedRetention = e.options.Clock.Monotonic()+retention.LockCheckInterval, state.GetRetention()
 	return nil
-}
-
-// visitObjects visits a manifest's segment, then the manifest.
-func (s *Shard) visitObjects(manifest *signedManifest, visit func(objectstore.Object) error) error {
-	if manifest.GetSegment() != nil {
-		if err := visit(locateSegmentObject(manifest.GetSegment())); err != nil {
-			return err
-		}
-	}
-	return visit(objectstore.Object{Name: s.options.formatManifestName(s.number, manifest.GetNumber())})
 }
 
 // deleteExpiredObjects deletes in order, up to the first object that the object store refuses to delete. If that one
 // is overdue, it also continues after deletionCursor, so a call costs at most two refused deletions.
-func (s *Shard) deleteExpiredObjects(ctx context.Context) error {
-	state, _ := s.getCommitted()
+func (e *expirer) deleteExpiredObjects(ctx context.Context) error {
+	state, _ := e.chain.getCommitted()
 	end := state.GetFirstManifest()
-	if end == s.deletedBelow || retention.IsExpirySuspended(state) || state.GetFirstHeldManifest() != 0 {
+	if end == e.deletedBelow || retention.IsExpirySuspended(state) || state.GetFirstHeldManifest() != 0 {
 		return nil
 	}
-	overdue, err := s.deleteManifests(ctx, 0, end)
+	overdue, err := e.deleteManifests(ctx, 0, end)
 	if err == nil {
-		s.deletedBelow = end
+		e.deletedBelow = end
 	}
 	var laterErr error
 	if overdue > 0 {
-		s.deletionCursor, laterErr = s.deleteManifests(ctx, max(overdue, s.deletionCursor), end)
+		e.deletionCursor, laterErr = e.deleteManifests(ctx, max(overdue, e.deletionCursor), end)
 	}
 	return errors.Join(slices.DeleteFunc([]error{err, laterErr}, func(err error) bool { return errors.Is(err, objectstore.ErrLocked) })...)
 }
 
 // deleteManifests deletes the manifests in (after, end) and their segments, up to the first error. overdue is the
 // number of the manifest that caused it if its initial lock ended overdueAge ago, and otherwise zero.
-func (s *Shard) deleteManifests(ctx context.Context, after, end uint64) (overdue uint64, err error) {
-	listErr := s.options.listManifests(ctx, s.number, after, func(number uint64) bool {
+func (e *expirer) deleteManifests(ctx context.Context, after, end uint64) (overdue uint64, err error) {
+	listErr := e.options.listManifests(ctx, e.number, after, func(number uint64) bool {
 		if number >= end {
 			return false
 		}
 		var manifest *signedManifest
-		if manifest, err = s.options.readManifest(ctx, s.number, number); isDamage(err) {
+		if manifest, err = e.options.readManifest(ctx, e.number, number); isDamage(err) {
 			manifest = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}
 		} else if err != nil {
 			return false
 		}
-		if err = s.deleteManifest(ctx, manifest); err != nil && s.options.Clock.Now().Add(-overdueAge).UnixNano() > manifest.GetRetainUntil() {
+		if err = e.deleteManifest(ctx, manifest); err != nil && e.options.Clock.Now().Add(-overdueAge).UnixNano() > manifest.GetRetainUntil() {
 			overdue = number
 		}
 		return err == nil
@@ -152,20 +156,20 @@ func (s *Shard) deleteManifests(ctx context.Context, after, end uint64) (overdue
 	return overdue, cmp.Or(listErr, err)
 }
 
-func (s *Shard) deleteManifest(ctx context.Context, manifest *signedManifest) error {
-	if err := s.archive.index.database.Delete(encodeNumberKey(s.number, tableSegments, manifest.GetSegment().GetHeader().GetId()), pebble.NoSync); err != nil {
+func (e *expirer) deleteManifest(ctx context.Context, manifest *signedManifest) error {
+	if err := e.archive.index.database.Delete(encodeNumberKey(e.number, tableSegments, manifest.GetSegment().GetHeader().GetId()), pebble.NoSync); err != nil {
 		return err
 	}
-	return s.visitObjects(manifest, func(object objectstore.Object) error { return s.options.Store.DeleteExpired(ctx, object) })
+	return e.chain.visitObjects(manifest, func(object objectstore.Object) error { return e.options.Store.DeleteExpired(ctx, object) })
 }
 
 // pruneIndex deletes the records below the floor, in one pass over the shard's keys.
-func (s *Shard) pruneIndex(ctx context.Context) error {
-	index, floor := s.archive.index, getFloor(s.GetState()).GetSequence()
-	if pruned, err := index.getCounter(s.number, counterPrunedSequence); err != nil || pruned >= floor {
+func (e *expirer) pruneIndex(ctx context.Context) error {
+	index, floor := e.archive.index, getFloor(e.chain.getState()).GetSequence()
+	if pruned, err := index.getCounter(e.number, counterPrunedSequence); err != nil || pruned >= floor {
 		return err
 	}
-	iterator, err := index.newIterator(appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableSegments))
+	iterator, err := index.newIterator(appendTablePrefix(nil, e.number, tableAccountVersions), appendTablePrefix(nil, e.number, tableSegments))
 	if err != nil {
 		return err
 	}
@@ -177,7 +181,7 @@ func (s *Shard) pruneIndex(ctx context.Context) error {
 		}
 		value := iterator.LazyValue()
 		if byteCount += len(iterator.Key()) + value.Len(); err == nil && byteCount >= pruneBatchSize {
-			err = errors.Join(batch.Commit(pebble.NoSync), s.archive.waitForMaintenanceRate(ctx, byteCount))
+			err = errors.Join(batch.Commit(pebble.NoSync), e.archive.waitForMaintenanceRate(ctx, byteCount))
 			batch.Reset()
 			byteCount = 0
 		}
@@ -185,7 +189,7 @@ func (s *Shard) pruneIndex(ctx context.Context) error {
 	if err := errors.Join(err, iterator.Error(), batch.Commit(pebble.NoSync)); err != nil {
 		return err
 	}
-	return index.setCounter(s.number, counterPrunedSequence, floor)
+	return index.setCounter(e.number, counterPrunedSequence, floor)
 }
 
 // decodeKeySequence returns the sequence in a key of a version, frame or activity table.

@@ -14,7 +14,7 @@ func (a *Archive) AdvanceSegmentIDs(offset time.Duration) {
 
 // DropClockMismatches signs the state as a version without that field would have.
 func (s *Shard) DropClockMismatches(ctx context.Context) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.ClockMismatches = nil
 		return nil
 	})

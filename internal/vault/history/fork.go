@@ -16,7 +16,7 @@ func (s *Shard) SetHeadForked(ctx context.Context, isForked bool) (err error) {
 		return nil
 	}
 	s.logger.Warn("fork state changed", "head_forked", isForked, "head", s.GetHead().GetSequence())
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.HeadForked = isForked
 		return nil
 	})
@@ -29,7 +29,7 @@ func (s *Shard) MarkGapForked(ctx context.Context, gap Gap) error {
 		return nil
 	}
 	s.logger.Error("a store contradicts a gap", "first_sequence", gap.After.GetSequence()+1, "last_sequence", gap.Last.GetSequence())
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		if !precedesEpoch(state, gap) {
 			state.ForkedGapSequence = gap.After.GetSequence() + 1
 		}

@@ -25,22 +25,22 @@ type indexedFrame struct {
 
 // ResolveTime returns the last entry committed at or before instant. It returns ErrNotCovered unless a
 // restorable interval includes instant and the commit times around it are reliable.
-func (s *Shard) ResolveTime(ctx context.Context, instant int64) (sequence uint64, err error) {
-	for _, interval := range s.ListIntervals() {
+func (r *Reader) ResolveTime(ctx context.Context, instant int64) (sequence uint64, err error) {
+	for _, interval := range r.ListIntervals() {
 		if interval.FirstTime <= instant && instant <= interval.LastTime {
-			if sequence, err = s.searchTime(interval.FirstSequence, interval.LastSequence, instant); err == nil {
-				err = s.checkCommitTimes(ctx, instant, sequence)
+			if sequence, err = r.searchTime(interval.FirstSequence, interval.LastSequence, instant); err == nil {
+				err = r.checkCommitTimes(ctx, instant, sequence)
 			}
 			return sequence, err
 		}
 	}
-	return 0, fmt.Errorf("%w: shard=%d time=%s", ErrNotCovered, s.number, formatTime(instant))
+	return 0, fmt.Errorf("%w: shard=%d time=%s", ErrNotCovered, r.number, formatTime(instant))
 }
 
 // searchTime returns the last sequence in (low, high] committed at or before instant, or low.
-func (s *Shard) searchTime(low, high uint64, instant int64) (uint64, error) {
+func (r *Reader) searchTime(low, high uint64, instant int64) (uint64, error) {
 	for low < high {
-		frame, err := s.findFrame(low + (high-low+1)/2)
+		frame, err := r.findFrame(low + (high-low+1)/2)
 		if err != nil {
 			return 0, err
 		}
@@ -59,13 +59,13 @@ func (s *Shard) searchTime(low, high uint64, instant int64) (uint64, error) {
 // ScanActivity yields the operation counts of the archived entries in the seconds from start to end, both
 // included, in commit order. One second, operation, principal and prefix can appear several times; the caller
 // sums them. It reads only the index.
-func (s *Shard) ScanActivity(ctx context.Context, start, end int64) iter.Seq2[*vaultpb.Activity, error] {
+func (r *Reader) ScanActivity(ctx context.Context, start, end int64) iter.Seq2[*vaultpb.Activity, error] {
 	start, end = start-start%int64(time.Second), end-end%int64(time.Second)+int64(time.Second)-1
 	return NewScan(func(emit func(*vaultpb.Activity) error) error {
-		for _, extent := range s.GetState().GetExtents() {
-			after, err := s.searchTime(extent.GetAfter().GetSequence(), extent.GetLast().GetSequence(), start-1)
+		for _, extent := range r.GetState().GetExtents() {
+			after, err := r.searchTime(extent.GetAfter().GetSequence(), extent.GetLast().GetSequence(), start-1)
 			if err == nil {
-				err = s.scanExtentActivity(ctx, after, extent.GetLast().GetSequence(), start, end, emit)
+				err = r.scanExtentActivity(ctx, after, extent.GetLast().GetSequence(), start, end, emit)
 			}
 			if err != nil {
 				return err
@@ -75,15 +75,15 @@ func (s *Shard) ScanActivity(ctx context.Context, start, end int64) iter.Seq2[*v
 	})
 }
 
-func (s *Shard) scanExtentActivity(ctx context.Context, after, last uint64, start, end int64, emit func(*vaultpb.Activity) error) error {
-	iterator, err := s.archive.index.newIterator(encodeNumberKey(s.number, tableActivity, after+1), encodeNumberKey(s.number, tableActivity, last+1))
+func (r *Reader) scanExtentActivity(ctx context.Context, after, last uint64, start, end int64, emit func(*vaultpb.Activity) error) error {
+	iterator, err := r.archive.index.newIterator(encodeNumberKey(r.number, tableActivity, after+1), encodeNumberKey(r.number, tableActivity, last+1))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = iterator.Close() }()
 	for valid := iterator.First(); valid && ctx.Err() == nil; valid = iterator.Next() {
 		var record vaultpb.ActivityRecord
-		if _, err := s.archive.index.openRecord(iterator, &record); err != nil {
+		if _, err := r.archive.index.openRecord(iterator, &record); err != nil {
 			return err
 		}
 		for _, activity := range record.GetActivities() {
@@ -101,8 +101,8 @@ func (s *Shard) scanExtentActivity(ctx context.Context, after, last uint64, star
 }
 
 // ReadEntries returns at least one consecutive encoded entry from firstSequence on, or ErrNotCovered.
-func (s *Shard) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte, error) {
-	indexed, frame, err := s.readFrame(ctx, firstSequence)
+func (r *Reader) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte, error) {
+	indexed, frame, err := r.readFrame(ctx, firstSequence)
 	if err != nil {
 		return nil, err
 	}
@@ -114,30 +114,30 @@ func (s *Shard) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte
 }
 
 // readFrame returns the frame that has the entry at sequence, or ErrNotCovered.
-func (s *Shard) readFrame(ctx context.Context, sequence uint64) (indexed indexedFrame, frame segment.Frame, err error) {
-	if extent := findExtent(s.GetState(), sequence); extent == nil || sequence == extent.GetAfter().GetSequence() {
-		return indexed, frame, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
+func (r *Reader) readFrame(ctx context.Context, sequence uint64) (indexed indexedFrame, frame segment.Frame, err error) {
+	if extent := findExtent(r.GetState(), sequence); extent == nil || sequence == extent.GetAfter().GetSequence() {
+		return indexed, frame, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequence)
 	}
-	if indexed, err = s.findFrame(sequence); err != nil {
+	if indexed, err = r.findFrame(sequence); err != nil {
 		return indexed, frame, err
 	}
-	reader, err := s.getReader(indexed.segmentID)
+	reader, err := r.segments.getReader(indexed.segmentID)
 	if err == nil {
 		frame, err = reader.ReadFrame(ctx, indexed.offset)
 	}
-	return indexed, frame, s.reportReadError(indexed.segmentID, err)
+	return indexed, frame, r.segments.reportReadError(indexed.segmentID, err)
 }
 
 // ReadPosition returns the position at an archived sequence, or ErrNotCovered.
-func (s *Shard) ReadPosition(ctx context.Context, sequence uint64) (*logentry.Position, error) {
-	state := s.GetState()
+func (r *Reader) ReadPosition(ctx context.Context, sequence uint64) (*logentry.Position, error) {
+	state := r.GetState()
 	if bound := findBound(state, sequence); bound != nil {
 		return bound, nil
 	}
-	if cached := s.recent.findPosition(findExtent(state, sequence).GetLast(), sequence); cached != nil {
+	if cached := r.recent.findPosition(findExtent(state, sequence).GetLast(), sequence); cached != nil {
 		return cached, nil
 	}
-	entries, err := s.ReadEntries(ctx, sequence)
+	entries, err := r.ReadEntries(ctx, sequence)
 	if err != nil {
 		return nil, err
 	}
@@ -147,14 +147,14 @@ func (s *Shard) ReadPosition(ctx context.Context, sequence uint64) (*logentry.Po
 }
 
 // GetCommitTime is ReadPosition for the commit time alone. It reads only the index.
-func (s *Shard) GetCommitTime(sequence uint64) (int64, error) {
-	state := s.GetState()
+func (r *Reader) GetCommitTime(sequence uint64) (int64, error) {
+	state := r.GetState()
 	if bound := findBound(state, sequence); bound != nil {
 		return bound.GetCommitTime(), nil
 	} else if findExtent(state, sequence) == nil {
-		return 0, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, s.number, sequence)
+		return 0, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequence)
 	}
-	frame, err := s.findFrame(sequence)
+	frame, err := r.findFrame(sequence)
 	if err != nil {
 		return 0, err
 	}
@@ -162,23 +162,23 @@ func (s *Shard) GetCommitTime(sequence uint64) (int64, error) {
 }
 
 // CheckPosition returns ErrFork if position contradicts this history, or ErrNotCovered if it cannot tell.
-func (s *Shard) CheckPosition(ctx context.Context, position *logentry.Position) error {
-	archived, err := s.ReadPosition(ctx, position.GetSequence())
+func (r *Reader) CheckPosition(ctx context.Context, position *logentry.Position) error {
+	archived, err := r.ReadPosition(ctx, position.GetSequence())
 	if err != nil {
 		return err
 	}
 	return checkSamePosition(position, archived)
 }
 
-func (s *Shard) findFrame(sequence uint64) (indexedFrame, error) {
-	iterator, err := s.archive.index.newIterator(encodeNumberKey(s.number, tableFrames, sequence), appendTablePrefix(nil, s.number, tableFrames+1))
+func (r *Reader) findFrame(sequence uint64) (indexedFrame, error) {
+	iterator, err := r.archive.index.newIterator(encodeNumberKey(r.number, tableFrames, sequence), appendTablePrefix(nil, r.number, tableFrames+1))
 	if err != nil {
 		return indexedFrame{}, err
 	}
 	defer func() { _ = iterator.Close() }()
 	if iterator.First() {
 		var record vaultpb.FrameRecord
-		at, err := s.archive.index.openRecord(iterator, &record)
+		at, err := r.archive.index.openRecord(iterator, &record)
 		if err != nil {
 			return indexedFrame{}, err
 		}
@@ -190,5 +190,5 @@ func (s *Shard) findFrame(sequence uint64) (indexedFrame, error) {
 			return indexedFrame{location: at, firstSequence: first, commitTimes: times}, nil
 		}
 	}
-	return indexedFrame{}, cmp.Or(iterator.Error(), fmt.Errorf("%w: index has no frame for shard=%d sequence=%d; run vault verify", segment.ErrCorrupt, s.number, sequence))
+	return indexedFrame{}, cmp.Or(iterator.Error(), fmt.Errorf("%w: index has no frame for shard=%d sequence=%d; run vault verify", segment.ErrCorrupt, r.number, sequence))
 }

@@ -25,7 +25,7 @@ type RowBatches = iter.Seq2[[]*logentry.Row, error]
 func (s *Shard) BuildImage(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	committed, _ := s.getCommitted()
+	committed, _ := s.chain.getCommitted()
 	position := getHead(committed)
 	rows := func(yield func([]*logentry.Row, error) bool) {
 		for batch, err := range s.ReadAllRows(ctx, position.GetSequence()) {
@@ -136,10 +136,10 @@ func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBa
 		return nil
 	}
 	var err error
-	if image.Id, err = s.allocateSegmentID(); err != nil {
+	if image.Id, err = s.segments.allocateSegmentID(); err != nil {
 		return err
 	}
-	writer := imageWriter{shard: s, image: image}
+	writer := imageWriter{store: s.segments, image: image}
 	defer func() {
 		if writer.staged != nil {
 			writer.staged.discard()
@@ -156,8 +156,8 @@ func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBa
 	if err := writer.sealSegment(ctx); err != nil {
 		return err
 	}
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
-		now, _ := s.guard.Observe()
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		now, _ := s.chain.guard.Observe()
 		image.CreateTime = now.UnixNano()
 		state.Images = append(state.Images, image)
 		slices.SortStableFunc(state.Images, func(left, right *vaultpb.Image) int {
@@ -188,7 +188,7 @@ func dropRedundantImports(state *vaultpb.ShardState) {
 }
 
 type imageWriter struct {
-	shard  *Shard
+	store  *segmentStore
 	image  *vaultpb.Image
 	staged *stagedSegment
 }
@@ -202,12 +202,12 @@ func (w *imageWriter) append(ctx context.Context, rows []*logentry.Row) error {
 			items = append(items, mustMarshal(row))
 		}
 	}
-	err := w.shard.archive.checkFreeSpace()
+	err := w.store.archive.checkFreeSpace()
 	if err != nil || len(items) == 0 {
 		return err
 	}
 	if w.staged == nil {
-		if w.staged, err = w.shard.createSegment(w.image.GetPosition(), temporarySuffix); err != nil {
+		if w.staged, err = w.store.createSegment(w.image.GetPosition(), temporarySuffix); err != nil {
 			return err
 		}
 		w.staged.descriptor.ImageId = w.image.GetId()

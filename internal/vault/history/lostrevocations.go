@@ -21,18 +21,18 @@ type Revocation struct {
 //
 // It reads every version, not one state: the epoch after a recovery can lack a revocation of the epoch before it, or
 // have an older one of the same name, and entries that no image precedes count too.
-func (s *Shard) ScanRevocations(ctx context.Context, kind logentry.Kind, end uint64, expiredThrough token.Expiry) iter.Seq2[Revocation, error] {
-	prefix := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
+func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end uint64, expiredThrough token.Expiry) iter.Seq2[Revocation, error] {
+	prefix := append(appendTablePrefix(nil, r.number, tableOtherVersions), byte(kind))
 	start := prefix
 	if kind == logentry.KindTokenRevocation {
 		// An ID starts with its expiry.
 		var first token.ID
 		binary.BigEndian.PutUint32(first[:], uint32(expiredThrough)+1)
-		start = appendRowPrefix(nil, s.number, logentry.IDKey(kind, first))
+		start = appendRowPrefix(nil, r.number, logentry.IDKey(kind, first))
 	}
 	return NewScan(func(emit func(Revocation) error) error {
-		state := s.GetState()
-		return s.scanRows(ctx, start, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
+		state := r.GetState()
+		return r.scanRows(ctx, start, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
 			var newest Revocation
 			for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
 				version, err := c.readVersion()

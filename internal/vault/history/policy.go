@@ -21,7 +21,7 @@ var ErrInvalidPolicy = errors.New("invalid policy change")
 
 // ExtendRetention signs a longer retention. Nothing can shorten it.
 func (s *Shard) ExtendRetention(ctx context.Context, duration time.Duration) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		if current := time.Duration(state.GetRetention()); duration < current || duration > retention.Maximum {
 			return fmt.Errorf("%w: retention=%s, expected %s to %s: retention can only grow", ErrInvalidPolicy, duration, current, retention.Maximum)
 		}
@@ -32,7 +32,7 @@ func (s *Shard) ExtendRetention(ctx context.Context, duration time.Duration) err
 
 // AddLegalHold suspends expiry until the hold with this name is released.
 func (s *Shard) AddLegalHold(ctx context.Context, name string) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		if !slices.Contains(state.GetLegalHolds(), name) {
 			state.LegalHolds = append(state.LegalHolds, name)
 		}
@@ -46,7 +46,7 @@ func (s *Shard) AddLegalHold(ctx context.Context, name string) error {
 
 // ReleaseLegalHold ends a hold, if it exists. History within the retention period is unaffected.
 func (s *Shard) ReleaseLegalHold(ctx context.Context, name string) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.LegalHolds = slices.DeleteFunc(state.GetLegalHolds(), func(hold string) bool { return hold == name })
 		return nil
 	})
@@ -59,20 +59,20 @@ func (s *Shard) GetImageAge() time.Duration {
 	for _, image := range s.GetState().GetImages() {
 		createTime = image.GetCreateTime()
 	}
-	now, _ := s.guard.Observe()
+	now, _ := s.chain.guard.Observe()
 	return time.Duration(now.UnixNano() - createTime).Abs()
 }
 
 // IsClockUnconfirmed reports whether a clock jump has suspended expiry.
 func (s *Shard) IsClockUnconfirmed() bool {
-	_, jumped := s.guard.Observe()
+	_, jumped := s.chain.guard.Observe()
 	return jumped || s.GetState().GetClockUnconfirmed()
 }
 
 // ConfirmClock accepts the wall clock's current reading and resumes expiry.
 func (s *Shard) ConfirmClock(ctx context.Context) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
-		s.guard.Confirm()
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		s.chain.guard.Confirm()
 		state.ClockUnconfirmed = false
 		return nil
 	})
@@ -80,7 +80,7 @@ func (s *Shard) ConfirmClock(ctx context.Context) error {
 
 // OpenEpoch makes the next image from a store start a new hash chain. Earlier history stays.
 func (s *Shard) OpenEpoch(ctx context.Context, operator string) error {
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.PendingEpoch = &vaultpb.Epoch{Operator: operator, OpenTime: s.options.Clock.Now().UnixNano()}
 		return nil
 	})
@@ -92,7 +92,7 @@ func (s *Shard) WithdrawEpoch(ctx context.Context) error {
 	if s.GetState().GetPendingEpoch() == nil || s.CheckFork() != nil {
 		return nil
 	}
-	return s.commitState(ctx, func(state *vaultpb.ShardState) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.PendingEpoch = nil
 		return nil
 	})

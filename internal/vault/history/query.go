@@ -73,18 +73,18 @@ func (c *Change) IsIdentical() bool {
 // ScanChanges yields the restorable rows of names that changed in (from, to], in the order of ScanState. Both
 // sequences must be restorable; gaps between them are allowed. It reads no document. Without a gap its cost
 // follows the rows that changed, not those of the range.
-func (s *Shard) ScanChanges(ctx context.Context, names NameRange, from, to uint64) iter.Seq2[*Change, error] {
+func (r *Reader) ScanChanges(ctx context.Context, names NameRange, from, to uint64) iter.Seq2[*Change, error] {
 	return NewScan(func(emit func(*Change) error) error {
-		start, end := s.encodeNameBounds(tableAccountVersions, names)
-		return s.scanChanges(ctx, start, end, from, to, emit)
+		start, end := r.encodeNameBounds(tableAccountVersions, names)
+		return r.scanChanges(ctx, start, end, from, to, emit)
 	})
 }
 
-func (s *Shard) scanChanges(ctx context.Context, start, end []byte, from, to uint64, emit func(*Change) error) error {
+func (r *Reader) scanChanges(ctx context.Context, start, end []byte, from, to uint64, emit func(*Change) error) error {
 	if from > to {
 		return fmt.Errorf("scan changes: from=%d is above to=%d", from, to)
 	}
-	return s.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
+	return r.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
 		change, changed, err := readChange(c, snapshots[0], snapshots[1])
 		if c.recordRow(changed, snapshots[0], snapshots[1]); err != nil || !changed {
 			return err
@@ -135,21 +135,21 @@ func (c *Change) countWrite(principal string) {
 
 // ScanState yields the restorable rows of names that exist at sequence, ordered by name, then kind (account,
 // tokens, account documents, token documents), then UID and token ID. It reads no document.
-func (s *Shard) ScanState(ctx context.Context, names NameRange, sequence uint64) iter.Seq2[*Version, error] {
-	start, end := s.encodeNameBounds(tableAccountVersions, names)
-	return s.scanVersions(ctx, start, end, sequence)
+func (r *Reader) ScanState(ctx context.Context, names NameRange, sequence uint64) iter.Seq2[*Version, error] {
+	start, end := r.encodeNameBounds(tableAccountVersions, names)
+	return r.scanVersions(ctx, start, end, sequence)
 }
 
 // ScanAllRows yields every row of an indexed kind that exists at sequence: first those of ScanState, then
 // the others by kind, key length and key.
-func (s *Shard) ScanAllRows(ctx context.Context, sequence uint64) iter.Seq2[*Version, error] {
-	return s.scanVersions(ctx, appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableOtherVersions+1), sequence)
+func (r *Reader) ScanAllRows(ctx context.Context, sequence uint64) iter.Seq2[*Version, error] {
+	return r.scanVersions(ctx, appendTablePrefix(nil, r.number, tableAccountVersions), appendTablePrefix(nil, r.number, tableOtherVersions+1), sequence)
 }
 
 // GetVersion returns the row with a non-empty key of any indexed kind at sequence.
-func (s *Shard) GetVersion(ctx context.Context, key []byte, sequence uint64) (version *Version, found bool, err error) {
-	prefix := appendRowPrefix(nil, s.number, key)
-	for version, err := range s.scanVersions(ctx, prefix, logentry.PrefixEnd(prefix), sequence) {
+func (r *Reader) GetVersion(ctx context.Context, key []byte, sequence uint64) (version *Version, found bool, err error) {
+	prefix := appendRowPrefix(nil, r.number, key)
+	for version, err := range r.scanVersions(ctx, prefix, logentry.PrefixEnd(prefix), sequence) {
 		return version, err == nil, err
 	}
 	return nil, false, nil
@@ -157,10 +157,10 @@ func (s *Shard) GetVersion(ctx context.Context, key []byte, sequence uint64) (ve
 
 // ScanKeyHistory yields the writes and deletions of the row with a non-empty key, newest first. An image's
 // version is included only if no archived entry accounts for its value.
-func (s *Shard) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Version, error] {
+func (r *Reader) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Version, error] {
 	return NewScan(func(emit func(*Version) error) error {
-		prefix, state := appendRowPrefix(nil, s.number, key), s.GetState()
-		return s.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
+		prefix, state := appendRowPrefix(nil, r.number, key), r.GetState()
+		return r.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
 			return c.readHistory(state, emit)
 		})
 	})
@@ -200,9 +200,9 @@ func isInListedImage(state *vaultpb.ShardState, version *Version) bool {
 	return err == nil && base.GetPosition().GetSequence() == version.Sequence && version.document.segmentID > base.GetId()
 }
 
-func (s *Shard) scanVersions(ctx context.Context, start, end []byte, sequence uint64) iter.Seq2[*Version, error] {
+func (r *Reader) scanVersions(ctx context.Context, start, end []byte, sequence uint64) iter.Seq2[*Version, error] {
 	return NewScan(func(emit func(*Version) error) error {
-		return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
+		return r.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
 			version, err := c.readSnapshot(snapshots[0])
 			if version == nil || err != nil {
 				return err
@@ -212,10 +212,10 @@ func (s *Shard) scanVersions(ctx context.Context, start, end []byte, sequence ui
 	})
 }
 
-func (s *Shard) encodeNameBounds(table byte, names NameRange) (start, end []byte) {
-	start, end = s.encodeNameBound(table, names.Start), s.encodeNameBound(table, names.End)
+func (r *Reader) encodeNameBounds(table byte, names NameRange) (start, end []byte) {
+	start, end = r.encodeNameBound(table, names.Start), r.encodeNameBound(table, names.End)
 	if len(names.End) == 0 {
-		end = appendTablePrefix(nil, s.number, table+1)
+		end = appendTablePrefix(nil, r.number, table+1)
 	}
 	if bytes.Compare(start, end) > 0 {
 		return start, start
@@ -225,9 +225,9 @@ func (s *Shard) encodeNameBounds(table byte, names NameRange) (start, end []byte
 
 // encodeNameBound returns the lowest index key of the names at or above bound. Names contain no zero byte, so
 // a bound that has one selects the names above its part before that byte.
-func (s *Shard) encodeNameBound(table byte, bound []byte) []byte {
+func (r *Reader) encodeNameBound(table byte, bound []byte) []byte {
 	name, _, hasZero := bytes.Cut(bound, []byte{0})
-	key := append(appendTablePrefix(nil, s.number, table), name...)
+	key := append(appendTablePrefix(nil, r.number, table), name...)
 	if hasZero {
 		return append(key, 1)
 	}

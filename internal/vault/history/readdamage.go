@@ -35,12 +35,12 @@ func (r *damageReports) clone() map[uint64]*SegmentDamageError {
 }
 
 // reportReadError returns err, the result of reading a segment. If that proves damage, it adds what is lost.
-func (s *Shard) reportReadError(segmentID uint64, err error) error {
+func (s *segmentStore) reportReadError(segmentID uint64, err error) error {
 	if !isDamage(err) {
 		return err
 	}
 	descriptor, descriptorErr := s.getDescriptor(segmentID)
-	if descriptorErr != nil || descriptor.GetSize() == 0 || !isSegmentNeeded(s.GetState(), descriptor) {
+	if descriptorErr != nil || descriptor.GetSize() == 0 || !isSegmentNeeded(s.chain.getState(), descriptor) {
 		return err
 	}
 	after, last := descriptor.GetHeader().GetAfter(), descriptor.GetLast()
@@ -56,21 +56,21 @@ func (s *Shard) reportReadError(segmentID uint64, err error) error {
 }
 
 // ListReadDamage returns what reads have found and RecordReadDamage has not signed yet.
-func (s *Shard) ListReadDamage() []*SegmentDamageError {
-	return slices.SortedFunc(maps.Values(s.readDamage.clone()), func(left, right *SegmentDamageError) int { return cmp.Compare(left.Error(), right.Error()) })
+func (v *verifier) ListReadDamage() []*SegmentDamageError {
+	return slices.SortedFunc(maps.Values(v.segments.readDamage.clone()), func(left, right *SegmentDamageError) int { return cmp.Compare(left.Error(), right.Error()) })
 }
 
 // RecordReadDamage verifies the segments of ListReadDamage like Verify, and signs the loss of those that fail. A read
 // does not do that itself, because it may hold maintenanceMutex, and because this reads every manifest.
-func (s *Shard) RecordReadDamage(ctx context.Context) error {
-	reported := s.readDamage.clone()
+func (v *verifier) RecordReadDamage(ctx context.Context) error {
+	reported := v.segments.readDamage.clone()
 	if len(reported) == 0 {
 		return nil
 	}
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	state, last := s.getCommitted()
-	audit := s.newRepairingAuditor(ctx, state, new(int64))
+	v.maintenanceMutex.Lock()
+	defer v.maintenanceMutex.Unlock()
+	state, last := v.chain.getCommitted()
+	audit := v.newRepairingAuditor(ctx, state, new(int64))
 	checkSegment := audit.checkSegment
 	audit.checkSegment = func(descriptor *vaultpb.Segment) error {
 		if reported[descriptor.GetHeader().GetId()] == nil {
@@ -80,13 +80,13 @@ func (s *Shard) RecordReadDamage(ctx context.Context) error {
 	}
 	err := audit.run(ctx, state.GetFirstManifest(), last)
 	if err == nil && len(audit.damage) > 0 {
-		err = s.recordDamage(ctx, audit)
+		err = v.recordDamage(ctx, audit)
 	}
 	if err != nil {
-		return fmt.Errorf("record damage: shard=%d: %w", s.number, err)
+		return fmt.Errorf("record damage: shard=%d: %w", v.number, err)
 	}
-	s.readDamage.mutex.Lock()
-	defer s.readDamage.mutex.Unlock()
-	maps.DeleteFunc(s.readDamage.segments, func(id uint64, _ *SegmentDamageError) bool { return reported[id] != nil })
+	v.segments.readDamage.mutex.Lock()
+	defer v.segments.readDamage.mutex.Unlock()
+	maps.DeleteFunc(v.segments.readDamage.segments, func(id uint64, _ *SegmentDamageError) bool { return reported[id] != nil })
 	return nil
 }

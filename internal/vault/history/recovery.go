@@ -52,14 +52,12 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open shard: %w", err)
 	}
-	shard := a.newShard(number, time.Unix(0, tail.newest.GetCreateTime()))
-	shard.newest, shard.nextNumber = tail.newest, tail.getLastNumber()+1
-	shard.publishState(func() { shard.committed = tail.newest.GetState() })
+	shard := a.newShard(number, time.Unix(0, tail.newest.GetCreateTime()), tail.newest, tail.getLastNumber()+1)
 	if err = shard.replayManifests(ctx); err == nil {
 		err = shard.recoverStaging(ctx)
 	}
 	if err == nil {
-		err = shard.recoverLastSegmentID()
+		err = shard.segments.recoverLastSegmentID()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open shard: shard=%d: %w", number, err)
@@ -69,45 +67,45 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 
 // replayManifests indexes the segments that the index lacks. If one is damaged, the state stops claiming it
 // before any reader can see it.
-func (s *Shard) replayManifests(ctx context.Context) error {
-	state, last := s.getCommitted()
-	indexed, err := s.archive.index.getCounter(s.number, counterIndexedManifest)
+func (v *verifier) replayManifests(ctx context.Context) error {
+	state, last := v.chain.getCommitted()
+	indexed, err := v.archive.index.getCounter(v.number, counterIndexedManifest)
 	if err != nil {
 		return err
 	}
 	if indexed > last {
-		s.logger.Error("the object store has lost its newest manifests; rebuilding the index", "last_manifest", last, "indexed_manifest", indexed)
-		if indexed, err = 0, s.archive.index.deleteShard(s.number); err != nil {
+		v.logger.Error("the object store has lost its newest manifests; rebuilding the index", "last_manifest", last, "indexed_manifest", indexed)
+		if indexed, err = 0, v.archive.index.deleteShard(v.number); err != nil {
 			return err
 		}
 	}
 	// The last manifest is always read, because it may have come from the checkpoint.
-	replay := &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
-		err := s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return s.archive.index.indexFrame(descriptor.GetHeader(), frame) })
-		return errors.Join(err, s.putDescriptor(descriptor))
+	replay := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		err := v.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return v.archive.index.indexFrame(descriptor.GetHeader(), frame) })
+		return errors.Join(err, v.segments.putDescriptor(descriptor))
 	}}
 	if err := replay.run(ctx, max(min(indexed+1, last), state.GetFirstManifest()), last); err != nil {
 		return err
 	}
 	if len(replay.damage) == 0 {
-		return s.archive.index.setCounter(s.number, counterIndexedManifest, last)
+		return v.archive.index.setCounter(v.number, counterIndexedManifest, last)
 	}
-	return s.recordPartialAudit(ctx, replay, last)
+	return v.recordPartialAudit(ctx, replay, last)
 }
 
 // recoverStaging adopts the head segment that the previous process left, and removes its other files.
-func (s *Shard) recoverStaging(ctx context.Context) error {
-	directory := path.Join(s.options.Directory, stagingDirectory)
-	names, err := s.options.FS.List(directory)
+func (w *headWriter) recoverStaging(ctx context.Context) error {
+	directory := path.Join(w.options.Directory, stagingDirectory)
+	names, err := w.options.FS.List(directory)
 	if err != nil {
 		return err
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if !strings.HasPrefix(name, formatShardName(s.number)+".") {
+		if !strings.HasPrefix(name, formatShardName(w.number)+".") {
 			continue
 		}
-		staged := &stagedSegment{shard: s, path: path.Join(directory, name)}
+		staged := &stagedSegment{store: w.segments, path: path.Join(directory, name)}
 		if strings.HasSuffix(name, headSuffix) {
 			if err := staged.recoverFrames(ctx); err != nil {
 				return err
@@ -118,18 +116,18 @@ func (s *Shard) recoverStaging(ctx context.Context) error {
 			continue
 		}
 		// The last head segment is sealed by the next Append, so a full disk does not prevent reads.
-		if err := s.Seal(ctx); err != nil {
+		if err := w.Seal(ctx); err != nil {
 			return err
 		}
-		s.head = staged
-		s.publishState(func() { s.unsealed = staged.describeEntries() })
+		w.head = staged
+		w.chain.setUnsealed(staged.describeEntries())
 	}
 	return nil
 }
 
 // recoverFrames indexes the frames before the first torn one. It adds none if a manifest already covers them.
 func (g *stagedSegment) recoverFrames(ctx context.Context) error {
-	options := g.shard.options
+	options := g.store.options
 	// After a process crash, frames can be readable without being durable.
 	file, err := options.FS.OpenReadWrite(g.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -144,7 +142,7 @@ func (g *stagedSegment) recoverFrames(ctx context.Context) error {
 	if options.Keys.NamesUnknownKey(header.GetWrappedKey()) {
 		return fmt.Errorf("recover segment: path=%s names an encryption key that the keyring lacks", g.path)
 	}
-	state, next := g.shard.GetState(), header.GetAfter().GetSequence()+1
+	state, next := g.store.chain.getState(), header.GetAfter().GetSequence()+1
 	if err == nil && next > getHead(state).GetSequence() {
 		g.descriptor = &vaultpb.Segment{Header: header, Last: header.GetAfter()}
 		err = options.scanFrames(ctx, header, content, unboundedOffset, true, g.addFrame)
@@ -155,5 +153,5 @@ func (g *stagedSegment) recoverFrames(ctx context.Context) error {
 	if err != nil || g.descriptor.GetEndOffset() == 0 {
 		return err
 	}
-	return g.shard.putDescriptor(g.descriptor)
+	return g.store.putDescriptor(g.descriptor)
 }

@@ -32,9 +32,9 @@ func (f *frameIndexer) emitRevocation(item segment.Item, rowKey []byte, operatio
 
 // CountRevocations counts the revocations of names, and of their tokens, that the archived entries in (from, to]
 // wrote. Both sequences must be restorable.
-func (s *Shard) CountRevocations(ctx context.Context, names NameRange, from, to uint64) (count uint64, err error) {
-	start, end := s.encodeNameBounds(tableRevocations, names)
-	err = s.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) (err error) {
+func (r *Reader) CountRevocations(ctx context.Context, names NameRange, from, to uint64) (count uint64, err error) {
+	start, end := r.encodeNameBounds(tableRevocations, names)
+	err = r.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) (err error) {
 		c.advanceTo(stampEntry(to))
 		current, inRow := c.getStamp()
 		isWritten := inRow && current.getSequence() > from
@@ -45,16 +45,16 @@ func (s *Shard) CountRevocations(ctx context.Context, names NameRange, from, to 
 		return err
 	})
 	if err != nil {
-		return 0, fmt.Errorf("count revocations: shard=%d: %w", s.number, err)
+		return 0, fmt.Errorf("count revocations: shard=%d: %w", r.number, err)
 	}
 	return count, nil
 }
 
 // ScanKindChanges is ScanChanges for all rows of an indexed kind that is not restorable, such as a kind of
 // revocation. The rows are ordered by key length, then by key, and have no Name.
-func (s *Shard) ScanKindChanges(ctx context.Context, kind logentry.Kind, from, to uint64) iter.Seq2[*Change, error] {
-	start := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
+func (r *Reader) ScanKindChanges(ctx context.Context, kind logentry.Kind, from, to uint64) iter.Seq2[*Change, error] {
+	start := append(appendTablePrefix(nil, r.number, tableOtherVersions), byte(kind))
 	return NewScan(func(emit func(*Change) error) error {
-		return s.scanChanges(ctx, start, logentry.PrefixEnd(start), from, to, emit)
+		return r.scanChanges(ctx, start, logentry.PrefixEnd(start), from, to, emit)
 	})
 }

@@ -17,19 +17,19 @@ type RowHistory struct {
 }
 
 // ScanKindHistories yields the rows of an indexed kind that is not restorable, after a position that may be empty.
-func (s *Shard) ScanKindHistories(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[RowHistory, error] {
-	start := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
-	return s.scanHistories(ctx, start, logentry.PrefixEnd(start), after)
+func (r *Reader) ScanKindHistories(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[RowHistory, error] {
+	start := append(appendTablePrefix(nil, r.number, tableOtherVersions), byte(kind))
+	return r.scanHistories(ctx, start, logentry.PrefixEnd(start), after)
 }
 
 // ScanRecordHistories yields the account and token rows of names in the order of ScanState, after a position that may be empty.
-func (s *Shard) ScanRecordHistories(ctx context.Context, names NameRange, after []byte) iter.Seq2[RowHistory, error] {
-	start, end := s.encodeNameBounds(tableAccountVersions, names)
-	return s.scanHistories(ctx, start, end, after)
+func (r *Reader) ScanRecordHistories(ctx context.Context, names NameRange, after []byte) iter.Seq2[RowHistory, error] {
+	start, end := r.encodeNameBounds(tableAccountVersions, names)
+	return r.scanHistories(ctx, start, end, after)
 }
 
 // scanHistories omits documents.
-func (s *Shard) scanHistories(ctx context.Context, start, end, after []byte) iter.Seq2[RowHistory, error] {
+func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) iter.Seq2[RowHistory, error] {
 	if next := logentry.PrefixEnd(after); bytes.Compare(next, start) > 0 {
 		start = next
 	}
@@ -37,8 +37,8 @@ func (s *Shard) scanHistories(ctx context.Context, start, end, after []byte) ite
 		if bytes.Compare(start, end) >= 0 {
 			return nil
 		}
-		state := s.GetState()
-		return s.scanRows(ctx, start, end, nil, func(c *cursor, _ []snapshot) error {
+		state := r.GetState()
+		return r.scanRows(ctx, start, end, nil, func(c *cursor, _ []snapshot) error {
 			if key, _ := decodeRowPrefix(c.row); isDocument(logentry.KindOf(key)) {
 				return nil
 			}

@@ -12,7 +12,7 @@ const maxSegmentIDSkip = 1 << 40
 
 // allocateSegmentID returns an ID above that of every segment and image with records in the shard's index: the system
 // time in nanoseconds, made strictly increasing. Readers tell an image's rows from an aborted one's by that order.
-func (s *Shard) allocateSegmentID() (uint64, error) {
+func (s *segmentStore) allocateSegmentID() (uint64, error) {
 	archive := s.archive
 	archive.segmentIDMutex.Lock()
 	defer archive.segmentIDMutex.Unlock()
@@ -23,7 +23,7 @@ func (s *Shard) allocateSegmentID() (uint64, error) {
 
 // recoverLastSegmentID keeps IDs increasing across a restart with a backward clock step. The counter covers aborted
 // segments, and the descriptors cover those that Open has replayed.
-func (s *Shard) recoverLastSegmentID() error {
+func (s *segmentStore) recoverLastSegmentID() error {
 	index := s.archive.index
 	last, err := index.getCounter(s.number, counterLastSegmentID)
 	if err != nil {

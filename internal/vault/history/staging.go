@@ -37,7 +37,7 @@ const (
 
 // stagedSegment is a local file that becomes a segment object without being written again.
 type stagedSegment struct {
-	shard *Shard
+	store *segmentStore
 	path  string
 	// file is nil once the segment accepts no more frames.
 	file   vfs.File
@@ -67,18 +67,18 @@ func (w *hashingWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
-func (s *Shard) formatSegmentPath(id uint64, suffix string) string {
+func (s *segmentStore) formatSegmentPath(id uint64, suffix string) string {
 	return s.options.formatStagingPath(s.number, fmt.Sprintf("%016x.%s", id, suffix))
 }
 
-func (s *Shard) createSegment(after *logentry.Position, suffix string) (*stagedSegment, error) {
+func (s *segmentStore) createSegment(after *logentry.Position, suffix string) (*stagedSegment, error) {
 	id, err := s.allocateSegmentID()
 	if err != nil {
 		return nil, fmt.Errorf("create segment: %w", err)
 	}
 	header := &vaultpb.SegmentHeader{Id: id, Shard: s.number, After: after}
 	staged := &stagedSegment{
-		shard: s, path: s.formatSegmentPath(header.GetId(), suffix), sealTime: s.options.Clock.Monotonic() + sealInterval - rand.N(sealJitter),
+		store: s, path: s.formatSegmentPath(header.GetId(), suffix), sealTime: s.options.Clock.Monotonic() + sealInterval - rand.N(sealJitter),
 		descriptor: &vaultpb.Segment{Header: header, Last: after},
 	}
 	if staged.file, err = s.options.FS.Create(staged.path, vfs.WriteCategoryUnspecified); err != nil {
@@ -111,7 +111,7 @@ func (g *stagedSegment) appendFrame(items [][]byte, entries []*logentry.Entry, l
 // writeFrame makes a frame durable. After an error the segment accepts no more frames, and can still be sealed
 // with the earlier ones.
 func (g *stagedSegment) writeFrame(items [][]byte) (segment.Frame, error) {
-	frame, err := g.writer.AppendFrame(g.shard.options.Clock.Now().UnixNano(), items)
+	frame, err := g.writer.AppendFrame(g.store.options.Clock.Now().UnixNano(), items)
 	// The manifest's hash will cover a torn frame too, so it is synced as well.
 	if err = errors.Join(err, g.file.SyncData()); err != nil {
 		g.output = nil
@@ -121,10 +121,10 @@ func (g *stagedSegment) writeFrame(items [][]byte) (segment.Frame, error) {
 }
 
 func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) error {
-	if err := g.shard.archive.index.indexFrame(g.descriptor.GetHeader(), frame); err != nil {
+	if err := g.store.archive.index.indexFrame(g.descriptor.GetHeader(), frame); err != nil {
 		return err
 	}
-	g.detector.addFrame(frame, g.descriptor.GetLast().GetCommitTime(), g.shard.GetState().GetClockMismatches())
+	g.detector.addFrame(frame, g.descriptor.GetLast().GetCommitTime(), g.store.chain.getState().GetClockMismatches())
 	g.descriptor.EndOffset, g.descriptor.Last = frame.EndOffset, last
 	for _, entry := range frame.entries {
 		if entry.GetSequence() == 1 {
@@ -154,17 +154,17 @@ func (g *stagedSegment) isFull() bool { return g.descriptor.GetEndOffset() >= se
 // seal stores the segment, commits its manifest and removes the file. It may be repeated after an error.
 func (g *stagedSegment) seal(ctx context.Context) error {
 	if g.closeFile(); g.descriptor.GetEndOffset() > 0 {
-		uploadRetention := g.shard.GetState().GetRetention()
+		uploadRetention := g.store.chain.getState().GetRetention()
 		if err := g.upload(ctx, g.computeLockTime(uploadRetention)); err != nil {
 			return fmt.Errorf("seal segment: %w", err)
 		}
-		err := g.shard.commit(ctx, proto.CloneOf(g.descriptor), func(state *vaultpb.ShardState) error {
+		err := g.store.chain.commit(ctx, proto.CloneOf(g.descriptor), func(state *vaultpb.ShardState) error {
 			if g.descriptor.GetImageId() == 0 {
 				mergeEntries(state, g.describeEntries())
 			}
 			// The manifest gets the longer lock, so extendLocks would never visit this segment.
 			if state.GetRetention() > uploadRetention {
-				return g.shard.options.Store.ExtendLock(ctx, locateSegmentObject(g.descriptor), g.computeLockTime(state.GetRetention()))
+				return g.store.options.Store.ExtendLock(ctx, locateSegmentObject(g.descriptor), g.computeLockTime(state.GetRetention()))
 			}
 			return nil
 		})
@@ -181,19 +181,19 @@ func (g *stagedSegment) computeHash() (size int64, sum []byte, err error) {
 	if g.output != nil {
 		return g.output.size, g.output.hash.Sum(nil), nil
 	}
-	content, err := readFile(g.shard.options.FS, g.path)
+	content, err := readFile(g.store.options.FS, g.path)
 	contentSum := sha256.Sum256(content)
 	return int64(len(content)), contentSum[:], err
 }
 
 // computeLockTime returns a time that is not before the lock time of the manifest, which is written a little later.
 func (g *stagedSegment) computeLockTime(retentionNanoseconds int64) time.Time {
-	now, _ := g.shard.guard.Observe()
+	now, _ := g.store.chain.guard.Observe()
 	return retention.ComputeLockTime(now, now, time.Duration(retentionNanoseconds)).Add(time.Hour)
 }
 
 func (g *stagedSegment) upload(ctx context.Context, retainUntil time.Time) error {
-	options := g.shard.options
+	options := g.store.options
 	size, sum, err := g.computeHash()
 	if err != nil {
 		return err
@@ -214,7 +214,7 @@ func (g *stagedSegment) upload(ctx context.Context, retainUntil time.Time) error
 		return err
 	}
 	g.descriptor.ObjectVersion = object.Version
-	return g.shard.putDescriptor(g.descriptor)
+	return g.store.putDescriptor(g.descriptor)
 }
 
 // closeFile ignores errors, because every frame that counts has been synced.
@@ -228,5 +228,5 @@ func (g *stagedSegment) closeFile() {
 // discard removes the file. If that fails, the next Open does.
 func (g *stagedSegment) discard() {
 	g.closeFile()
-	_ = g.shard.options.FS.Remove(g.path)
+	_ = g.store.options.FS.Remove(g.path)
 }

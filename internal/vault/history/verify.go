@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -107,61 +108,71 @@ func (a *auditor) verifyChain(ctx context.Context, last uint64) (Verification, e
 	}, nil
 }
 
-func (s *Shard) verify(ctx context.Context) (Verification, error) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	state, last := s.getCommitted()
-	repairedCount, err := s.deleteForgedRecords(ctx)
+// verifier checks a shard's sealed objects, repairs the index from them, and signs what is lost. maintenanceMutex
+// guards dueManifestCount.
+type verifier struct {
+	shardContext
+	chain            *manifestChain
+	segments         *segmentStore
+	maintenanceMutex *sync.Mutex
+	dueManifestCount float64
+}
+
+func (v *verifier) verify(ctx context.Context) (Verification, error) {
+	v.maintenanceMutex.Lock()
+	defer v.maintenanceMutex.Unlock()
+	state, last := v.chain.getCommitted()
+	repairedCount, err := v.deleteForgedRecords(ctx)
 	if err != nil {
 		return Verification{}, err
 	}
-	audit := s.newRepairingAuditor(ctx, state, &repairedCount)
+	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
 	result, err := audit.verifyChain(ctx, last)
 	if result.RepairedIndexRecords = repairedCount; err == nil && len(result.Damage) > 0 {
-		err = s.recordDamage(ctx, audit)
+		err = v.recordDamage(ctx, audit)
 	}
 	return result, err
 }
 
 // VerifyNext continues a rotating verification of the sealed history by fraction of its manifests, and repairs like
 // Verify. Its cursor survives a restart. Fractions of a manifest add up over calls.
-func (s *Shard) VerifyNext(ctx context.Context, fraction float64) error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	state, last := s.getCommitted()
-	s.dueManifestCount = min(s.dueManifestCount+fraction*float64(last+1-state.GetFirstManifest()), maxManifestsPerStep)
-	verified, err := s.archive.index.getCounter(s.number, counterVerifiedManifest)
-	if err != nil || s.dueManifestCount < 1 {
+func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
+	v.maintenanceMutex.Lock()
+	defer v.maintenanceMutex.Unlock()
+	state, last := v.chain.getCommitted()
+	v.dueManifestCount = min(v.dueManifestCount+fraction*float64(last+1-state.GetFirstManifest()), maxManifestsPerStep)
+	verified, err := v.archive.index.getCounter(v.number, counterVerifiedManifest)
+	if err != nil || v.dueManifestCount < 1 {
 		return err
 	}
 	if verified >= last {
 		verified = 0
 	}
 	first := max(verified+1, state.GetFirstManifest())
-	count := min(uint64(s.dueManifestCount), last+1-first)
+	count := min(uint64(v.dueManifestCount), last+1-first)
 	var repairedCount int64
-	audit := s.newRepairingAuditor(ctx, state, &repairedCount)
+	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
 	if err = audit.run(ctx, first, first+count-1); err == nil && len(audit.damage) > 0 {
-		err = s.recordPartialAudit(ctx, audit, last)
+		err = v.recordPartialAudit(ctx, audit, last)
 	}
 	if repairedCount > 0 {
-		s.logger.Error("repaired index records", "record_count", repairedCount)
+		v.logger.Error("repaired index records", "record_count", repairedCount)
 	}
 	if err != nil {
-		return fmt.Errorf("verify: shard=%d first_manifest=%d: %w", s.number, first, err)
+		return fmt.Errorf("verify: shard=%d first_manifest=%d: %w", v.number, first, err)
 	}
-	s.dueManifestCount -= float64(count)
-	return s.archive.index.setCounter(s.number, counterVerifiedManifest, first+count-1)
+	v.dueManifestCount -= float64(count)
+	return v.archive.index.setCounter(v.number, counterVerifiedManifest, first+count-1)
 }
 
 // newRepairingAuditor returns an auditor that also rewrites wrong index records, and adds them to repairedCount.
-func (s *Shard) newRepairingAuditor(ctx context.Context, state *vaultpb.ShardState, repairedCount *int64) *auditor {
-	return &auditor{options: s.options, shard: s.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
-		if err := s.putDescriptor(descriptor); err != nil {
+func (v *verifier) newRepairingAuditor(ctx context.Context, state *vaultpb.ShardState, repairedCount *int64) *auditor {
+	return &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		if err := v.segments.putDescriptor(descriptor); err != nil {
 			return err
 		}
-		return s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error {
-			count, err := s.repairFrameRecords(descriptor.GetHeader(), frame, getFloor(state).GetSequence())
+		return v.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error {
+			count, err := v.repairFrameRecords(descriptor.GetHeader(), frame, getFloor(state).GetSequence())
 			*repairedCount += count
 			return err
 		})
@@ -169,9 +180,9 @@ func (s *Shard) newRepairingAuditor(ctx context.Context, state *vaultpb.ShardSta
 }
 
 // deleteForgedRecords deletes the index records that fail authentication.
-func (s *Shard) deleteForgedRecords(ctx context.Context) (deletedCount int64, err error) {
-	index := s.archive.index
-	iterator, err := index.newIterator(appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableSegments))
+func (v *verifier) deleteForgedRecords(ctx context.Context) (deletedCount int64, err error) {
+	index := v.archive.index
+	iterator, err := index.newIterator(appendTablePrefix(nil, v.number, tableAccountVersions), appendTablePrefix(nil, v.number, tableSegments))
 	if err != nil {
 		return 0, err
 	}
@@ -185,8 +196,8 @@ func (s *Shard) deleteForgedRecords(ctx context.Context) (deletedCount int64, er
 }
 
 // repairFrameRecords rewrites the unexpired index records of a frame that differ from the derived ones.
-func (s *Shard) repairFrameRecords(header *vaultpb.SegmentHeader, frame decodedFrame, floor uint64) (repairedCount int64, err error) {
-	index := s.archive.index
+func (v *verifier) repairFrameRecords(header *vaultpb.SegmentHeader, frame decodedFrame, floor uint64) (repairedCount int64, err error) {
+	index := v.archive.index
 	records, err := index.deriveRecords(header, frame)
 	if err != nil {
 		return 0, err

@@ -1,0 +1,167 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/vault/objectstore"
+	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// manifestChain appends a shard's signed manifests, and publishes the state that the newest one describes.
+//
+// A state is visible to readers only after its manifest is stored, and is never modified afterwards. commitMutex is
+// locked before stateMutex.
+type manifestChain struct {
+	shardContext
+	guard *retention.Guard
+
+	// commitMutex serializes manifests. uncertain is a manifest whose Create did not succeed; it may be
+	// stored, so its number can hold nothing else.
+	commitMutex sync.Mutex
+	newest      *signedManifest
+	nextNumber  uint64
+	uncertain   *signedManifest
+
+	// state is committed plus unsealed. Writers hold stateMutex.
+	stateMutex sync.Mutex
+	committed  *vaultpb.ShardState
+	unsealed   *vaultpb.ShardState
+	state      atomic.Pointer[vaultpb.ShardState]
+}
+
+func (c *manifestChain) commitState(ctx context.Context, update func(*vaultpb.ShardState) error) error {
+	return c.commit(ctx, nil, update)
+}
+
+// commit appends a manifest with an optional segment, which must be stored and indexed already. If it fails
+// after update has succeeded, the change may still take effect with the next commit.
+func (c *manifestChain) commit(ctx context.Context, descriptor *vaultpb.Segment, update func(*vaultpb.ShardState) error) error {
+	c.commitMutex.Lock()
+	defer c.commitMutex.Unlock()
+	if c.uncertain != nil {
+		if err := c.storeManifest(ctx, c.uncertain); err != nil {
+			return err
+		}
+	}
+	state := proto.CloneOf(c.newest.GetState())
+	if err := update(state); err != nil {
+		return err
+	}
+	now, jumped := c.guard.Observe()
+	state.ClockUnconfirmed = state.GetClockUnconfirmed() || jumped
+	manifest, err := signManifest(c.options.Keys, &vaultpb.Manifest{
+		Copy: c.options.Copy, Shard: c.number, Number: c.nextNumber,
+		PreviousNumber: c.newest.GetNumber(), PreviousHash: c.newest.computeHash(),
+		CreateTime:  now.UnixNano(),
+		RetainUntil: retention.ComputeLockTime(now, now, time.Duration(state.GetRetention())).UnixNano(),
+		Segment:     descriptor, State: state,
+	})
+	if err != nil {
+		return err
+	}
+	return c.storeManifest(ctx, manifest)
+}
+
+func (c *manifestChain) storeManifest(ctx context.Context, manifest *signedManifest) error {
+	c.uncertain = manifest
+	source := objectstore.Source{FS: c.options.FS, Path: c.options.formatStagingPath(c.number, "manifest"), Size: int64(len(manifest.encoded))}
+	err := writeFile(source.FS, source.Path, manifest.encoded)
+	if err == nil {
+		_, err = c.options.Store.Create(ctx, c.options.formatManifestName(c.number, manifest.GetNumber()), source, time.Unix(0, manifest.GetRetainUntil()))
+	}
+	if errors.Is(err, objectstore.ErrExists) {
+		if stored, readErr := c.options.readManifest(ctx, c.number, manifest.GetNumber()); readErr == nil && bytes.Equal(stored.encoded, manifest.encoded) {
+			err = nil
+		}
+	}
+	if err == nil {
+		// The checkpoint needs no sync: after a crash an older one only proves less.
+		err = errors.Join(source.FS.Rename(source.Path, c.options.formatCheckpointPath(c.number)), c.archive.index.setCounter(c.number, counterIndexedManifest, manifest.GetNumber()))
+	}
+	if err != nil {
+		return fmt.Errorf("commit manifest: shard=%d number=%d: %w", c.number, manifest.GetNumber(), err)
+	}
+	c.newest, c.nextNumber, c.uncertain = manifest, manifest.GetNumber()+1, nil
+	c.publishState(func() { c.committed = manifest.GetState() })
+	return nil
+}
+
+func (c *manifestChain) getState() *vaultpb.ShardState { return c.state.Load() }
+
+// setUnsealed replaces the durable entries that no manifest lists. unsealed is nil or an argument of mergeEntries.
+func (c *manifestChain) setUnsealed(unsealed *vaultpb.ShardState) {
+	c.publishState(func() { c.unsealed = unsealed })
+}
+
+// publishState runs change, which replaces committed or unsealed, and makes the result visible to readers.
+func (c *manifestChain) publishState(change func()) {
+	c.stateMutex.Lock()
+	defer c.stateMutex.Unlock()
+	change()
+	state := c.committed
+	if c.unsealed != nil {
+		state = proto.CloneOf(state)
+		mergeEntries(state, c.unsealed)
+	}
+	c.state.Store(state)
+}
+
+// getCommitted returns the newest manifest's state and the last manifest number in use.
+func (c *manifestChain) getCommitted() (*vaultpb.ShardState, uint64) {
+	c.commitMutex.Lock()
+	defer c.commitMutex.Unlock()
+	return c.newest.GetState(), c.nextNumber - 1
+}
+
+// visitObjects visits a manifest's segment, then the manifest.
+func (c *manifestChain) visitObjects(manifest *signedManifest, visit func(objectstore.Object) error) error {
+	if manifest.GetSegment() != nil {
+		if err := visit(locateSegmentObject(manifest.GetSegment())); err != nil {
+			return err
+		}
+	}
+	return visit(objectstore.Object{Name: c.options.formatManifestName(c.number, manifest.GetNumber())})
+}
+
+// mergeEntries adds the entries of one segment to state, unless state has them. addition has one extent, and
+// the origin time, flags and clock mismatches of those entries.
+func mergeEntries(state, addition *vaultpb.ShardState) {
+	added := addition.GetExtents()[0]
+	if coversExtent(state, added) {
+		return
+	}
+	state.Extents = addExtent(state.GetExtents(), added.GetAfter(), added.GetLast())
+	dropRedundantImports(state)
+	state.OriginTime = max(state.GetOriginTime(), addition.GetOriginTime())
+	state.ClockMismatches = mergeMismatches(state.GetClockMismatches(), addition.GetClockMismatches())
+	state.Flags = &vaultpb.CommitTimeFlags{
+		FutureCount: state.GetFlags().GetFutureCount() + addition.GetFlags().GetFutureCount(),
+		LateCount:   state.GetFlags().GetLateCount() + addition.GetFlags().GetLateCount(),
+	}
+}
+
+func coversExtent(state *vaultpb.ShardState, extent *vaultpb.Extent) bool {
+	covering := findExtent(state, extent.GetAfter().GetSequence())
+	return covering != nil && containsSequence(covering, extent.GetLast().GetSequence())
+}
+
+// writeFile creates a new inode at path, so a hard link to an earlier file there is unaffected.
+func writeFile(fileSystem vfs.FS, path string, content []byte) error {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may modify the buffer.
+	_, err = file.Write(bytes.Clone(content))
+	return errors.Join(err, file.Sync(), file.Close())
+}

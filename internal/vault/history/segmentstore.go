@@ -1,0 +1,89 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessaly/registry/internal/vault/objectstore"
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const maxCachedReaders = 1024
+
+// segmentStore creates a shard's segments and reads them, whether they are staged or sealed. It is safe for
+// concurrent use.
+type segmentStore struct {
+	shardContext
+	chain      *manifestChain
+	readDamage damageReports
+
+	readerMutex sync.Mutex
+	readers     map[uint64]*segment.Reader
+}
+
+func (s *segmentStore) getReader(segmentID uint64) (*segment.Reader, error) {
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
+	if reader, found := s.readers[segmentID]; found {
+		return reader, nil
+	}
+	descriptor, err := s.getDescriptor(segmentID)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := segment.NewReader(s.options.Keys, descriptor.GetHeader(), func(ctx context.Context, buffer []byte, offset int64) error {
+		s.archive.storageBytes.Add(int64(len(buffer)))
+		return s.readSegment(ctx, descriptor, buffer, offset)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(s.readers) >= maxCachedReaders {
+		clear(s.readers)
+	}
+	s.readers[segmentID] = reader
+	return reader, nil
+}
+
+// readSegment reads the staged file while descriptor, which may be outdated, describes an open segment.
+func (s *segmentStore) readSegment(ctx context.Context, descriptor *vaultpb.Segment, buffer []byte, offset int64) error {
+	if id := descriptor.GetHeader().GetId(); descriptor.GetSize() == 0 {
+		file, err := s.options.FS.Open(s.formatSegmentPath(id, headSuffix))
+		if err == nil {
+			_, err = file.ReadAt(buffer, offset)
+			return errors.Join(err, file.Close())
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		s.readerMutex.Lock()
+		delete(s.readers, id)
+		s.readerMutex.Unlock()
+		if descriptor, err = s.getDescriptor(id); err != nil {
+			return err
+		}
+	}
+	return s.options.Store.ReadAt(ctx, locateSegmentObject(descriptor), buffer, offset)
+}
+
+func (s *segmentStore) getDescriptor(segmentID uint64) (*vaultpb.Segment, error) {
+	encoded, err := s.archive.index.get(encodeNumberKey(s.number, tableSegments, segmentID))
+	if err != nil {
+		return nil, err
+	}
+	// The ID is authenticated by the caller's record, and the header by the wrapped key.
+	descriptor := new(vaultpb.Segment)
+	if descriptor.UnmarshalVT(encoded) != nil || descriptor.GetHeader().GetId() != segmentID {
+		return nil, fmt.Errorf("%w: shard=%d segment=%016x is not in the index", objectstore.ErrNotFound, s.number, segmentID)
+	}
+	return descriptor, nil
+}
+
+func (s *segmentStore) putDescriptor(descriptor *vaultpb.Segment) error {
+	return s.archive.index.database.Set(encodeNumberKey(s.number, tableSegments, descriptor.GetHeader().GetId()), mustMarshal(descriptor), pebble.NoSync)
+}
