@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/token"
 )
 
@@ -106,7 +107,10 @@ func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, optio
 			messages[index].ExpireTime = timestamppb.New(imported.ExpireTime)
 		}
 	}
-	if failure == nil && len(tokens) > 0 {
+	if err := registry.ValidateImport(&tessalyv1.ImportTokensRequest{Tokens: messages, DryRun: options.DryRun}); err != nil && failure == nil {
+		failure = convertError(err)
+	}
+	if failure == nil {
 		kinds := []*tessalyv1.Operation{{Kind: new(tessalyv1.Operation_ImportStep)}}
 		failure = c.runWrite(ctx, kinds, func(ctx context.Context, connection *attempt) error {
 			return sendImport(ctx, connection, messages, options, states)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/requestid"
 )
 
@@ -68,6 +69,11 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	}
 	requestID := selectRequestID(options)
 	setRequestID(prepared.message, requestID)
+	// Sizes are checked before the first attempt. A large one is the likeliest to be abandoned as slow, and no
+	// gateway's rejection could settle the outcome after that.
+	if size := prepared.message.SizeVT(); size > registry.MaxRequestSize {
+		return WriteResult{}, newError(ReasonInvalidArgument, "operation: size=%d bytes, expected at most %d", size, registry.MaxRequestSize)
+	}
 	state := writeState{prepared: prepared}
 	failure := c.runWrite(ctx, []*tessalyv1.Operation{prepared.message}, func(ctx context.Context, connection *attempt) error {
 		result, err := sendOperation(ctx, connection, prepared.message)
@@ -108,6 +114,9 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 	}
 	if len(operations) == 0 {
 		return results, nil
+	}
+	if err := registry.ValidateBatch(request); err != nil {
+		return failAll(convertError(err))
 	}
 	failure := c.runWrite(ctx, request.Operations, func(ctx context.Context, connection *attempt) error {
 		return sendBatch(ctx, connection, request, states)

@@ -87,7 +87,11 @@ func TestPublicListenerBoundsItsInput(t *testing.T) {
 		_, err = c.operator.GetAccount(c.ctx, buildText(2<<20))
 		require.ErrorContains(t, err, "expected at most 2097152")
 		_, err = c.operator.WriteBatch(c.ctx, []client.Operation{client.CreateAccount{Name: "large", Document: make([]byte, 9<<20)}})
-		require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err))
+		require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err), "%v", err)
+		require.ErrorContains(t, err, "expected at most 8388608")
+		// The Go client has not sent that batch.
+		_, err = tessalyv1.NewRegistryServiceClient(connection).BatchWrite(c.ctx, &tessalyv1.BatchWriteRequest{RequestId: buildText(9 << 20)})
+		require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err), "%v", err)
 		require.ErrorContains(t, err, "larger than max")
 	})
 	t.Run("the largest valid batch is accepted", func(t *testing.T) {

@@ -98,7 +98,8 @@ func TestLargeBatchCommitsInPartsAndOnlyOnce(t *testing.T) {
 	// The earlier request with this ID had one part, and the later parts must be rejected all the same.
 	_, err = c.operator.Write(c.ctx, client.IssueToken{Account: ledgerAccount}, client.WithRequestID("small"))
 	require.NoError(t, err)
-	rejected, _ := c.operator.WriteBatch(c.ctx, operations[:2*partSize], client.WithRequestID("small"))
+	// A client that fails over could abandon a slow attempt, and would then report an unknown outcome.
+	rejected, _ := c.openGatewayClient("a1").WriteBatch(c.ctx, operations[:2*partSize], client.WithRequestID("small"))
 	for _, result := range rejected {
 		require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(result.Err))
 	}

@@ -14,6 +14,7 @@ const (
 	MaxAudienceCount   = 16
 	MaxRequestIDLength = 128
 	MaxDocumentSize    = 1 << 20
+	MaxRequestSize     = 2 << 20
 	MaxBatchOperations = 10_000
 	MaxBatchSize       = 8 << 20
 	DefaultPageSize    = 100

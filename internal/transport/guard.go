@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/transport/codec"
 	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
@@ -30,11 +31,9 @@ const (
 	// maxUnguardedRequestBytes is the largest check that is decoded for any caller if all of it has arrived.
 	// That costs about as much as recognizing the caller.
 	maxUnguardedRequestBytes = 4 << 10
-	// defaultMaxRequestBytes holds one write with the largest document.
-	defaultMaxRequestBytes = 2 << 20
 )
 
-// maxRequestBytesByMethod lists the methods whose limit is not defaultMaxRequestBytes.
+// maxRequestBytesByMethod lists the methods whose limit is not registry.MaxRequestSize.
 var maxRequestBytesByMethod = map[string]int{
 	tessalyv1.CheckService_Check_FullMethodName:           64 << 10,
 	tessalyv1.CheckService_CheckStream_FullMethodName:     1 << 20,
@@ -43,7 +42,7 @@ var maxRequestBytesByMethod = map[string]int{
 }
 
 func getMaxRequestBytes(serviceName, methodName string) int {
-	return cmp.Or(maxRequestBytesByMethod["/"+serviceName+"/"+methodName], defaultMaxRequestBytes)
+	return cmp.Or(maxRequestBytesByMethod["/"+serviceName+"/"+methodName], registry.MaxRequestSize)
 }
 
 // Guard registers services on the public listener so that a request costs little memory until its caller
