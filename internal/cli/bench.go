@@ -64,6 +64,7 @@ The defaults are the standard load. The exit code is 1 if any answer was wrong, 
 	restore.OverwriteUnderLoad = true
 	command.Flags().TextVar((*config.ByteSize)(&restore.Bytes), "restore-bytes", config.ByteSize(0),
 		"during the load, overwrite and restore a range with documents of this total `size`, and then compare it")
+	command.Flags().IntVar(&settings.options.ImportTokenCount, "import-tokens", 0, "during the load, pipe this `number` of tokens to 'tessaly token import'")
 	command.PreRun = func(*cobra.Command, []string) {
 		if restore.Bytes != 0 {
 			settings.options.Restore = restore

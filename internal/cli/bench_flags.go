@@ -29,6 +29,7 @@ func (s *benchSettings) registerDatasetFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&options.Dataset.Kind), "dataset", string(options.Dataset.Kind), "uniform, or varied for names, scopes and documents of many sizes")
 	flags.IntVar(&options.Dataset.AccountCount, "accounts", options.Dataset.AccountCount, "accounts to load")
 	flags.IntVar(&options.Dataset.TokenCount, "tokens", options.Dataset.TokenCount, "tokens to load")
+	flags.BoolVar(&options.Dataset.IsImported, "imported", false, "import the checked tokens, with secrets of another format, instead of issuing them")
 	flags.Uint64Var(&options.Dataset.Seed, "seed", options.Dataset.Seed, "seed of the data and the traffic")
 	flags.IntVar(&options.Dataset.DocumentBytes, "preload-document-bytes", 0, "mean document size of the loaded records; 0 loads none")
 	flags.StringVar(&options.StateFile, "state-file", "", "`file` that describes a dataset from 'bench load'")
@@ -70,7 +71,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU profiles of the servers and the generator to this `directory`")
 	s.output.registerFlags(command)
 	command.MarkFlagsMutuallyExclusive("gateway-cores", "no-core-sets")
-	for _, name := range []string{"dataset", "accounts", "tokens", "seed", "preload-document-bytes"} {
+	for _, name := range []string{"dataset", "accounts", "tokens", "imported", "seed", "preload-document-bytes"} {
 		command.MarkFlagsMutuallyExclusive("state-file", name)
 	}
 }
@@ -116,6 +117,6 @@ func (s *benchSettings) buildOptions(app *application, command *cobra.Command) (
 		}
 	}
 	profile, err := app.loadClientOptions()
-	options.Profile = &profile
+	options.Profile, options.ProfileFile = &profile, cmp.Or(app.configPath, os.Getenv(profileVariable))
 	return options, err
 }

@@ -130,6 +130,10 @@ func addVaultFields(report *benchmark.Report, add func(name, format string, args
 		add("during the outage", "%s", formatTraffic(outage.Outage))
 		add("during the catch-up", "%s", formatTraffic(outage.CatchUp))
 	}
+	if figures := report.ImportFigures; figures != nil {
+		add("import", "%.1f s, %.0f tokens/s", figures.ImportSeconds, figures.ImportsPerSecond)
+		add("during the import", "%s", formatTraffic(figures.ImportTraffic))
+	}
 	restore := report.RestoreFigures
 	if restore == nil {
 		return

@@ -37,6 +37,8 @@ func splitBatch(operations []client.Operation) iter.Seq2[int, []client.Operation
 func estimateSize(operation client.Operation) int {
 	size := operationOverheadBytes
 	switch operation := operation.(type) {
+	case ImportOperation:
+		return estimateSize(operation.Operation)
 	case client.CreateAccount:
 		size += len(operation.Document) + estimateListSize(operation.Scopes)
 	case client.IssueToken:

@@ -47,6 +47,8 @@ type Dataset struct {
 	AccountCount int    `json:"account_count"`
 	// TokenCount is the number of token positions. Each belongs to one account, and holds one valid token at a time.
 	TokenCount int `json:"token_count"`
+	// IsImported gives the tokens of all positions another format, so that each is imported instead of issued.
+	IsImported bool `json:"is_imported,omitempty"`
 	// Expiry is that of every token outside the expired pool.
 	Expiry token.Expiry `json:"expiry"`
 	// SecretKey keeps the tokens from following from the other fields, which account names and reports reveal.

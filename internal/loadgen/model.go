@@ -112,7 +112,13 @@ func (m *Model) buildToken(key tokenKey) (string, token.ID) {
 	if key.class == classExpired {
 		expiry = m.expiredPoolExpiry
 	}
-	return token.Build(m.slots[m.getAccount(key.position)], expiry, deriveSecret(&m.secretKey, key))
+	slot := m.slots[m.getAccount(key.position)]
+	if !m.isImported(key) {
+		return token.Build(slot, expiry, deriveSecret(&m.secretKey, key))
+	}
+	secret := buildImportedSecret(&m.secretKey, key)
+	digest, _ := token.ComputeImportedDigest(secret)
+	return secret, digest.BuildID(slot, expiry)
 }
 
 func (m *Model) buildTokenID(key tokenKey) string {

@@ -259,10 +259,14 @@ func ignoreAcknowledgement(time.Duration) {}
 
 func (m *Model) buildIssue(key tokenKey, document []byte) client.Operation {
 	account := m.getAccount(key.position)
-	return client.IssueToken{
+	issue := client.IssueToken{
 		Account: m.records.buildAccountName(account), TokenID: m.buildTokenID(key), Document: document,
 		Scopes: m.records.appendTokenScopes(nil, account, key), Audiences: m.records.appendAudiences(nil, key),
 	}
+	if m.isImported(key) {
+		return m.convertToImport(key, issue)
+	}
+	return issue
 }
 
 func (m *Model) buildRevocation(key tokenKey) client.Operation {

@@ -55,9 +55,7 @@ func Preload(ctx context.Context, dataset Dataset, options PreloadOptions) (*Mod
 	}
 	model := newModel(dataset)
 	loader := preloader{options: options, seed: dataset.Seed, documents: newDocumentSource(model.records, options.DocumentBytes)}
-	if err := loader.writeAll(ctx, dataset.AccountCount, func(account int, document []byte) client.Operation {
-		return client.CreateAccount{Name: dataset.AccountName(account), Scopes: model.records.buildAccountScopes(account, 0), Document: document}
-	}); err != nil {
+	if err := loader.createAccounts(ctx, model.records, dataset.AccountCount); err != nil {
 		return nil, fmt.Errorf("preload accounts: %w", err)
 	}
 
@@ -89,6 +87,12 @@ type preloader struct {
 	options   PreloadOptions
 	seed      uint64
 	documents documentSource
+}
+
+func (p preloader) createAccounts(ctx context.Context, records recordSource, count int) error {
+	return p.writeAll(ctx, count, func(account int, document []byte) client.Operation {
+		return client.CreateAccount{Name: records.buildAccountName(account), Scopes: records.buildAccountScopes(account, 0), Document: document}
+	})
 }
 
 // writeAll commits the operations with indexes 0 to count-1, in parallel batches.

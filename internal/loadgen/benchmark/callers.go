@@ -109,6 +109,9 @@ func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, 
 	}
 	s.closers = append(s.closers, checker)
 	s.Callers = append(s.Callers, loadgen.Caller{Checker: checker, Write: func(ctx context.Context, operation client.Operation) error {
+		if loadgen.IsImport(operation) {
+			return loadgen.WriteOperations(ctx, s.target.control, operation)
+		}
 		_, err := writer.Write(ctx, operation)
 		return err
 	}})

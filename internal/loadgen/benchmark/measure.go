@@ -29,8 +29,9 @@ type measurement struct {
 	options *Options
 	target  *Target
 	callers *CallerSet
-	// restore is nil unless the options have one.
-	restore *restoreRun
+	// restore and bulkImport are nil unless the options have one.
+	restore    *restoreRun
+	bulkImport *importRun
 
 	load     *loadgen.Load
 	measured period
@@ -100,13 +101,15 @@ func (m *measurement) observePeriods(ctx context.Context) error {
 	return group.Wait()
 }
 
-// runProcedure runs the restore or the vault outage, if the options have one.
+// runProcedure runs the restore, the import or the vault outage, if the options have one.
 func (m *measurement) runProcedure(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*MaxDuration)
 	defer cancel()
 	switch {
 	case m.restore != nil:
 		err = m.restore.run(ctx, m.load.StartTime())
+	case m.bulkImport != nil:
+		err = m.bulkImport.run(ctx, m.load.StartTime())
 	case m.options.Fault == FaultIsolateVault:
 		if err = m.injectFault(ctx); err == nil {
 			m.outage, err = m.target.observeVaultOutage(ctx, m.options, m.load.StartTime())
@@ -134,7 +137,7 @@ func (m *measurement) measurePeriod(ctx context.Context, interval *period, proce
 	if err := procedure(ctx); err != nil {
 		return err
 	}
-	if m.restore != nil || m.outage != nil {
+	if m.restore != nil || m.bulkImport != nil || m.outage != nil {
 		interval.end = max(interval.end, roundUpToSecond(time.Since(m.load.StartTime())))
 	}
 	last, err := readCPUAt(interval.end)
@@ -206,6 +209,9 @@ func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Resul
 	})
 	if m.restore != nil {
 		report.RestoreFigures = m.restore.completeFigures(series)
+	}
+	if m.bulkImport != nil {
+		report.ImportFigures = m.bulkImport.computeFigures(series)
 	}
 	if m.outage != nil {
 		report.VaultOutage = m.outage.completeFigures(series)

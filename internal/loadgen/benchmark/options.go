@@ -76,13 +76,17 @@ type DatasetOptions struct {
 	TokenCount   int
 	// DocumentBytes is the mean size of a preloaded document.
 	DocumentBytes int
+	// IsImported selects loadgen.Dataset.IsImported.
+	IsImported bool
 }
 
 // Options describes one benchmark. Counts, rates and connections are totals over all workers.
 type Options struct {
 	// Profile selects an existing cluster. If it is nil, Cluster describes a temporary local one.
 	Profile *client.Options
-	Cluster devcluster.Options
+	// ProfileFile is the source of Profile.
+	ProfileFile string
+	Cluster     devcluster.Options
 	// VaultProfileFile is the vault operator's profile for an existing cluster. It may be empty.
 	VaultProfileFile string
 	// OpenVault connects with such a profile. If it is nil, the report has no vault figures.
@@ -115,6 +119,9 @@ type Options struct {
 	FaultDuration time.Duration
 	// Restore, unless nil, starts after the warm-up, and extends the measured period until it has finished.
 	Restore *RestoreOptions
+	// ImportTokenCount, unless zero, is the size of an import that starts after the warm-up, and extends the measured
+	// period until it has finished.
+	ImportTokenCount int
 	// ColdStart restarts one gateway after the load and measures its start.
 	ColdStart bool
 	// ProfileDirectory, unless empty, receives CPU profiles of the measured period.
@@ -177,6 +184,10 @@ func (o *Options) validateSizes() error {
 		return fmt.Errorf("warm_up=%s, expected 0 to %s", o.WarmUp, MaxDuration)
 	case o.Dataset.DocumentBytes < 0 || o.Dataset.DocumentBytes > loadgen.MaxDocumentBytes:
 		return fmt.Errorf("preload_document_bytes=%d, expected 0 to %d", o.Dataset.DocumentBytes, loadgen.MaxDocumentBytes)
+	case o.ImportTokenCount < 0 || o.ImportTokenCount > loadgen.MaxAccountCount:
+		return fmt.Errorf("import_tokens=%d, expected 0 to %d", o.ImportTokenCount, loadgen.MaxAccountCount)
+	case o.ImportTokenCount > 0 && (o.Restore != nil || o.Fault == FaultIsolateVault):
+		return errors.New("import_tokens excludes a restore and fault=isolate-vault")
 	case o.CoresPerGateway < 0:
 		return fmt.Errorf("gateway_cores=%d, expected 0 or more", o.CoresPerGateway)
 	}

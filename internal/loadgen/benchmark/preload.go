@@ -27,6 +27,7 @@ func (t *Target) Preload(ctx context.Context, options *Options) (*loadgen.Model,
 		Seed:         options.Dataset.Seed + uint64(options.WorkerIndex)<<32,
 		AccountCount: options.computeShare(options.Dataset.AccountCount),
 		TokenCount:   options.computeShare(options.Dataset.TokenCount),
+		IsImported:   options.Dataset.IsImported,
 		Expiry:       token.ExpiryAt(time.Now().Add(loadgen.DatasetLifetime)),
 		SecretKey:    loadgen.GenerateSecretKey(),
 	}
@@ -45,8 +46,7 @@ func (t *Target) Preload(ctx context.Context, options *Options) (*loadgen.Model,
 		}
 		defer writer.Close()
 		preloadOptions.Writers = append(preloadOptions.Writers, func(ctx context.Context, operations []client.Operation) error {
-			_, err := writer.WriteBatch(ctx, operations)
-			return err
+			return loadgen.WriteOperations(ctx, writer, operations...)
 		})
 	}
 	options.printProgress("loading %d accounts and %d tokens under %s", dataset.AccountCount, dataset.TokenCount, dataset.Prefix)

@@ -24,6 +24,7 @@ type Report struct {
 	// VaultLagFigures is nil without a vault profile.
 	*VaultLagFigures
 	*RestoreFigures
+	*ImportFigures
 	// PreloadSeconds is zero if the dataset came from a state file.
 	PreloadSeconds float64 `json:"preload_seconds"`
 

@@ -120,15 +120,18 @@ func openSelectedTarget(ctx context.Context, options *Options) (target *Target, 
 
 func measureModel(ctx context.Context, options *Options, target *Target, model *loadgen.Model) (report *Report, err error) {
 	m := &measurement{options: options, target: target}
+	operator, err := client.New(buildClientOptions(target.profile, "", target.endpoints...))
+	if err != nil {
+		return nil, err
+	}
+	defer operator.Close()
 	if options.Restore != nil {
-		operator, err := client.New(buildClientOptions(target.profile, "", target.endpoints...))
-		if err != nil {
-			return nil, err
-		}
-		defer operator.Close()
-		if m.restore, err = prepareRestore(ctx, options, target, operator, model.Dataset()); err != nil {
-			return nil, err
-		}
+		m.restore, err = prepareRestore(ctx, options, target, operator, model.Dataset())
+	} else if options.ImportTokenCount > 0 {
+		m.bulkImport, err = prepareImport(ctx, options, target, operator, model.Dataset())
+	}
+	if err != nil {
+		return nil, err
 	}
 	callerOptions := options.Callers
 	callerOptions.checkRate = options.computeShare(options.Workload.CheckRate)
@@ -161,6 +164,12 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 			return report, err
 		}
 		if err := m.restore.measureDisk(ctx); err != nil {
+			return report, err
+		}
+	}
+	if m.bulkImport != nil {
+		options.printProgress("checking a sample of the imported secrets")
+		if err := m.bulkImport.migration.Verify(ctx, operator); err != nil {
 			return report, err
 		}
 	}
