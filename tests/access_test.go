@@ -108,7 +108,7 @@ func TestRevocationRateLimitCoversReservations(t *testing.T) {
 	c.commitWrite(client.CreateAccount{Name: "admins/revoker", Scopes: scopes})
 	adminToken := c.commitWrite(client.IssueToken{Account: "admins/revoker", Scopes: scopes, RevocationsPerMinute: revocationsPerMinute})
 	revocation := client.Operation(client.RevokeToken{TokenID: c.createAccountWithToken(ledgerAccount).TokenID})
-	// A new leader would start with a full allowance.
+	// A new leader would start with a full token bucket.
 	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
 
 	start := time.Now()

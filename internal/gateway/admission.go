@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/budget"
@@ -35,7 +37,9 @@ func newRequestClass(name string, limitBytes int64, priority overload.Priority) 
 	return requestClass{name: name, memory: budget.New(name, limitBytes), priority: priority}
 }
 
+// admission bounds the memory and the CPUs that writes and reads take. It is safe for concurrent use.
 type admission struct {
+	refusedRequests            *prometheus.CounterVec
 	revocations, writes, reads requestClass
 	cpu                        *overload.Limiter
 	// forwardedBytes is the part of writes that waits for a shard.
@@ -53,26 +57,26 @@ func newAdmission() admission {
 
 // reservation is what one request holds of its class's memory and of the CPUs. add is safe for concurrent use.
 type reservation struct {
-	gateway   *Gateway
+	admission *admission
 	class     requestClass
 	owner     budget.Owner
 	byteCount atomic.Int64
 	cpuWeight int
 }
 
-func (g *Gateway) newReservation(ctx context.Context, class requestClass, principal *nodepb.Principal) *reservation {
-	return &reservation{gateway: g, class: class, owner: budget.Owner{Principal: principal.GetName(), Connection: connlimit.FromContext(ctx)}}
+func (a *admission) newReservation(ctx context.Context, class requestClass, principal *nodepb.Principal) *reservation {
+	return &reservation{admission: a, class: class, owner: budget.Owner{Principal: principal.GetName(), Connection: connlimit.FromContext(ctx)}}
 }
 
 // admit reserves size bytes and a share of the CPUs until the result is released. It waits only for the CPUs.
-func (g *Gateway) admit(ctx context.Context, class requestClass, principal *nodepb.Principal, size int) (*reservation, error) {
-	reserved, weight := g.newReservation(ctx, class, principal), 1+size/bytesPerWeight
+func (a *admission) admit(ctx context.Context, class requestClass, principal *nodepb.Principal, size int) (*reservation, error) {
+	reserved, weight := a.newReservation(ctx, class, principal), 1+size/bytesPerWeight
 	if err := reserved.add(int64(size + requestOverhead)); err != nil {
 		return nil, err
 	}
-	if err := g.admission.cpu.Acquire(ctx, class.priority, weight); err != nil {
+	if err := a.cpu.Acquire(ctx, class.priority, weight); err != nil {
 		reserved.release()
-		g.metrics.refusedRequests.WithLabelValues(class.name).Inc()
+		a.refusedRequests.WithLabelValues(class.name).Inc()
 		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has too many %s in progress: %v", class.name, err)
 	}
 	reserved.cpuWeight = weight
@@ -84,7 +88,7 @@ func (r *reservation) add(byteCount int64) error {
 	if byteCount <= 0 {
 		r.class.memory.Release(r.owner, -byteCount)
 	} else if err := r.class.memory.Reserve(r.owner, byteCount); err != nil {
-		r.gateway.metrics.refusedRequests.WithLabelValues(r.class.name).Inc()
+		r.admission.refusedRequests.WithLabelValues(r.class.name).Inc()
 		return err
 	}
 	r.byteCount.Add(byteCount)
@@ -93,7 +97,7 @@ func (r *reservation) add(byteCount int64) error {
 
 func (r *reservation) releaseCPU() {
 	if r.cpuWeight > 0 {
-		r.gateway.admission.cpu.Release(r.cpuWeight)
+		r.admission.cpu.Release(r.cpuWeight)
 		r.cpuWeight = 0
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/registry"
 )
 
@@ -64,20 +65,29 @@ type writeArrival struct {
 	commitTimes *commitTimeList
 }
 
+// writeClock dates the arrival of writes. It is safe for concurrent use.
+type writeClock struct {
+	majorityTime *clock.Majority
+	// observedCommitTime is the highest plausible commit time that the gateway has seen.
+	observedCommitTime atomic.Int64
+	commitTimes        shardCommitTimes
+	pauses             pauseDetector
+}
+
 // stampWrite must precede every wait of the write.
-func (g *Gateway) stampWrite(attemptTime int64) writeArrival {
-	return writeArrival{attemptTime: attemptTime, clockTime: g.readWriteTime().UnixNano(), commitTimes: g.commitTimes.current.Load()}
+func (c *writeClock) stampWrite(attemptTime int64) writeArrival {
+	return writeArrival{attemptTime: attemptTime, clockTime: c.readWriteTime().UnixNano(), commitTimes: c.commitTimes.current.Load()}
 }
 
 // stampUnaryWrite is stampWrite for the attempt time in a call's metadata.
-func (g *Gateway) stampUnaryWrite(ctx context.Context) (arrival writeArrival, err error) {
+func (c *writeClock) stampUnaryWrite(ctx context.Context) (arrival writeArrival, err error) {
 	var attemptTime int64
 	if values := metadata.ValueFromIncomingContext(ctx, tessalyv1.AttemptTimeMetadataKey); len(values) > 0 {
 		if attemptTime, err = strconv.ParseInt(values[0], 10, 64); err != nil || len(values) > 1 {
 			return writeArrival{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%s must be one decimal integer", tessalyv1.AttemptTimeMetadataKey)
 		}
 	}
-	return g.stampWrite(attemptTime), nil
+	return c.stampWrite(attemptTime), nil
 }
 
 // computeTime returns the arrival time for one shard. After the clocks have stepped back, the commit times are ahead of
@@ -95,4 +105,24 @@ func (a writeArrival) checkAttemptTime(parts []*writePart) error {
 		}
 	}
 	return nil
+}
+
+// readWriteTime returns the time for writes. Like a commit time, it is the earliest that the clocks allow.
+func (c *writeClock) readWriteTime() time.Time {
+	return time.Unix(0, c.majorityTime.Read().Earliest)
+}
+
+// observeCommitTime raises the commit times that the gateway passes with writes. observedCommitTime ignores one beyond
+// the allowed skew, which no leader would adopt and which would hide every valid one.
+func (c *writeClock) observeCommitTime(shard uint32, commitTime, now int64) {
+	c.commitTimes.recordTime(shard, commitTime)
+	if commitTime <= now+2*int64(clock.MaxSkew) {
+		storeMaximum(&c.observedCommitTime, commitTime)
+	}
+}
+
+func storeMaximum(target *atomic.Int64, value int64) {
+	for current := target.Load(); value > current && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
 }

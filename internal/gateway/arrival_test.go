@@ -30,8 +30,8 @@ func (s refusingStore) StartWrite(_ context.Context, request *nodepb.WriteReques
 
 // buildRefusingGateway returns a gateway with one shard, whose leader fails each write with the result of refuse.
 func buildRefusingGateway(refuse func(*nodepb.WriteRequest) error) *Gateway {
-	g := &Gateway{options: Options{Clock: new(clock.Clock), LocalStore: refusingStore{refuse: refuse}}, admission: newAdmission()}
-	g.options.MajorityTime = clock.NewMajority(g.options.Clock)
+	g := &Gateway{router: router{options: Options{Clock: new(clock.Clock), LocalStore: refusingStore{refuse: refuse}}}, admission: newAdmission()}
+	g.majorityTime = clock.NewMajority(g.options.Clock)
 	g.metrics = newMetrics(g)
 	target := newShard(0, new(prober))
 	g.shards.Store(&[]*shard{target})

@@ -115,7 +115,7 @@ func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) 
 // changes is that after one of them.
 func (c *check) IsAffectedBy(change *index.Change) bool {
 	var record index.Record
-	// A copy borrows the unused part of the storage.
+	// A copy uses the unused part of the storage.
 	if c.shard.index.Lookup(&c.id, &record, new(c.storage)); !change.Project(&record) {
 		return true
 	}

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,44 +64,34 @@ type Options struct {
 	DisableLeases bool
 }
 
-// Gateway is the gateway role of one process.
+// Gateway is the gateway role of one process. It connects components that each own their state, and has no lock of its own.
 type Gateway struct {
-	options Options
-	metrics *metrics
-	health  *health.Server
-	// stopped is closed once every shard has stopped serving.
-	stopped chan struct{}
+	router
+	writeClock
+	admission   admission
+	revocations revocationLimiter
+	prober      prober
 
-	// shards is nil until the first topology arrives.
-	shards atomic.Pointer[[]*shard]
-	// sessions maps store IDs to sessions. The map is replaced, never modified.
-	sessions atomic.Pointer[map[uint64]*session]
-	// observedCommitTime is the highest plausible commit time that the gateway has seen.
-	observedCommitTime atomic.Int64
-	commitTimes        shardCommitTimes
-	pauses             pauseDetector
-
-	prober        prober
-	snapshotSlots *semaphore.Weighted
-	admission     admission
-	allowances    allowances
-	writeWorkers  workerPool
-	accessCache   accessCache
+	metrics      *metrics
+	health       *health.Server
+	writeWorkers workerPool
+	accessCache  accessCache
 }
 
 // New returns a gateway that refuses every request until Run has loaded the index.
 func New(options Options) *Gateway {
 	gateway := &Gateway{
-		options:       options,
-		health:        health.NewServer(),
-		stopped:       make(chan struct{}),
-		prober:        prober{signal: make(chan struct{}, 1)},
-		snapshotSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
-		admission:     newAdmission(),
+		router:     router{options: options, stopped: make(chan struct{})},
+		writeClock: writeClock{majorityTime: options.MajorityTime},
+		health:     health.NewServer(),
+		prober:     prober{signal: make(chan struct{}, 1)},
+		admission:  newAdmission(),
 	}
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))
+	gateway.revocations.router = &gateway.router
 	gateway.metrics = newMetrics(gateway)
+	gateway.admission.refusedRequests = gateway.metrics.refusedRequests
 	gateway.publishHealth(false)
 	return gateway
 }
@@ -144,9 +133,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 	defer cancelSessions()
 	var loaders, sessions sync.WaitGroup
 	loaders.Go(func() { g.admission.cpu.Run(ctx) })
-	loaders.Go(func() { g.runProber(ctx) })
+	loaders.Go(func() { g.prober.run(ctx, &g.router) })
+	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
 	for _, loaded := range shards {
-		loaders.Go(func() { g.keepLoaded(ctx, loaded) })
+		loaders.Go(func() { loader.keepLoaded(ctx, loaded) })
 	}
 	g.runMaintenance(ctx, func(started *session) {
 		var runContext context.Context
@@ -212,7 +202,7 @@ func (g *Gateway) updateSessions(current *nodepb.Topology, startSession func(*se
 
 func (g *Gateway) tick() {
 	now := g.readClocks()
-	g.allowances.removeExpired(now.Monotonic)
+	g.revocations.credits.removeExpired(now.Monotonic)
 	g.pauses.recordTick(g.stampWrite(0))
 	g.releaseRevokedLists()
 
@@ -232,50 +222,7 @@ func (g *Gateway) publishHealth(isReady bool) {
 	g.health.SetServingStatus(tessalyv1.PreferenceHealthService, statuses[g.isPreferred()])
 }
 
-// isPreferred reports whether a majority of the zones has a store that is in contact with the gateway and does not have it
-// on probation. Otherwise its checks and writes are likely to be slower than another gateway's.
-func (g *Gateway) isPreferred() bool {
-	isPromptByZone, promptCount := make(map[string]bool), 0
-	for _, followed := range g.getSessions() {
-		isPromptByZone[followed.zone] = isPromptByZone[followed.zone] || followed.hasMessageWithin(contactTimeout) && !followed.isOnProbation.Load()
-	}
-	for _, isPrompt := range isPromptByZone {
-		if isPrompt {
-			promptCount++
-		}
-	}
-	return 2*promptCount > len(isPromptByZone)
-}
-
-func (g *Gateway) getShards() []*shard { return *g.shards.Load() }
-
-func (g *Gateway) getSessions() map[uint64]*session { return *g.sessions.Load() }
-
-func (g *Gateway) readClocks() freshness.Instant {
-	return freshness.Instant{Monotonic: g.options.Clock.Monotonic(), Wall: g.options.Clock.UnixNano()}
-}
-
 // correctTime returns the bounds of the time at a reading of the clocks, and whether its wall time is right.
 func (g *Gateway) correctTime(now freshness.Instant) (bounds clock.Interval, isConfirmed bool) {
 	return g.options.MajorityTime.Correct(now.Wall, now.Monotonic)
-}
-
-// readWriteTime returns the time for writes. Like a commit time, it is the earliest that the clocks allow.
-func (g *Gateway) readWriteTime() time.Time {
-	return time.Unix(0, g.options.MajorityTime.Read().Earliest)
-}
-
-// observeCommitTime raises the commit times that the gateway passes with writes. observedCommitTime ignores one beyond
-// the allowed skew, which no leader would adopt and which would hide every valid one.
-func (g *Gateway) observeCommitTime(shard uint32, commitTime, now int64) {
-	g.commitTimes.recordTime(shard, commitTime)
-	if commitTime <= now+2*int64(clock.MaxSkew) {
-		storeMaximum(&g.observedCommitTime, commitTime)
-	}
-}
-
-func storeMaximum(target *atomic.Int64, value int64) {
-	for current := target.Load(); value > current && !target.CompareAndSwap(current, value); {
-		current = target.Load()
-	}
 }

@@ -25,7 +25,7 @@ func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.Im
 		return nil, err
 	}
 	sender := &writeSender{gateway: g, principal: principal, arrival: arrival, class: g.admission.writes, size: request.SizeVT()}
-	reserved, err := g.admit(ctx, sender.class, principal, sender.size)
+	reserved, err := g.admission.admit(ctx, sender.class, principal, sender.size)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 func TestAliasesAreRefusedUntilEveryNodeIsUpgraded(t *testing.T) {
 	cache, err := topology.OpenCache(filepath.Join(t.TempDir(), "topology"))
 	require.NoError(t, err)
-	g := &Gateway{options: Options{Topology: cache}}
+	g := &Gateway{router: router{options: Options{Topology: cache}}}
 	publish := func(version uint64, level uint32) {
 		require.NoError(t, cache.Update(&nodepb.Topology{
 			Version: version, ClusterId: "cluster", ShardCount: 1, Shards: []*nodepb.GroupPlacement{{}}, Metadata: &nodepb.GroupPlacement{},

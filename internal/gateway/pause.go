@@ -58,12 +58,12 @@ func (d *pauseDetector) findResumeTime(current writeArrival) time.Time {
 
 // checkConnectionAge refuses a write without an attempt time whose connection predates a pause, because it may have
 // waited in the socket for as long. A later connection cannot hold such a write: TLS sends none before its handshake.
-func (g *Gateway) checkConnectionAge(ctx context.Context, arrival writeArrival) error {
+func (c *writeClock) checkConnectionAge(ctx context.Context, arrival writeArrival) error {
 	if arrival.attemptTime != 0 {
 		return nil
 	}
 	ticket := connlimit.FromContext(ctx)
-	if !ticket.IsAcceptedBefore(g.pauses.findResumeTime(arrival)) {
+	if !ticket.IsAcceptedBefore(c.pauses.findResumeTime(arrival)) {
 		return nil
 	}
 	time.AfterFunc(pausedConnectionCloseDelay, ticket.CloseConnection)

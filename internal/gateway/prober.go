@@ -36,8 +36,8 @@ func (p *prober) takeScheduled(spare []*shard) []*shard {
 	return scheduled
 }
 
-// runProber sends rounds until ctx ends.
-func (g *Gateway) runProber(ctx context.Context) {
+// run sends rounds until ctx ends.
+func (p *prober) run(ctx context.Context, routes *router) {
 	var shards []*shard
 	probesByStore := make(map[uint64][]*nodepb.LogProbe)
 	// The runtime would round a sleep up to a millisecond whenever the process is idle.
@@ -46,12 +46,12 @@ func (g *Gateway) runProber(ctx context.Context) {
 	defer spacingTimer.Close()
 	for {
 		select {
-		case <-g.prober.signal:
+		case <-p.signal:
 		case <-ctx.Done():
 			return
 		}
-		shards = g.prober.takeScheduled(shards)
-		startTime, now, placements := time.Now(), g.readClocks(), g.options.Topology.Get().GetShards()
+		shards = p.takeScheduled(shards)
+		startTime, now, placements := time.Now(), routes.readClocks(), routes.options.Topology.Get().GetShards()
 		for _, scheduled := range shards {
 			// The topology only says whom to ask. The replies say who counts.
 			if probe := scheduled.createProbe(now); probe != nil {
@@ -61,7 +61,7 @@ func (g *Gateway) runProber(ctx context.Context) {
 			}
 		}
 		for storeID, probes := range probesByStore {
-			if target := g.getSessions()[storeID]; target != nil {
+			if target := routes.getSessions()[storeID]; target != nil {
 				target.sendProbes(probes)
 			}
 		}

@@ -48,12 +48,13 @@ func (q sequenceQuery) wait(ctx context.Context) (uint64, error) {
 // admittedRead is a read in progress. It may read several shards concurrently.
 type admittedRead struct {
 	*reservation
+	gateway   *Gateway
 	principal *nodepb.Principal
 }
 
 // holdResponse keeps memory for response, and only for it, until the caller has read it. It ends the read.
 func holdResponse[Response interface{ SizeVT() int }](ctx context.Context, read *admittedRead, response Response) (Response, error) {
-	held := &reservation{gateway: read.gateway, class: read.class, owner: read.owner}
+	held := &reservation{admission: read.admission, class: read.class, owner: read.owner}
 	held.byteCount.Store(read.byteCount.Swap(0))
 	if err := held.add(int64(requestOverhead+responseCopyCount*response.SizeVT()) - held.byteCount.Load()); err != nil {
 		held.release()
@@ -131,9 +132,9 @@ func (r *admittedRead) fetchWithinBudget(request *nodepb.ReadRequest, fetch func
 	}
 }
 
-func (g *Gateway) readAnyReplica(ctx context.Context, target *shard, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
+func (r *router) readAnyReplica(ctx context.Context, target *shard, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
 	var lastErr error
-	for _, replica := range g.listReplicas(target) {
+	for _, replica := range r.listReplicas(target) {
 		response, err := readReplica(ctx, replica, request)
 		if err == nil {
 			return response, nil
@@ -164,11 +165,11 @@ func (g *Gateway) beginRead(ctx context.Context, shardCount int) (*admittedRead,
 	if err := access.RequireAny(registry.PermissionRead); err != nil {
 		return nil, g.metrics.denials.recordError(principal.GetName(), err)
 	}
-	reserved, err := g.admit(ctx, g.admission.reads, principal, shardCount*readSize)
+	reserved, err := g.admission.admit(ctx, g.admission.reads, principal, shardCount*readSize)
 	if err != nil {
 		return nil, err
 	}
-	return &admittedRead{reservation: reserved, principal: principal}, nil
+	return &admittedRead{gateway: g, reservation: reserved, principal: principal}, nil
 }
 
 // readSlot authenticates the caller, runs a query on the shard of one slot, and returns what convert makes of the result.

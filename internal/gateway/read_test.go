@@ -14,14 +14,14 @@ import (
 
 func TestLargeResponsesAreChargedToTheReadBudget(t *testing.T) {
 	const responseSize = 20 << 20
-	g := &Gateway{options: Options{Metrics: prometheus.NewRegistry()}, admission: newAdmission()}
-	g.metrics = newMetrics(g)
+	g := &Gateway{router: router{options: Options{Metrics: prometheus.NewRegistry()}}, admission: newAdmission()}
+	g.admission.refusedRequests = newMetrics(g).refusedRequests
 	var reads []*admittedRead
 	receivedCount := 0
 	for {
-		reserved, err := g.admit(t.Context(), g.admission.reads, nil, readSize)
+		reserved, err := g.admission.admit(t.Context(), g.admission.reads, nil, readSize)
 		require.NoError(t, err)
-		read, request := &admittedRead{reservation: reserved}, new(nodepb.ReadRequest)
+		read, request := &admittedRead{gateway: g, reservation: reserved}, new(nodepb.ReadRequest)
 		reads = append(reads, read)
 		_, err = read.fetchWithinBudget(request, func() (*nodepb.ReadResponse, error) {
 			if request.GetMaxResponseSize() < responseSize {

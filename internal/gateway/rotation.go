@@ -61,7 +61,7 @@ func (g *Gateway) readTokenTimes(ctx context.Context, principal *nodepb.Principa
 	if err != nil {
 		return nil, err
 	}
-	read := &admittedRead{reservation: g.newReservation(ctx, g.admission.revocations, principal), principal: reader}
+	read := &admittedRead{gateway: g, reservation: g.admission.newReservation(ctx, g.admission.revocations, principal), principal: reader}
 	defer read.release()
 	if err := read.add(requestOverhead + readSize); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,6 +13,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/transport"
@@ -30,8 +32,19 @@ var (
 	errStopping = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the gateway is stopping")
 )
 
-func (g *Gateway) findShard(slot token.Slot) (*shard, error) {
-	shards := g.getShards()
+// router finds the shard of a slot, and the stores that serve it. It is safe for concurrent use.
+type router struct {
+	options Options
+	// stopped is closed once every shard has stopped serving.
+	stopped chan struct{}
+	// shards is empty until the first topology arrives.
+	shards atomic.Pointer[[]*shard]
+	// sessions maps store IDs to sessions. The map is replaced, never modified.
+	sessions atomic.Pointer[map[uint64]*session]
+}
+
+func (r *router) findShard(slot token.Slot) (*shard, error) {
+	shards := r.getShards()
 	if len(shards) == 0 {
 		return nil, errNotFresh
 	}
@@ -40,21 +53,21 @@ func (g *Gateway) findShard(slot token.Slot) (*shard, error) {
 
 // listReplicas returns the responsive stores that should have the shard: those of the gateway's zone
 // first, then the leader.
-func (g *Gateway) listReplicas(target *shard) []*session {
+func (r *router) listReplicas(target *shard) []*session {
 	var replicas []*session
 	var leader *session
 	if current := target.leader.Load(); current != nil && current.session.isResponsive() {
 		leader = current.session
 		replicas = append(replicas, leader)
 	}
-	sessions := g.getSessions()
-	for _, storeID := range g.options.Topology.Get().GetShards()[target.number].GetStoreIds() {
+	sessions := r.getSessions()
+	for _, storeID := range r.options.Topology.Get().GetShards()[target.number].GetStoreIds() {
 		if replica := sessions[storeID]; replica != nil && replica != leader && replica.isResponsive() {
 			replicas = append(replicas, replica)
 		}
 	}
 	computeDistance := func(replica *session) int {
-		if replica.zone == g.options.Zone {
+		if replica.zone == r.options.Zone {
 			return 0
 		}
 		return 1
@@ -64,21 +77,21 @@ func (g *Gateway) listReplicas(target *shard) []*session {
 }
 
 // callLeader is callLeaderConnection for a call of the shard service.
-func (g *Gateway) callLeader(ctx context.Context, target *shard, call func(context.Context, nodepb.ShardServiceClient) error) error {
-	return g.callLeaderConnection(ctx, target, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+func (r *router) callLeader(ctx context.Context, target *shard, call func(context.Context, nodepb.ShardServiceClient) error) error {
+	return r.callLeaderConnection(ctx, target, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		return call(ctx, nodepb.NewShardServiceClient(connection))
 	})
 }
 
 // callLeaderConnection is callLeaderRoute for a unary call.
-func (g *Gateway) callLeaderConnection(ctx context.Context, target *shard, call func(context.Context, grpc.ClientConnInterface) error) error {
-	return g.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) error { return leader.call(ctx, call) })
+func (r *router) callLeaderConnection(ctx context.Context, target *shard, call func(context.Context, grpc.ClientConnInterface) error) error {
+	return r.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) error { return leader.call(ctx, call) })
 }
 
 // callLeaderRoute runs call against the shard's leader, and again after each UNAVAILABLE or change
 // of leader, so call must be safe to repeat. It fails with reason OVERLOADED only if no attempt can have
 // had an effect; every other failure has reason UNAVAILABLE.
-func (g *Gateway) callLeaderRoute(ctx context.Context, target *shard, call func(context.Context, *route) error) error {
+func (r *router) callLeaderRoute(ctx context.Context, target *shard, call func(context.Context, *route) error) error {
 	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || time.Until(deadline) > leaderTimeout {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, leaderTimeout)
@@ -86,7 +99,7 @@ func (g *Gateway) callLeaderRoute(ctx context.Context, target *shard, call func(
 	}
 	var lastErr error
 	for {
-		leader, leaderFound, isCutOff := target.findLeader(g.readClocks())
+		leader, leaderFound, isCutOff := target.findLeader(r.readClocks())
 		if isCutOff {
 			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "shard %d has no leader that this gateway can reach", target.number)
 		}
@@ -105,7 +118,7 @@ func (g *Gateway) callLeaderRoute(ctx context.Context, target *shard, call func(
 		select {
 		case <-leaderFound:
 		case <-time.After(leaderRetryInterval):
-		case <-g.stopped:
+		case <-r.stopped:
 			return errStopping
 		case <-ctx.Done():
 			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "no leader of shard %d answered in time: %v", target.number, cmp.Or(lastErr, ctx.Err()))
@@ -135,4 +148,27 @@ func (r *route) call(ctx context.Context, call func(context.Context, grpc.Client
 	defer cancel()
 	defer context.AfterFunc(r.abandoned, cancel)()
 	return call(ctx, connection)
+}
+
+func (r *router) getShards() []*shard { return *r.shards.Load() }
+
+func (r *router) getSessions() map[uint64]*session { return *r.sessions.Load() }
+
+func (r *router) readClocks() freshness.Instant {
+	return freshness.Instant{Monotonic: r.options.Clock.Monotonic(), Wall: r.options.Clock.UnixNano()}
+}
+
+// isPreferred reports whether a majority of the zones has a store that is in contact with the gateway and does not have it
+// on probation. Otherwise its checks and writes are likely to be slower than another gateway's.
+func (r *router) isPreferred() bool {
+	isPromptByZone, promptCount := make(map[string]bool), 0
+	for _, followed := range r.getSessions() {
+		isPromptByZone[followed.zone] = isPromptByZone[followed.zone] || followed.hasMessageWithin(contactTimeout) && !followed.isOnProbation.Load()
+	}
+	for _, isPrompt := range isPromptByZone {
+		if isPrompt {
+			promptCount++
+		}
+	}
+	return 2*promptCount > len(isPromptByZone)
 }

@@ -39,28 +39,28 @@ type backlogShare struct {
 
 // enterBacklog counts a write until leaveBacklog, or refuses it. A shard may hold as much of one connection's
 // share of the write budget as all shards together leave free, so however many of them stall, the others keep a part.
-func (g *Gateway) enterBacklog(target *shard, share backlogShare) error {
+func (a *admission) enterBacklog(target *shard, share backlogShare) error {
 	waiting := target.backlog
 	switch {
-	case share.byteCount > 0 && waiting.byteCount.Load() >= budget.ComputeConnectionLimit(writeBudgetBytes)-g.admission.forwardedBytes.Load():
+	case share.byteCount > 0 && waiting.byteCount.Load() >= budget.ComputeConnectionLimit(writeBudgetBytes)-a.forwardedBytes.Load():
 		return apierror.NewShardOverloaded(target.number, "the writes that wait for it have used up its share of the gateway's memory")
 	case share.isSingle && !waiting.singles.Allows(waiting.singleCount.Load()+1):
 		return apierror.NewShardOverloaded(target.number, "it commits more slowly than writes arrive")
 	}
-	g.addToBacklog(waiting, share, 1)
+	a.addToBacklog(waiting, share, 1)
 	return nil
 }
 
-func (g *Gateway) leaveBacklog(target *shard, share backlogShare, isAnswered bool, latency time.Duration) {
-	g.addToBacklog(target.backlog, share, -1)
+func (a *admission) leaveBacklog(target *shard, share backlogShare, isAnswered bool, latency time.Duration) {
+	a.addToBacklog(target.backlog, share, -1)
 	if share.isSingle && isAnswered {
 		target.backlog.singles.ObserveAnswers(1, latency)
 	}
 }
 
-func (g *Gateway) addToBacklog(waiting *shardBacklog, share backlogShare, sign int64) {
+func (a *admission) addToBacklog(waiting *shardBacklog, share backlogShare, sign int64) {
 	waiting.byteCount.Add(sign * share.byteCount)
-	g.admission.forwardedBytes.Add(sign * share.byteCount)
+	a.forwardedBytes.Add(sign * share.byteCount)
 	if share.isSingle {
 		waiting.singleCount.Add(sign)
 	}

@@ -15,7 +15,7 @@ import (
 func fillBacklog(t *testing.T, g *Gateway, target *shard, share backlogShare) (acceptedCount int) {
 	t.Helper()
 	for ; ; acceptedCount++ {
-		if err := g.enterBacklog(target, share); err != nil {
+		if err := g.admission.enterBacklog(target, share); err != nil {
 			require.Equal(t, &target.number, apierror.FindOverloadedShard(err))
 			return acceptedCount
 		}
@@ -27,11 +27,11 @@ func TestStalledShardsLeaveMemoryForTheOthers(t *testing.T) {
 	stalled, healthy := newShard(0, new(prober)), newShard(1, new(prober))
 	stalledCount := fillBacklog(t, g, stalled, share)
 	require.Equal(t, int(budget.ComputeConnectionLimit(writeBudgetBytes))/requestOverhead/2, stalledCount)
-	require.NoError(t, g.enterBacklog(stalled, backlogShare{}), "a revocation")
+	require.NoError(t, g.admission.enterBacklog(stalled, backlogShare{}), "a revocation")
 	require.Equal(t, stalledCount/2, fillBacklog(t, g, healthy, share))
 
 	for range stalledCount {
-		g.leaveBacklog(stalled, share, false, leaderTimeout)
+		g.admission.leaveBacklog(stalled, share, false, leaderTimeout)
 	}
 	require.Equal(t, stalledCount/2, fillBacklog(t, g, healthy, share), "the timed-out writes have returned their memory")
 }
@@ -40,13 +40,13 @@ func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
 	const burstInterval, answerCount = 250 * time.Millisecond, 100
 	g, slow, single := new(Gateway), newShard(0, new(prober)), backlogShare{byteCount: 1, isSingle: true}
 	for range 4 * answerCount {
-		require.NoError(t, g.enterBacklog(slow, single))
+		require.NoError(t, g.admission.enterBacklog(slow, single))
 	}
 	var now time.Duration
 	runInterval := func(latency time.Duration) {
 		slow.backlog.tick(now + burstInterval/2)
 		for range answerCount {
-			g.leaveBacklog(slow, single, true, latency)
+			g.admission.leaveBacklog(slow, single, true, latency)
 		}
 		now += burstInterval
 		slow.backlog.tick(now)
@@ -55,12 +55,12 @@ func TestStandingQueueOfAShardIsLimitedToItsThroughput(t *testing.T) {
 		runInterval(time.Second)
 	}
 	require.Equal(t, answerCount, fillBacklog(t, g, slow, single), "two bursts may wait, and one does")
-	require.NoError(t, g.enterBacklog(slow, backlogShare{byteCount: 1}), "a part of a batch")
-	require.NoError(t, g.enterBacklog(newShard(1, new(prober)), single))
+	require.NoError(t, g.admission.enterBacklog(slow, backlogShare{byteCount: 1}), "a part of a batch")
+	require.NoError(t, g.admission.enterBacklog(newShard(1, new(prober)), single))
 
 	runInterval(time.Millisecond)
 	for range 10 * answerCount {
-		require.NoError(t, g.enterBacklog(slow, single))
+		require.NoError(t, g.admission.enterBacklog(slow, single))
 	}
 }
 
@@ -77,10 +77,10 @@ func simulateWrites(computeAnswerTime func(now time.Duration) time.Duration) (re
 		}
 		for ; len(waiting) > 0 && waiting[0].answerTime <= now; waiting = waiting[1:] {
 			maxLatency = max(maxLatency, now-waiting[0].sendTime)
-			g.leaveBacklog(target, single, true, now-waiting[0].sendTime)
+			g.admission.leaveBacklog(target, single, true, now-waiting[0].sendTime)
 		}
 		target.backlog.tick(now)
-		if g.enterBacklog(target, single) == nil {
+		if g.admission.enterBacklog(target, single) == nil {
 			waiting = append(waiting, write{now, computeAnswerTime(now)})
 		} else {
 			refusedCount++

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/logentry"
@@ -25,25 +28,32 @@ const (
 	sameZoneAttemptCount = 20
 )
 
+// snapshotLoader fills the shards' indexes from the replicas. slots bounds the loads in progress.
+type snapshotLoader struct {
+	*router
+	slots     *semaphore.Weighted
+	loadCount prometheus.Counter
+}
+
 // keepLoaded loads the shard's snapshot, and loads a new one whenever the shard asks for it.
-func (g *Gateway) keepLoaded(ctx context.Context, target *shard) {
+func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 	defer target.unload()
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		replicas := g.listReplicas(target)
+		replicas := l.listReplicas(target)
 		if leader := target.leader.Load(); leader != nil && target.hasDiverged.Load() {
 			// The replica that gave the last snapshot may have the other history too.
-			g.options.Logger.Warn("the leader has another history; reloading", "shard", target.number, "store_id", leader.session.storeID)
+			l.options.Logger.Warn("the leader has another history; reloading", "shard", target.number, "store_id", leader.session.storeID)
 			replicas = []*session{leader.session}
 		} else if leader != nil && target.isSnapshotTooOld.Load() {
 			// The replica that gave the last snapshot may still be behind the leader's log.
 			replicas = []*session{leader.session}
-		} else if attempt < sameZoneAttemptCount && g.hasReplicaInZone(target) {
-			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != g.options.Zone })
+		} else if attempt < sameZoneAttemptCount && l.hasReplicaInZone(target) {
+			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != l.options.Zone })
 		}
 		if len(replicas) > 0 {
 			source := replicas[attempt%len(replicas)]
-			if err := g.loadSnapshot(ctx, target, source); err != nil {
-				g.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
+			if err := l.loadSnapshot(ctx, target, source); err != nil {
+				l.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
 			} else {
 				attempt = -1
 				select {
@@ -59,21 +69,21 @@ func (g *Gateway) keepLoaded(ctx context.Context, target *shard) {
 	}
 }
 
-func (g *Gateway) hasReplicaInZone(target *shard) bool {
-	return slices.ContainsFunc(g.options.Topology.Get().GetShards()[target.number].GetStoreIds(), func(storeID uint64) bool {
-		node, _ := g.options.Topology.NodeByStoreID(storeID)
-		return node.GetZone() == g.options.Zone
+func (l *snapshotLoader) hasReplicaInZone(target *shard) bool {
+	return slices.ContainsFunc(l.options.Topology.Get().GetShards()[target.number].GetStoreIds(), func(storeID uint64) bool {
+		node, _ := l.options.Topology.NodeByStoreID(storeID)
+		return node.GetZone() == l.options.Zone
 	})
 }
 
-func (g *Gateway) loadSnapshot(ctx context.Context, target *shard, source *session) error {
-	if err := g.snapshotSlots.Acquire(ctx, 1); err != nil {
+func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source *session) error {
+	if err := l.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer g.snapshotSlots.Release(1)
+	defer l.slots.Release(1)
 
 	start := time.Now()
-	loaded := index.New(uint32(len(g.getShards())))
+	loaded := index.New(uint32(len(l.getShards())))
 	position, err := readSnapshot(ctx, source, target.number, loaded)
 	if err != nil {
 		loaded.Free()
@@ -84,9 +94,9 @@ func (g *Gateway) loadSnapshot(ctx context.Context, target *shard, source *sessi
 		loaded.Free()
 		return err
 	}
-	g.options.Logger.Info("loaded validity snapshot", "shard", target.number, "store_id", source.storeID,
+	l.options.Logger.Info("loaded validity snapshot", "shard", target.number, "store_id", source.storeID,
 		"sequence", position.GetSequence(), "token_count", tokenCount, "duration", time.Since(start))
-	g.metrics.snapshotLoads.Inc()
+	l.loadCount.Inc()
 	return nil
 }
 

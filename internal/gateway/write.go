@@ -36,12 +36,12 @@ func (g *Gateway) write(
 	if err := g.checkConnectionAge(ctx, arrival); err != nil {
 		return nil, err
 	}
-	class, size, err := g.classifyWrite(principal, operations)
+	class, size, err := g.admission.classifyWrite(principal, operations)
 	if err != nil {
 		g.metrics.denials.recordDenials(principal.GetName(), len(operations), err.Error())
 		return nil, err
 	}
-	reserved, err := g.admit(ctx, class, principal, size)
+	reserved, err := g.admission.admit(ctx, class, principal, size)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (g *Gateway) write(
 	}
 	if len(secrets) > 0 {
 		// A tombstone is a revocation, so it must follow the charge.
-		if err := g.chargeRevocations(ctx, principal, operations); err != nil {
+		if err := g.revocations.chargeRevocations(ctx, principal, operations); err != nil {
 			return nil, err
 		}
 		if err := g.settleSecrets(ctx, sender, secrets); err != nil {
@@ -75,7 +75,7 @@ func (g *Gateway) write(
 	}
 	parts, err := sender.split(operations, prepared)
 	if err == nil && len(secrets) == 0 {
-		err = g.chargeRevocations(ctx, principal, operations)
+		err = g.revocations.chargeRevocations(ctx, principal, operations)
 	}
 	if err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (s *writeSender) sendIdempotent(ctx context.Context, operations []*tessalyv
 }
 
 // classifyWrite returns the arguments of admit. It denies a caller that can write nothing without asking a shard.
-func (g *Gateway) classifyWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (class requestClass, size int, err error) {
+func (a *admission) classifyWrite(principal *nodepb.Principal, operations []*tessalyv1.Operation) (class requestClass, size int, err error) {
 	isRevocation := true
 	for _, operation := range operations {
 		size += operation.SizeVT()
@@ -155,9 +155,9 @@ func (g *Gateway) classifyWrite(principal *nodepb.Principal, operations []*tessa
 	access := registry.NewAccess(principal)
 	switch mayRevoke := access.AllowsAny(registry.PermissionRevoke); {
 	case isRevocation && mayRevoke:
-		return g.admission.revocations, size, nil
+		return a.revocations, size, nil
 	case mayRevoke || access.AllowsAny(registry.PermissionWrite):
-		return g.admission.writes, size, nil
+		return a.writes, size, nil
 	case isRevocation:
 		return requestClass{}, 0, access.RequireAny(registry.PermissionRevoke)
 	default:
@@ -192,11 +192,11 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 	var parts []*writePart
 	partsByShard := make(map[*shard]*writePart)
 	for index, operation := range operations {
-		home, err := g.findShard(prepared[index].Slot)
+		owner, err := g.findShard(prepared[index].Slot)
 		if err != nil {
 			return nil, err
 		}
-		targets := []*shard{home}
+		targets := []*shard{owner}
 		if prepared[index].AllShards {
 			targets = g.getShards()
 		}
@@ -214,7 +214,7 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 
 // forwardWrite returns one result for each operation, also if the call fails.
 func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlogShare, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
-	if err := g.enterBacklog(target, share); err != nil {
+	if err := g.admission.enterBacklog(target, share); err != nil {
 		g.metrics.refusedByBacklog.Inc()
 		return buildFailedResults(err, len(request.GetOperations()))
 	}
@@ -227,7 +227,7 @@ func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlog
 		return err
 	})
 	latency := time.Since(start)
-	g.leaveBacklog(target, share, err == nil, latency)
+	g.admission.leaveBacklog(target, share, err == nil, latency)
 	g.metrics.writeDuration.Observe(latency.Seconds())
 	if err == nil && len(results) != len(request.GetOperations()) {
 		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// maxRevocationBuckets bounds the principals that have used part of their allowance at one store.
+// maxRevocationBuckets bounds the principals that have used part of their limit at one store.
 const maxRevocationBuckets = 100_000
 
-// revocationLimiter keeps a token bucket per principal that holds one minute's allowance. Times are
+// revocationLimiter keeps a token bucket per principal that holds one minute's limit. Times are
 // monotonic readings. The zero value is ready to use.
 type revocationLimiter struct {
 	mutex   sync.Mutex

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAllowanceSpendsOnlyWhatWasReserved(t *testing.T) {
-	var reserved allowances
+func TestCreditSpendsOnlyWhatWasReserved(t *testing.T) {
+	var reserved revocationCredits
 	take := func(count uint32) [2]bool {
 		isTaken, needsRefill := reserved.take(0, "token:a", count, 10)
 		return [2]bool{isTaken, needsRefill}
@@ -32,8 +32,8 @@ func TestAllowanceSpendsOnlyWhatWasReserved(t *testing.T) {
 	require.Empty(t, reserved.byPrincipal)
 }
 
-func TestAllowanceLastsWhileItIsUsed(t *testing.T) {
-	var reserved allowances
+func TestCreditLastsWhileItIsUsed(t *testing.T) {
+	var reserved revocationCredits
 	reserved.refill(0, "token:a", 100)
 	for now := reservationLifetime / 2; now < 10*reservationLifetime; now += reservationLifetime / 2 {
 		reserved.removeExpired(now)
@@ -44,7 +44,7 @@ func TestAllowanceLastsWhileItIsUsed(t *testing.T) {
 
 func TestRevocationsWaitForTheOneReservationInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var reserved allowances
+		var reserved revocationCredits
 		startsRefill := func() bool {
 			reserved.take(0, "token:a", 1, 10)
 			_, needsRefill := reserved.take(0, "token:a", 1, 10)
@@ -53,7 +53,7 @@ func TestRevocationsWaitForTheOneReservationInProgress(t *testing.T) {
 		require.False(t, reserved.waitForRefill(t.Context(), "token:a"))
 		require.True(t, startsRefill())
 		reserved.removeExpired(reservationLifetime)
-		require.False(t, startsRefill(), "the first reservation has outlasted its allowance")
+		require.False(t, startsRefill(), "the first reservation has outlasted its credit")
 
 		hasWaited := make(chan bool, 1)
 		go func() { hasWaited <- reserved.waitForRefill(t.Context(), "token:a") }()
