@@ -18,23 +18,35 @@ type applyTask struct {
 	finished chan bool
 }
 
-// queueTask stages a task. It requires r.mutex and a running replica. maxApplyingBytes bounds the queued entries.
-func (r *Replica) queueTask(task applyTask) {
-	r.applyQueue = append(r.applyQueue, task)
-	if !r.isApplying {
-		r.isApplying = true
+// applier makes a replica's ordered calls to its state machine.
+type applier struct {
+	replica *Replica
+	queue   []applyTask
+	// isApplying is set while the replica is queued for or run by an apply worker, and counts in Replica.tasks.
+	isApplying bool
+	// readableIndex is the last entry that was queued for Apply, and so is committed and durable.
+	readableIndex uint64
+	publication   publicationState
+}
+
+// queueTask stages a task. It requires the replica's mutex and a running replica. maxApplyingBytes bounds the queued entries.
+func (a *applier) queueTask(task applyTask) {
+	r := a.replica
+	a.queue = append(a.queue, task)
+	if !a.isApplying {
+		a.isApplying = true
 		r.tasks.Add(1)
 		r.host.applyWorkers.addReplica(r)
 		r.host.output.isStaged.Store(true)
 	}
 }
 
-// queueCommittedEntries requires r.mutex. Entries that arrive while Apply runs form one batch.
-func (r *Replica) queueCommittedEntries(message *raftpb.Message) {
-	if count := len(r.applyQueue); count == 0 || r.applyQueue[count-1].run != nil {
-		r.queueTask(applyTask{})
+// queueCommittedEntries requires the replica's mutex. Entries that arrive while Apply runs form one batch.
+func (a *applier) queueCommittedEntries(message *raftpb.Message) {
+	if count := len(a.queue); count == 0 || a.queue[count-1].run != nil {
+		a.queueTask(applyTask{})
 	}
-	task := &r.applyQueue[len(r.applyQueue)-1]
+	task := &a.queue[len(a.queue)-1]
 	if task.entries == nil {
 		// Clipping keeps a later append from writing to Raft's arrays.
 		task.entries, task.responses = slices.Clip(message.GetEntries()), slices.Clip(message.GetResponses())
@@ -42,23 +54,24 @@ func (r *Replica) queueCommittedEntries(message *raftpb.Message) {
 		task.entries = append(task.entries, message.GetEntries()...)
 		task.responses = append(task.responses, message.GetResponses()...)
 	}
-	r.readableIndex = task.entries[len(task.entries)-1].GetIndex()
+	a.readableIndex = task.entries[len(task.entries)-1].GetIndex()
 }
 
-func (r *Replica) takeTasks() []applyTask {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	tasks := r.applyQueue
-	r.applyQueue = nil
+func (a *applier) takeTasks() []applyTask {
+	a.replica.mutex.Lock()
+	defer a.replica.mutex.Unlock()
+	tasks := a.queue
+	a.queue = nil
 	return tasks
 }
 
 // runQueuedTasks makes all ordered calls to the state machine. An apply worker calls it.
-func (r *Replica) runQueuedTasks() {
-	r.runTasks(r.takeTasks())
+func (a *applier) runQueuedTasks() {
+	r := a.replica
+	a.runTasks(a.takeTasks())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isApplying = len(r.applyQueue) > 0; r.isApplying {
+	if a.isApplying = len(a.queue) > 0; a.isApplying {
 		r.host.applyWorkers.addReplica(r)
 	} else {
 		r.tasks.Done()
@@ -66,11 +79,12 @@ func (r *Replica) runQueuedTasks() {
 }
 
 // runTasks skips the tasks that remain when the replica stops.
-func (r *Replica) runTasks(tasks []applyTask) {
+func (a *applier) runTasks(tasks []applyTask) {
+	r := a.replica
 	for _, task := range tasks {
 		isRunning := r.ctx.Err() == nil
 		if isRunning {
-			if err := r.runTask(task); err != nil {
+			if err := a.runTask(task); err != nil {
 				r.host.fail(fmt.Errorf("group=%d: %w", r.group, err))
 			}
 		}
@@ -80,7 +94,8 @@ func (r *Replica) runTasks(tasks []applyTask) {
 	}
 }
 
-func (r *Replica) runTask(task applyTask) error {
+func (a *applier) runTask(task applyTask) error {
+	r := a.replica
 	if task.run != nil {
 		return task.run()
 	}
@@ -88,7 +103,7 @@ func (r *Replica) runTask(task applyTask) error {
 	if err != nil {
 		return fmt.Errorf("load committed entries: first_index=%d: %w", task.entries[0].GetIndex(), err)
 	}
-	entries, applied, err := r.applyConfigurationChanges(stored)
+	entries, applied, err := a.applyConfigurationChanges(stored)
 	if err != nil {
 		return err
 	}
@@ -115,12 +130,13 @@ func (r *Replica) runTask(task applyTask) error {
 // applyConfigurationChanges passes the configuration entries to Raft, and returns the arguments of
 // Apply. It returns no entries if a snapshot has superseded them, because Raft then already has that
 // snapshot's configuration.
-func (r *Replica) applyConfigurationChanges(stored []*raftpb.Entry) ([]Entry, AppliedState, error) {
+func (a *applier) applyConfigurationChanges(stored []*raftpb.Entry) ([]Entry, AppliedState, error) {
+	r := a.replica
 	entries := convertEntries(stored)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	applied, last := r.applied, entries[len(entries)-1]
-	if r.node == nil || last.Index <= r.snapshot.restoredIndex {
+	if r.node == nil || last.Index <= r.snapshotReceiver.restoredIndex {
 		return nil, applied, nil
 	}
 	applied.Index, applied.Term = last.Index, last.Term
@@ -135,7 +151,7 @@ func (r *Replica) applyConfigurationChanges(stored []*raftpb.Entry) ([]Entry, Ap
 		r.configuration = convertConfState(r.node.ApplyConfChange(change))
 		applied.Configuration, entries[i].Configuration = r.configuration, new(r.configuration)
 		r.recordVoters(entry.GetIndex())
-		r.election.observeConfiguration(r.configuration)
+		r.elector.observeConfiguration(r.configuration)
 		r.publishView()
 		r.flush()
 	}

@@ -69,7 +69,7 @@ func (w *applyWorkers) takeReplica() *Replica {
 // runWorker is not one of the host's tasks: each replica waits for its own apply tasks when it stops.
 func (w *applyWorkers) runWorker() {
 	for r := w.takeReplica(); r != nil; r = w.takeReplica() {
-		if r.runQueuedTasks(); w.host.output.isStaged.Load() {
+		if r.applier.runQueuedTasks(); w.host.output.isStaged.Load() {
 			w.host.Flush()
 		}
 	}

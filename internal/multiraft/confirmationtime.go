@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,23 +16,31 @@ import (
 
 // ReadConfirmationAge returns a duration for which no leader of an earlier term has been confirmed, either by a
 // ConfirmLeadership call that started within it or by ConfirmTerm on its witness. It holds once this replica leads.
-func (r *Replica) ReadConfirmationAge() time.Duration {
-	last := time.Duration(r.confirmationTime.Load())
+func (r *Replica) ReadConfirmationAge() time.Duration { return r.confirmations.readAge() }
+
+// confirmationClock is safe for concurrent use.
+type confirmationClock struct {
+	// last is the latest confirmation that the replica knows of, as a duration since clockOrigin.
+	last atomic.Int64
+}
+
+func (c *confirmationClock) readAge() time.Duration {
+	last := time.Duration(c.last.Load())
 	return max(time.Since(clockOrigin)-last, 0)
 }
 
 // ConfirmTerm is ReadConfirmableTerm that also counts as a confirmation for the next leader's ReadConfirmationAge.
 func (h *Host) ConfirmTerm(group uint32) uint64 {
 	if r := h.Replica(group); r != nil {
-		r.recordConfirmation(0)
+		r.confirmations.recordConfirmation(0)
 	}
 	return h.ReadConfirmableTerm(group)
 }
 
-func (r *Replica) recordConfirmation(age time.Duration) {
+func (c *confirmationClock) recordConfirmation(age time.Duration) {
 	next := int64(time.Since(clockOrigin) - age)
-	for last := r.confirmationTime.Load(); last < next && !r.confirmationTime.CompareAndSwap(last, next); {
-		last = r.confirmationTime.Load()
+	for last := c.last.Load(); last < next && !c.last.CompareAndSwap(last, next); {
+		last = c.last.Load()
 	}
 }
 
@@ -40,17 +49,17 @@ func (r *Replica) recordConfirmation(age time.Duration) {
 func (r *Replica) recordNewVoters(previous *termView) {
 	if previous == nil || !slices.Equal(previous.configuration.Voters, r.configuration.Voters) ||
 		!slices.Equal(previous.configuration.OutgoingVoters, r.configuration.OutgoingVoters) {
-		r.recordConfirmation(0)
+		r.confirmations.recordConfirmation(0)
 	}
 }
 
 // annotateVote adds the age in nanoseconds, in a field that Raft does not use in a vote.
-func (r *Replica) annotateVote(vote *raftpb.Message) {
-	vote.Context = binary.AppendVarint(nil, int64(r.ReadConfirmationAge()))
+func (c *confirmationClock) annotateVote(vote *raftpb.Message) {
+	vote.Context = binary.AppendVarint(nil, int64(c.readAge()))
 }
 
 // observeVote takes a vote without an age, such as one from the first release, as a confirmation at its arrival.
-func (r *Replica) observeVote(vote *raftpb.Message) {
+func (c *confirmationClock) observeVote(vote *raftpb.Message) {
 	age, _ := binary.Varint(vote.GetContext())
-	r.recordConfirmation(max(time.Duration(age), 0))
+	c.recordConfirmation(max(time.Duration(age), 0))
 }

@@ -31,8 +31,9 @@ const (
 	electionSyncCount = 4
 )
 
-// electionState is what the host adds to Raft's elections. Times are in ticks of the replica.
-type electionState struct {
+// elector is what the host adds to Raft's elections. Times are in ticks of the replica.
+type elector struct {
+	replica   *Replica
 	tickCount int64
 	// responseTicks holds each follower's latest response in this term.
 	responseTicks map[uint64]int64
@@ -52,7 +53,7 @@ type electionState struct {
 	laggingUntil atomic.Int64
 }
 
-func (e *electionState) observeLeadership(leadership Leadership) {
+func (e *elector) observeLeadership(leadership Leadership) {
 	clear(e.responseTicks)
 	e.changeTick, e.unfitTicks, e.handoverTick = e.tickCount, 0, 0
 	// A leader has been found or lost, or an election has begun, which a further campaign would interrupt.
@@ -62,7 +63,7 @@ func (e *electionState) observeLeadership(leadership Leadership) {
 	}
 }
 
-func (e *electionState) observeConfiguration(configuration Configuration) {
+func (e *elector) observeConfiguration(configuration Configuration) {
 	maps.DeleteFunc(e.responseTicks, func(storeID uint64, _ int64) bool { return !configuration.HasMember(storeID) })
 	e.changeTick = e.tickCount
 }
@@ -76,7 +77,7 @@ func (r *Replica) Campaign() error {
 		return ErrStopped
 	}
 	if r.leadership.LeaderID == 0 {
-		r.election.campaignTicks = electionTicks
+		r.elector.campaignTicks = electionTicks
 	}
 	return nil
 }
@@ -89,7 +90,7 @@ func (r *Replica) TransferLeadership(storeID uint64) error {
 	if err := r.checkLeader(); err != nil || r.isSelf(storeID) {
 		return err
 	}
-	if follower := findFollower(r.listFollowers(), storeID); !r.canSucceed(follower) {
+	if follower := findFollower(r.listFollowers(), storeID); !r.elector.canSucceed(follower) {
 		return fmt.Errorf("transfer leadership: group=%d: %w: store_id=%016x is_voter=%t caught_up=%t can_lead=%t",
 			r.group, ErrNotReady, storeID, slices.Contains(r.configuration.Voters, storeID), follower.CaughtUp, follower.CanLead)
 	}
@@ -104,37 +105,38 @@ func (r *Replica) tick() {
 	if r.stageOutput(); r.node == nil {
 		return
 	}
-	r.election.tickCount++
+	r.elector.tickCount++
 	switch {
 	case r.leadership.IsLeader:
 		r.resumeJointExit()
-		r.considerHandover()
+		r.elector.considerHandover()
 		r.node.Tick()
 	case r.leadership.LeaderID != 0:
-		r.tickWithLeader()
+		r.elector.tickWithLeader()
 	default:
-		r.tickWithoutLeader()
+		r.elector.tickWithoutLeader()
 	}
 	r.stageOutput()
 }
 
-// The remaining methods require r.mutex.
+// The remaining methods require the replica's mutex.
 
-func (r *Replica) tickWithoutLeader() {
-	r.election.leaderlessTicks++
-	if r.election.campaignTicks > 0 {
-		r.election.campaignTicks--
-		r.requestPreVotes()
+func (e *elector) tickWithoutLeader() {
+	e.leaderlessTicks++
+	if e.campaignTicks > 0 {
+		e.campaignTicks--
+		e.requestPreVotes()
 	}
 	// If a quorum needs a slow disk, its votes would always arrive after the next timeout.
-	slowdown := 1 + int64(electionSyncCount*r.estimateVoteLatency()/r.host.options.ElectionTimeout)
-	if r.election.tickCount%slowdown == 0 {
-		r.node.Tick()
+	slowdown := 1 + int64(electionSyncCount*e.estimateVoteLatency()/e.replica.host.options.ElectionTimeout)
+	if e.tickCount%slowdown == 0 {
+		e.replica.node.Tick()
 	}
 }
 
 // estimateVoteLatency returns the fsync latency of the fastest reachable majority, or zero.
-func (r *Replica) estimateVoteLatency() time.Duration {
+func (e *elector) estimateVoteLatency() time.Duration {
+	r := e.replica
 	var latencies []time.Duration
 	for _, storeID := range r.configuration.Voters {
 		if health := r.host.getHealth(storeID); health != nil {
@@ -148,32 +150,35 @@ func (r *Replica) estimateVoteLatency() time.Duration {
 	return 0
 }
 
-func (r *Replica) mayCampaign() bool {
+func (e *elector) mayCampaign() bool {
+	r := e.replica
 	// A candidate votes for itself, so the vote floor applies to its own log.
 	if r.log.LastPosition().IsOlderThan(r.getVoteFloor()) {
 		return false
 	}
 	// A new leader serves nothing until it has applied its log.
 	isOutranked := r.host.health.Load().isLagging && slices.ContainsFunc(r.configuration.Voters, r.host.canServeAtOnce)
-	return r.isFitToLead() && !isOutranked || r.election.leaderlessTicks > maxLeaderlessTicks
+	return e.isFitToLead() && !isOutranked || e.leaderlessTicks > maxLeaderlessTicks
 }
 
-func (r *Replica) isFitToLead() bool {
+func (e *elector) isFitToLead() bool {
+	r := e.replica
 	health := r.host.health.Load()
 	return health.canLead && (!health.hasSlowDisk() && !health.hasSlowLinks || !slices.ContainsFunc(r.configuration.Voters, r.host.isBetterLeader))
 }
 
-func (r *Replica) canSucceed(follower FollowerStatus) bool {
-	return slices.Contains(r.configuration.Voters, follower.StoreID) && follower.CaughtUp && follower.CanLead
+func (e *elector) canSucceed(follower FollowerStatus) bool {
+	return slices.Contains(e.replica.configuration.Voters, follower.StoreID) && follower.CaughtUp && follower.CanLead
 }
 
 // considerHandover moves the leadership away from a store with a slow disk, slow links, a CanLead objection or
 // a blocked state machine.
-func (r *Replica) considerHandover() {
-	e, health := &r.election, r.host.health.Load()
+func (e *elector) considerHandover() {
+	r := e.replica
+	health := r.host.health.Load()
 	blocker, isBlocker := r.machine.(Blocker)
 	isBlocked := isBlocker && blocker.IsBlocked()
-	if r.isFitToLead() && !isBlocked {
+	if e.isFitToLead() && !isBlocked {
 		e.unfitTicks, e.handoverTick = 0, 0
 		return
 	}
@@ -187,7 +192,7 @@ func (r *Replica) considerHandover() {
 	if health.canLead && !isStalled && e.unfitTicks < delayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
 		return
 	}
-	successorID := r.chooseSuccessor(health, isBlocked)
+	successorID := e.chooseSuccessor(health, isBlocked)
 	if successorID == 0 {
 		return
 	}
@@ -208,14 +213,15 @@ func (r *Replica) considerHandover() {
 
 // chooseSuccessor returns zero if no transfer would help: a group whose every quorum needs this
 // store is as slow as its disk under any leader.
-func (r *Replica) chooseSuccessor(health *storeHealth, isBlocked bool) uint64 {
+func (e *elector) chooseSuccessor(health *storeHealth, isBlocked bool) uint64 {
+	r := e.replica
 	followers := r.listFollowers()
 	if health.canLead && !isBlocked && !r.configuration.HasQuorum(func(storeID uint64) bool { return findFollower(followers, storeID).Active }) {
 		return 0
 	}
 	candidates := slices.DeleteFunc(followers, func(follower FollowerStatus) bool {
 		isBetter := !health.canLead || r.host.isBetterLeader(follower.StoreID) || isBlocked && r.host.canServeAtOnce(follower.StoreID)
-		return !r.canSucceed(follower) || !isBetter
+		return !e.canSucceed(follower) || !isBetter
 	})
 	// A new leader serves no write until it has applied its log, and one on probation may fail again.
 	for _, isAvoided := range []func(uint64) bool{r.host.isLagging, r.host.isOnProbation} {

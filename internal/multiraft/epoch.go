@@ -38,7 +38,7 @@ func (r *Replica) Inspect() *nodepb.InspectedReplica {
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
 		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
 		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters,
-		FloorTerm: r.record.FloorTerm, FloorIndex: r.record.FloorIndex, OlderCopy: r.inquiry != nil && r.host.mark.isOlderCopy.Load(),
+		FloorTerm: r.record.FloorTerm, FloorIndex: r.record.FloorIndex, OlderCopy: r.verifier.verification != nil && r.host.mark.isOlderCopy.Load(),
 	}
 }
 

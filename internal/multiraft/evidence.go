@@ -8,15 +8,15 @@ import (
 	"github.com/tessaly/registry/internal/raftlog"
 )
 
-// inquiryRoundCount is two because a leader can commit with this replica's old acknowledgement and
+// verificationRoundCount is two because a leader can commit with this replica's old acknowledgement and
 // that of a follower which has already replied, and then lose its own unsynced copy in a crash. Once
 // every voter has replied, no such commit can follow, and the second round sees all earlier ones.
-const inquiryRoundCount = 2
+const verificationRoundCount = 2
 
-// inquiry decides when the reports of other stores bound everything that a replica may have promised
+// verification decides when the reports of other stores bound everything that a replica may have promised
 // and then lost with its disk: its votes by a term, its acknowledgements by a log position. It
 // performs no I/O and reads no clock.
-type inquiry struct {
+type verification struct {
 	storeID uint64
 	// incarnation is the store's. A report counts only if its sender has seen no higher one.
 	incarnation uint64
@@ -33,12 +33,12 @@ type inquiry struct {
 
 	highestTerm    uint64
 	newestPosition raftlog.Position
-	// tail is set once the inquiry is complete.
+	// tail is set once the verification is complete.
 	tail *tailCopy
 }
 
-func newInquiry(storeID uint64, own *nodepb.ReplicaReport) *inquiry {
-	q := &inquiry{storeID: storeID, replied: map[uint64]bool{}, reports: map[uint64]*nodepb.ReplicaReport{}, contacts: map[uint64]bool{}}
+func newVerification(storeID uint64, own *nodepb.ReplicaReport) *verification {
+	q := &verification{storeID: storeID, replied: map[uint64]bool{}, reports: map[uint64]*nodepb.ReplicaReport{}, contacts: map[uint64]bool{}}
 	q.addReport(storeID, 0, own)
 	return q
 }
@@ -47,19 +47,19 @@ func getReportedPosition(report *nodepb.ReplicaReport) raftlog.Position {
 	return raftlog.Position{Index: report.GetLogIndex(), Term: report.GetLogTerm()}
 }
 
-func (q *inquiry) addContact(storeID uint64) { q.contacts[storeID] = true }
+func (q *verification) addContact(storeID uint64) { q.contacts[storeID] = true }
 
-func (q *inquiry) isComplete() bool { return q.round == inquiryRoundCount }
+func (q *verification) isComplete() bool { return q.round == verificationRoundCount }
 
 // canResume reports whether the replica has lost nothing, and may start as it is.
-func (q *inquiry) canResume() bool {
+func (q *verification) canResume() bool {
 	return q.isResuming && (q.round > 0 || slices.ContainsFunc(q.listVoters(), func(storeID uint64) bool {
 		return storeID != q.storeID && q.replied[storeID]
 	}))
 }
 
 // addReport records a reply to a request that was sent while q.round was requestRound.
-func (q *inquiry) addReport(storeID uint64, requestRound int, report *nodepb.ReplicaReport) {
+func (q *verification) addReport(storeID uint64, requestRound int, report *nodepb.ReplicaReport) {
 	if requestRound != q.round || q.isComplete() {
 		return
 	}
@@ -75,7 +75,7 @@ func (q *inquiry) addReport(storeID uint64, requestRound int, report *nodepb.Rep
 }
 
 // listVoters returns the voters of the newest applied configuration and of all later changes.
-func (q *inquiry) listVoters() []uint64 {
+func (q *verification) listVoters() []uint64 {
 	var newest *nodepb.VoterSet
 	for _, report := range q.reports {
 		if report.GetApplied().GetIndex() > newest.GetIndex() {
@@ -94,7 +94,7 @@ func (q *inquiry) listVoters() []uint64 {
 }
 
 // listAwaitedStores returns the other voters that have not replied in this round, or may have entries to copy.
-func (q *inquiry) listAwaitedStores() []uint64 {
+func (q *verification) listAwaitedStores() []uint64 {
 	return slices.DeleteFunc(q.listVoters(), func(storeID uint64) bool {
 		return storeID == q.storeID || q.replied[storeID] || q.tail != nil && q.tail.isUnable[storeID]
 	})
@@ -102,7 +102,7 @@ func (q *inquiry) listAwaitedStores() []uint64 {
 
 // listRecipients returns the stores to ask. It includes those that have replied, because a later
 // reply can name a leader or a newer configuration.
-func (q *inquiry) listRecipients() []uint64 {
+func (q *verification) listRecipients() []uint64 {
 	recipients := sortUnique(slices.AppendSeq(q.listVoters(), maps.Keys(q.contacts)))
 	return slices.DeleteFunc(recipients, func(storeID uint64) bool { return storeID == q.storeID })
 }
@@ -110,14 +110,14 @@ func (q *inquiry) listRecipients() []uint64 {
 // haveAllVotersReplied requires every other voter, not just enough to intersect each quorum: a
 // candidate or leader that has not replied may still complete a quorum with this replica's old vote
 // or acknowledgement. With three voters the two conditions are the same.
-func (q *inquiry) haveAllVotersReplied() bool {
+func (q *verification) haveAllVotersReplied() bool {
 	return len(q.listVoters()) > 0 && len(q.listAwaitedStores()) == 0
 }
 
 // isConfirmedNonVoter lets a learner start while a voter is down, as it must to replace that voter.
 // If the leader of the highest term has a settled configuration without this store as a voter, and a
 // majority of its voters knows no later term, then no quorum that counts this store is being formed.
-func (q *inquiry) isConfirmedNonVoter() bool {
+func (q *verification) isConfirmedNonVoter() bool {
 	for storeID := range q.replied {
 		report := q.reports[storeID]
 		voters := report.GetApplied().GetStoreIds()
@@ -131,7 +131,7 @@ func (q *inquiry) isConfirmedNonVoter() bool {
 
 // conclude returns the hard state and vote floor with which the replica may start. The replica may
 // have voted in the highest reported term, so its vote there is spent, on itself.
-func (q *inquiry) conclude(state raftlog.HardState, last raftlog.Position) (raftlog.HardState, raftlog.Position) {
+func (q *verification) conclude(state raftlog.HardState, last raftlog.Position) (raftlog.HardState, raftlog.Position) {
 	if state.Term < q.highestTerm || state.Vote == 0 {
 		state.Term, state.Vote = q.highestTerm, q.storeID
 	}

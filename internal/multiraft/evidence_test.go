@@ -21,9 +21,9 @@ func buildTestReport(voterCount, term, logIndex uint64) *nodepb.ReplicaReport {
 
 // After store 3 has replied, leader 2 commits entry 6 with the acknowledgements of stores 1 and 3, and is killed before
 // its own fsync. Only a second reply of store 3 shows that entry.
-func TestInquiryCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
+func TestVerificationCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
 	withoutEntry, withEntry := buildTestReport(3, 2, 5), buildTestReport(3, 2, 6)
-	q := newInquiry(1, withoutEntry)
+	q := newVerification(1, withoutEntry)
 	q.addReport(3, 0, withoutEntry)
 	q.addReport(2, 0, withoutEntry)
 	q.addReport(2, q.round, withoutEntry)
@@ -37,10 +37,10 @@ func TestInquiryCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
 }
 
 // Three replies of four intersect every quorum, but leader 5 may still complete one with the lost acknowledgement.
-func TestInquiryAwaitsEveryOtherVoter(t *testing.T) {
+func TestVerificationAwaitsEveryOtherVoter(t *testing.T) {
 	report := buildTestReport(5, 2, 5)
-	q := newInquiry(1, report)
-	for range inquiryRoundCount {
+	q := newVerification(1, report)
+	for range verificationRoundCount {
 		for storeID := uint64(2); storeID <= 4; storeID++ {
 			q.addReport(storeID, q.round, report)
 		}
@@ -50,10 +50,10 @@ func TestInquiryAwaitsEveryOtherVoter(t *testing.T) {
 }
 
 // Store 2 has won term 3 with a vote that store 1 has lost, and no log shows that term. A second vote in it could elect store 3.
-func TestInquirySpendsTheVoteOfTheHighestReportedTerm(t *testing.T) {
+func TestVerificationSpendsTheVoteOfTheHighestReportedTerm(t *testing.T) {
 	older := buildTestReport(3, 2, 5)
-	q := newInquiry(1, older)
-	for round := range inquiryRoundCount {
+	q := newVerification(1, older)
+	for round := range verificationRoundCount {
 		q.addReport(2, round, buildTestReport(3, 3, 5))
 		q.addReport(3, round, older)
 	}

@@ -117,7 +117,7 @@ func TestElectionIsNoConfirmation(t *testing.T) {
 	c.waitForConvergence(testGroup, 1, 2, 3)
 	// A vote's age is short by the time that it travels, so the confirmations are made an hour old.
 	for _, s := range c.stores {
-		s.getReplica().confirmationTime.Add(-int64(time.Hour))
+		s.getReplica().confirmations.last.Add(-int64(time.Hour))
 	}
 	leader.stop()
 	successor, _ := c.waitForLeader(testGroup)
@@ -128,6 +128,6 @@ func TestVoteWithoutAnAgeCountsAsAConfirmation(t *testing.T) {
 	t.Parallel()
 	var replica Replica
 	startTime := time.Now()
-	replica.observeVote(&raftpb.Message{})
+	replica.confirmations.observeVote(&raftpb.Message{})
 	require.LessOrEqual(t, replica.ReadConfirmationAge(), time.Since(startTime))
 }

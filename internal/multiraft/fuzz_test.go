@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessaly/registry/internal/nodepb"
 )
 

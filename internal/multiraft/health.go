@@ -110,7 +110,7 @@ func (h *Host) IsOverloaded() bool {
 // wasRecentlyBlocked keeps a leadership from circling among stores that it blocks one after another.
 func (h *Host) wasRecentlyBlocked() bool {
 	for _, r := range h.getReplicaMap() {
-		if time.Since(clockOrigin) < time.Duration(r.election.laggingUntil.Load()) {
+		if time.Since(clockOrigin) < time.Duration(r.elector.laggingUntil.Load()) {
 			return true
 		}
 	}

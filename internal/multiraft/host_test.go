@@ -335,7 +335,7 @@ func TestHandoverAvoidsALaggingSuccessorIfItCan(t *testing.T) {
 		if !replica.leadership.IsLeader {
 			return nil
 		}
-		return slices.Sorted(slices.Values([]uint64{replica.chooseSuccessor(&storeHealth{}, false), replica.chooseSuccessor(&storeHealth{}, false)}))
+		return slices.Sorted(slices.Values([]uint64{replica.elector.chooseSuccessor(&storeHealth{}, false), replica.elector.chooseSuccessor(&storeHealth{}, false)}))
 	}
 	for _, scenario := range []struct{ lagging, expected []uint64 }{
 		{[]uint64{2}, []uint64{3, 3}}, {[]uint64{3}, []uint64{2, 2}}, {[]uint64{2, 3}, []uint64{2, 3}},

@@ -15,10 +15,10 @@ func TestLaggingStoreCampaignsOnlyIfNoOtherCanServe(t *testing.T) {
 			replica.mutex.Lock()
 			defer replica.mutex.Unlock()
 			require.NotNil(t, replica.node)
-			previous := replica.election.leaderlessTicks
-			defer func() { replica.election.leaderlessTicks = previous }()
-			replica.election.leaderlessTicks = leaderlessTicks
-			return replica.mayCampaign() == expected
+			previous := replica.elector.leaderlessTicks
+			defer func() { replica.elector.leaderlessTicks = previous }()
+			replica.elector.leaderlessTicks = leaderlessTicks
+			return replica.elector.mayCampaign() == expected
 		})
 	}
 	c.moveLeader(testGroup, 2)

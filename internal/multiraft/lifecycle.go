@@ -167,9 +167,9 @@ func (r *Replica) start() error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.applied, r.configuration, r.readableIndex = applied, applied.Configuration, applied.Index
+	r.applied, r.configuration, r.applier.readableIndex = applied, applied.Configuration, applied.Index
 	context.AfterFunc(r.ctx, r.stop)
-	r.startInquiry(report)
+	r.verifier.startVerification(report)
 	return nil
 }
 

@@ -27,20 +27,21 @@ type publicationState struct {
 	publishedIndex uint64
 }
 
-// trackEntries notes the entries that the replica has appended. It requires r.mutex.
-func (r *Replica) trackEntries(entries []*raftpb.Entry) {
-	if r.leadership.IsLeader {
-		r.publication.entries = append(r.publication.entries, entries...)
+// trackEntries notes the entries that the replica has appended. It requires the replica's mutex.
+func (a *applier) trackEntries(entries []*raftpb.Entry) {
+	if a.replica.leadership.IsLeader {
+		a.publication.entries = append(a.publication.entries, entries...)
 	}
 }
 
-// publishCommittedEntries requires r.mutex, and that everything which Raft has released is queued for Apply.
-func (r *Replica) publishCommittedEntries() {
-	p := &r.publication
-	for len(p.entries) > 0 && p.entries[0].GetIndex() <= r.readableIndex {
+// publishCommittedEntries requires the replica's mutex, and that everything which Raft has released is queued for Apply.
+func (a *applier) publishCommittedEntries() {
+	r := a.replica
+	p := &a.publication
+	for len(p.entries) > 0 && p.entries[0].GetIndex() <= a.readableIndex {
 		p.entries[0], p.entries = nil, p.entries[1:]
 	}
-	queuedIndex := max(r.readableIndex, p.publishedIndex)
+	queuedIndex := max(a.readableIndex, p.publishedIndex)
 	if len(p.entries) == 0 || p.entries[0].GetIndex() != queuedIndex+1 || r.hardState.Commit <= queuedIndex {
 		return
 	}
@@ -52,7 +53,7 @@ func (r *Replica) publishCommittedEntries() {
 	entries := convertEntries(p.entries[:count])
 	clear(p.entries[:count])
 	p.entries, p.publishedIndex = p.entries[count:], r.hardState.Commit
-	r.queueTask(applyTask{run: func() error {
+	a.queueTask(applyTask{run: func() error {
 		if err := publisher.Publish(entries); err != nil {
 			return fmt.Errorf("publish: first_index=%d: %w", entries[0].Index, err)
 		}

@@ -34,6 +34,9 @@ type termView struct {
 }
 
 // Replica is this store's member of one group. It is safe for concurrent use.
+//
+// Replica holds the Raft node and what mirrors it, and each component its own state. Every component steps or reads
+// the node, so mutex guards them all, apart from confirmations. No state machine method is called under mutex.
 type Replica struct {
 	host    *Host
 	group   uint32
@@ -46,9 +49,8 @@ type Replica struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	// view is nil while node is. It is stored before any message of a higher term is sent.
-	view atomic.Pointer[termView]
-	// confirmationTime is the last confirmation that the replica knows of, as a duration since clockOrigin.
-	confirmationTime atomic.Int64
+	view          atomic.Pointer[termView]
+	confirmations confirmationClock
 
 	mutex sync.Mutex
 	// node is nil until the replica is verified, and after it stops.
@@ -58,35 +60,30 @@ type Replica struct {
 	isRetired bool
 	// isDiverged is set by markDiverged.
 	isDiverged bool
-	// inquiry is set while the replica collects evidence about its disk.
-	inquiry *inquiry
 
 	// These fields mirror node as of the latest flush, and include what is not yet durable.
 	hardState     raftlog.HardState
 	lastIndex     uint64
 	leadership    Leadership
 	configuration Configuration
-	// unsyncedWriteCount counts the log writes whose responses have not been delivered.
-	unsyncedWriteCount int
 	// lastAcknowledged is the index and term of the last append response, sent in acknowledgementTick.
 	lastAcknowledged    raftlog.Position
 	acknowledgementTick int64
 
-	applied    AppliedState
-	applyQueue []applyTask
-	// isApplying is set while the replica is queued for or run by an apply worker, and counts in tasks.
-	isApplying bool
-	// readableIndex is the last entry that was queued for Apply, and so is committed and durable.
-	readableIndex uint64
+	applied AppliedState
 	// changeIndex is the index of this leader's latest configuration change, or of its first entry.
 	changeIndex uint64
 	// configurationSignal is closed and replaced when the leadership or applied configuration changes.
 	configurationSignal chan struct{}
 
-	snapshot    snapshotState
-	election    electionState
-	publication publicationState
-	unapplied   unappliedEntries
+	unapplied unappliedEntries
+
+	verifier         diskVerifier
+	elector          elector
+	writer           logWriter
+	applier          applier
+	snapshotSender   snapshotSender
+	snapshotReceiver snapshotReceiver
 }
 
 func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Replica {
@@ -94,8 +91,10 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 		host: h, group: log.ID(), log: log, record: record,
 		logger:              h.logger.With("group", log.ID()),
 		configurationSignal: make(chan struct{}),
-		election:            electionState{responseTicks: map[uint64]int64{}},
+		elector:             elector{responseTicks: map[uint64]int64{}},
 	}
+	r.verifier.replica, r.elector.replica, r.writer.replica, r.applier.replica = r, r, r, r
+	r.snapshotSender.replica, r.snapshotReceiver.replica = r, r
 	r.ctx, r.cancel = context.WithCancel(h.ctx)
 	return r
 }
@@ -131,7 +130,7 @@ func (r *Replica) startRaft() {
 	r.leadership = Leadership{Term: r.hardState.Term}
 	r.publishView()
 	if r.configuration.HasQuorum(r.isSelf) {
-		r.election.campaignTicks = electionTicks
+		r.elector.campaignTicks = electionTicks
 	}
 	r.flush()
 }
@@ -155,7 +154,7 @@ func (r *Replica) stop() {
 	defer r.host.applyWorkers.startWork() // A worker skips the queued tasks.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.node, r.inquiry = nil, nil
+	r.node, r.verifier.verification = nil, nil
 	r.leadership = Leadership{Term: r.leadership.Term}
 	r.view.Store(nil)
 	r.cancel()
@@ -244,7 +243,7 @@ func (r *Replica) ReadEntries(first, end uint64, maxBytes int) ([]Entry, error) 
 		return nil, fmt.Errorf("read entries: group=%d first_index=%d, expected at least %d: %w", r.group, first, firstIndex, ErrCompacted)
 	}
 	r.mutex.Lock()
-	readableIndex := r.readableIndex
+	readableIndex := r.applier.readableIndex
 	r.mutex.Unlock()
 	stored, err := r.log.ReadEntries(first, min(end, readableIndex+1), uint64(max(maxBytes, 0)))
 	if r.ctx.Err() != nil {
@@ -266,4 +265,10 @@ func (r *Replica) LogBytes() int64 { return r.log.LiveBytes() }
 // within the newest budgetBytes of the shared log, or zero if it already does.
 func (r *Replica) FindRetentionIndex(budgetBytes int64) uint64 {
 	return r.log.FindRetentionIndex(budgetBytes)
+}
+
+func (r *Replica) getApplied() AppliedState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.applied
 }

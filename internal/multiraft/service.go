@@ -150,7 +150,7 @@ func (s *service) SendSnapshot(stream grpc.ClientStreamingServer[nodepb.RaftSnap
 	if r == nil {
 		return status.Errorf(codes.Unavailable, "group=%d has no replica on this store", first.Group)
 	}
-	if err := r.receiveSnapshot(first, stream.Recv); err != nil {
+	if err := r.snapshotReceiver.receiveSnapshot(first, stream.Recv); err != nil {
 		return status.Errorf(codes.Unavailable, "receive snapshot: group=%d: %v", first.Group, err)
 	}
 	return stream.SendAndClose(&nodepb.RaftStreamEnd{})

@@ -19,7 +19,7 @@ func TestCloseEndsARemovalThatWaitsForApplyTasks(t *testing.T) {
 	require.NoError(t, err)
 	replica := host.Replica(testGroup)
 	replica.mutex.Lock()
-	replica.queueTask(applyTask{run: func() error { return nil }})
+	replica.applier.queueTask(applyTask{run: func() error { return nil }})
 	replica.mutex.Unlock()
 
 	go func() { _ = host.RemoveReplica(testGroup) }()

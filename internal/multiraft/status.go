@@ -104,8 +104,8 @@ func (r *Replica) Status() Status {
 		Diverged:      r.isDiverged,
 		Recovering:    last.IsOlderThan(r.getVoteFloor()),
 	}
-	if r.inquiry != nil {
-		status.AwaitedStores = r.inquiry.listAwaitedStores()
+	if r.verifier.verification != nil {
+		status.AwaitedStores = r.verifier.verification.listAwaitedStores()
 	}
 	if r.leadership.IsLeader {
 		status.Followers = r.listFollowers()
@@ -120,11 +120,11 @@ func (r *Replica) listFollowers() []FollowerStatus {
 		if r.isSelf(storeID) {
 			return
 		}
-		responseTick, hasResponded := r.election.responseTicks[storeID]
+		responseTick, hasResponded := r.elector.responseTicks[storeID]
 		if !hasResponded {
-			responseTick = r.election.changeTick
+			responseTick = r.elector.changeTick
 		}
-		silentTicks := r.election.tickCount - responseTick
+		silentTicks := r.elector.tickCount - responseTick
 		isActive, health := hasResponded && silentTicks <= activeTicks, r.host.getHealth(storeID)
 		followers = append(followers, FollowerStatus{
 			StoreID:           storeID,

@@ -9,20 +9,14 @@ import (
 	"github.com/tessaly/registry/internal/raftlog"
 )
 
-// Every method in this file requires r.mutex, except receiveMessage, flushLocking and finishAppend.
-
-// storageAppend is a log write with the messages that may be delivered once it is durable.
-type storageAppend struct {
-	write     raftlog.Write
-	responses []*raftpb.Message
-}
+// Every method in this file requires r.mutex, except receiveMessage and flushLocking.
 
 // receiveMessage steps a peer's message. The caller flushes after the last message of its batch.
 func (r *Replica) receiveMessage(message *raftpb.Message) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.inquiry != nil {
-		r.inquiry.addContact(message.GetFrom())
+	if r.verifier.verification != nil {
+		r.verifier.verification.addContact(message.GetFrom())
 	}
 	if r.node != nil && !r.detectDivergence(message) && r.admitMessage(message) {
 		r.stepMessage(message)
@@ -50,28 +44,28 @@ func (r *Replica) detectDivergence(message *raftpb.Message) bool {
 // admitMessage applies the host's rules to a peer's message, and reports whether Raft may see it.
 func (r *Replica) admitMessage(message *raftpb.Message) bool {
 	if kind := message.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= r.leadership.Term {
-		r.election.silentTicks = 0
+		r.elector.silentTicks = 0
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		return !r.snapshot.isInstalling && r.host.log.QueuedBytes() <= maxQueuedLogBytes
+		return !r.writer.isInstalling && r.host.log.QueuedBytes() <= maxQueuedLogBytes
 	case raftpb.MsgVote:
 		return meetsVoteFloor(message, r.getVoteFloor())
 	case raftpb.MsgPreVote:
-		return meetsVoteFloor(message, r.getVoteFloor()) && r.admitPreVote(message)
+		return meetsVoteFloor(message, r.getVoteFloor()) && r.elector.admitPreVote(message)
 	case raftpb.MsgVoteResp:
-		r.observeVote(message)
+		r.confirmations.observeVote(message)
 	case raftpb.MsgTimeoutNow:
-		return r.mayCampaign()
+		return r.elector.mayCampaign()
 	case raftpb.MsgHeartbeat:
 		if rejection := checkHeartbeat(message, r.hardState, r.log.Contains); rejection != nil {
 			r.host.sendMessage(r.log, rejection, false)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if message.GetTerm() == r.leadership.Term {
-			r.election.responseTicks[message.GetFrom()] = r.election.tickCount
+			r.elector.responseTicks[message.GetFrom()] = r.elector.tickCount
 		}
-		if r.unsyncedWriteCount > 0 && message.GetIndex() > r.log.LastPosition().Index {
+		if r.writer.unsyncedWriteCount > 0 && message.GetIndex() > r.log.LastPosition().Index {
 			r.host.output.requireLogWrite()
 		}
 		if hasLostEntries(r.node, message) {
@@ -100,14 +94,14 @@ func (r *Replica) stageOutput() {
 		for _, message := range holdVoteRequests(ready.Messages) {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
-				r.handleStorageAppend(message, ready.MustSync)
+				r.writer.handleStorageAppend(message, ready.MustSync)
 			case raft.LocalApplyThread:
-				r.queueCommittedEntries(message)
+				r.applier.queueCommittedEntries(message)
 			default:
 				r.routeMessage(message)
 			}
 		}
-		r.publishCommittedEntries()
+		r.applier.publishCommittedEntries()
 	}
 }
 
@@ -150,19 +144,19 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 	if next != r.leadership {
 		r.changeLeadership(next)
 	}
-	r.trackEntries(ready.Entries)
+	r.applier.trackEntries(ready.Entries)
 	r.unapplied.append(ready.Entries)
 }
 
 func (r *Replica) changeLeadership(next Leadership) {
-	r.leadership, r.changeIndex, r.publication = next, r.lastIndex, publicationState{}
+	r.leadership, r.changeIndex, r.applier.publication = next, r.lastIndex, publicationState{}
 	r.publishView()
-	r.election.observeLeadership(next)
+	r.elector.observeLeadership(next)
 	r.signalConfigurationWaiters()
 	if next.LeaderID != 0 {
 		r.host.metrics.leaderChanges.Inc()
 	}
-	r.queueTask(applyTask{run: func() error {
+	r.applier.queueTask(applyTask{run: func() error {
 		r.logger.Info("leadership changed", "term", next.Term, "leader", formatStoreID(next.LeaderID), "is_leader", next.IsLeader)
 		r.machine.ObserveLeadership(next)
 		return nil
@@ -172,16 +166,16 @@ func (r *Replica) changeLeadership(next Leadership) {
 // routeMessage delivers a message that no longer waits for the disk.
 func (r *Replica) routeMessage(message *raftpb.Message) {
 	switch {
-	case isCampaignMessage(message) && !r.mayCampaign():
+	case isCampaignMessage(message) && !r.elector.mayCampaign():
 	case r.isSelf(message.GetTo()):
 		r.stepMessage(message)
 	case message.GetType() == raftpb.MsgSnap:
-		r.startSnapshotTransfer(message.GetTo(), message.GetTerm())
+		r.snapshotSender.startSnapshotTransfer(message.GetTo(), message.GetTerm())
 	case message.GetType() == raftpb.MsgHeartbeat:
 		annotateHeartbeat(message, r.log.Term)
 		r.host.sendMessage(r.log, message, false)
 	case message.GetType() == raftpb.MsgVoteResp:
-		r.annotateVote(message)
+		r.confirmations.annotateVote(message)
 		r.host.sendMessage(r.log, message, false)
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
 		r.sendAcknowledgement(message)
@@ -196,57 +190,9 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 func (r *Replica) sendAcknowledgement(message *raftpb.Message) {
 	position := raftlog.Position{Index: message.GetIndex(), Term: message.GetTerm()}
 	isRepeated := position == r.lastAcknowledged
-	if !isRepeated || r.acknowledgementTick != r.election.tickCount {
-		r.lastAcknowledged, r.acknowledgementTick = position, r.election.tickCount
+	if !isRepeated || r.acknowledgementTick != r.elector.tickCount {
+		r.lastAcknowledged, r.acknowledgementTick = position, r.elector.tickCount
 		r.host.sendMessage(r.log, message, isRepeated)
-	}
-}
-
-// handleStorageAppend writes only what Raft requires to be durable. A new commit index alone waits
-// for the group's next write.
-func (r *Replica) handleStorageAppend(message *raftpb.Message, mustSync bool) {
-	pending := storageAppend{responses: message.GetResponses()}
-	if mustSync || message.Snapshot != nil {
-		pending.write = raftlog.Write{HardState: new(r.hardState), Entries: message.GetEntries()}
-	}
-	if message.Snapshot != nil {
-		metadata := message.Snapshot.GetMetadata()
-		pending.write.Reset = &raftlog.Position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
-		r.snapshot.isInstalling, r.snapshot.restoredIndex = true, metadata.GetIndex()
-	}
-	if r.snapshot.isInstalling {
-		r.snapshot.heldAppends = append(r.snapshot.heldAppends, pending)
-		return
-	}
-	r.submitAppend(pending)
-}
-
-func (r *Replica) submitAppend(pending storageAppend) {
-	if pending.write.HardState == nil && (r.unsyncedWriteCount == 0 || len(pending.responses) == 0) {
-		r.deliverResponses(pending.responses)
-		return
-	}
-	r.unsyncedWriteCount++
-	err := r.log.Stage(pending.write, func(err error) { r.finishAppend(pending.responses, err) })
-	if err != nil {
-		r.host.fail(err)
-	}
-	r.host.output.addLogWrite(r.leadership.IsLeader && !r.configuration.HasQuorum(r.isSelf))
-}
-
-// finishAppend runs on the log's writer, which then calls Host.Flush. After a failure the count of
-// unsynced writes stays above zero, so no later response is delivered either.
-func (r *Replica) finishAppend(responses []*raftpb.Message, err error) {
-	if err != nil {
-		r.host.fail(err)
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.unsyncedWriteCount--
-	if r.node != nil {
-		r.deliverResponses(responses)
-		r.stageOutput()
 	}
 }
 

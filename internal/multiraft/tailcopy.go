@@ -13,7 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
-// The newest log that an inquiry finds may end in entries that no other store has. The replica cannot rule out that it
+// The newest log that a verification finds may end in entries that no other store has. The replica cannot rule out that it
 // had acknowledged them, and a vote floor at their end would let only that store be elected. So a voter copies them
 // before it counts as verified. Taking a suffix of a newer log is a delayed append from the leader of that log's last
 // term, whose log has every committed entry that the replica had.
@@ -38,10 +38,10 @@ type tailCopy struct {
 	isReading, isUnable map[uint64]bool
 }
 
-// continueTailCopy asks the peers for entries, and returns false once the complete inquiry may conclude. Every peer is
-// asked, because another voter may have copied the entries of one that has since failed. It requires r.mutex.
-func (r *Replica) continueTailCopy(q *inquiry) bool {
-	last, voters := r.log.LastPosition(), q.listVoters()
+// continueTailCopy asks the peers for entries, and returns false once the complete verification may conclude. Every peer is
+// asked, because another voter may have copied the entries of one that has since failed. It requires the replica's mutex.
+func (v *diskVerifier) continueTailCopy(q *verification) bool {
+	last, voters := v.replica.log.LastPosition(), q.listVoters()
 	if q.tail == nil {
 		q.tail = &tailCopy{cursor: last, isReading: map[uint64]bool{}, isUnable: map[uint64]bool{q.storeID: true}}
 	}
@@ -55,21 +55,22 @@ func (r *Replica) continueTailCopy(q *inquiry) bool {
 	for _, storeID := range q.listRecipients() {
 		if cursor := q.tail.cursor; !q.tail.isReading[storeID] {
 			q.tail.isReading[storeID] = true
-			r.tasks.Go(func() { r.copyTailChunk(q, storeID, cursor) })
+			v.replica.tasks.Go(func() { v.copyTailChunk(q, storeID, cursor) })
 		}
 	}
 	return true
 }
 
 // copyTailChunk makes one attempt; runVerifier repeats it.
-func (r *Replica) copyTailChunk(q *inquiry, storeID uint64, cursor raftlog.Position) {
-	response, entries, err := r.requestLog(storeID, cursor)
+func (v *diskVerifier) copyTailChunk(q *verification, storeID uint64, cursor raftlog.Position) {
+	r := v.replica
+	response, entries, err := v.requestLog(storeID, cursor)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tail := q.tail
 	delete(tail.isReading, storeID)
 	switch {
-	case r.inquiry != q || tail.isWriting || tail.cursor != cursor:
+	case v.verification != q || tail.isWriting || tail.cursor != cursor:
 		return
 	case err != nil && status.Code(err) != codes.Unimplemented:
 		r.logger.Debug("log copy failed", "peer", formatStoreID(storeID), "error", err)
@@ -86,13 +87,14 @@ func (r *Replica) copyTailChunk(q *inquiry, storeID uint64, cursor raftlog.Posit
 		tail.cursor, tail.isAbandoned = raftlog.Position{Index: commitIndex, Term: term}, err != nil || cursor.Index <= commitIndex
 	default:
 		q.highestTerm = max(q.highestTerm, response.LastTerm)
-		r.writeTailChunk(q, entries, response.Commit)
+		v.writeTailChunk(q, entries, response.Commit)
 	}
 	sendSignal(r.host.verifierSignal)
 }
 
-// writeTailChunk stores entries that follow the cursor, and advances it. It requires r.mutex.
-func (r *Replica) writeTailChunk(q *inquiry, entries []*raftpb.Entry, sourceCommit uint64) {
+// writeTailChunk stores entries that follow the cursor, and advances it. It requires the replica's mutex.
+func (v *diskVerifier) writeTailChunk(q *verification, entries []*raftpb.Entry, sourceCommit uint64) {
+	r := v.replica
 	tail := q.tail
 	tail.cursor = getEntryPosition(entries[len(entries)-1])
 	for len(entries) > 0 && r.log.Contains(getEntryPosition(entries[0])) {
@@ -123,7 +125,8 @@ func getEntryPosition(entry *raftpb.Entry) raftlog.Position {
 	return raftlog.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
 }
 
-func (r *Replica) requestLog(storeID uint64, after raftlog.Position) (*nodepb.ReadLogResponse, []*raftpb.Entry, error) {
+func (v *diskVerifier) requestLog(storeID uint64, after raftlog.Position) (*nodepb.ReadLogResponse, []*raftpb.Entry, error) {
+	r := v.replica
 	ctx, cancel := context.WithTimeout(r.ctx, inspectionTimeout)
 	defer cancel()
 	client, err := r.host.dialPeer(storeID, transport.LaneBulk)

@@ -80,7 +80,7 @@ func TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsVoteFloor(t *testing.T)
 		return []bool{rebooted.getReplica().Status().HasVerifiedLog(), isReadable}
 	}
 	rebooted.start()
-	require.Equal(t, []bool{false, false}, isVouching(), "during the inquiry")
+	require.Equal(t, []bool{false, false}, isVouching(), "during the verification")
 
 	c.stores[1].start()
 	c.stores[2].start()

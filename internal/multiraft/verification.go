@@ -25,23 +25,32 @@ const (
 // learned what it may have lost. Until then it takes no part in the group, and must not serve.
 func (r *Replica) IsVerified() bool { return r.view.Load() != nil }
 
-// startInquiry requires r.mutex.
-func (r *Replica) startInquiry(own *nodepb.ReplicaReport) {
-	r.inquiry = newInquiry(r.host.options.StoreID, own)
-	r.inquiry.incarnation = r.host.incarnations.getOwn()
-	r.inquiry.isResuming = r.record.VerifiedEpoch == r.inquiry.incarnation
+// diskVerifier keeps a replica out of its group until the other voters have ruled out that it has forgotten a promise.
+type diskVerifier struct {
+	replica *Replica
+	// verification is set while the replica collects reports about its disk.
+	verification *verification
 }
 
-// getVoteFloor requires r.mutex.
+// startVerification requires the replica's mutex.
+func (v *diskVerifier) startVerification(own *nodepb.ReplicaReport) {
+	r := v.replica
+	v.verification = newVerification(r.host.options.StoreID, own)
+	v.verification.incarnation = r.host.incarnations.getOwn()
+	v.verification.isResuming = r.record.VerifiedEpoch == v.verification.incarnation
+}
+
+// getVoteFloor requires the replica's mutex.
 func (r *Replica) getVoteFloor() raftlog.Position {
 	return raftlog.Position{Index: r.record.FloorIndex, Term: r.record.FloorTerm}
 }
 
-// storeVerification starts Raft once the result of the inquiry is durable. It requires r.mutex.
-func (r *Replica) storeVerification() {
-	hardState, floor := r.inquiry.conclude(r.log.HardState(), r.log.LastPosition())
-	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = r.inquiry.incarnation, floor.Index, floor.Term
-	r.inquiry = nil
+// storeVerification starts Raft once the result of the verification is durable. It requires the replica's mutex.
+func (v *diskVerifier) storeVerification() {
+	r := v.replica
+	hardState, floor := v.verification.conclude(r.log.HardState(), r.log.LastPosition())
+	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, floor.Index, floor.Term
+	v.verification = nil
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
 		// A failure of the log stops the host.
@@ -59,7 +68,7 @@ func (r *Replica) storeVerification() {
 }
 
 // recordVoters stores the configuration that was applied at index. A restart can take the state machine back
-// to an earlier one, and an inquiry would then wait forever for a voter that has been replaced. It requires r.mutex.
+// to an earlier one, and a verification would then wait forever for a voter that has been replaced. It requires the replica's mutex.
 func (r *Replica) recordVoters(index uint64) {
 	if index <= r.record.AppliedVoters.GetIndex() {
 		return
@@ -81,25 +90,25 @@ func (r *Replica) recordVoters(index uint64) {
 	}
 }
 
-// question asks a peer about one replica in one round of its inquiry.
-type question struct {
-	replica *Replica
-	inquiry *inquiry
-	round   int
+// reportRequest asks a peer about one replica in one round of its verification.
+type reportRequest struct {
+	replica      *Replica
+	verification *verification
+	round        int
 }
 
 func (h *Host) runVerifier() {
 	nextLogTime := time.Now().Add(waitLogInterval)
 	h.repeatTask(heartbeatTicks*h.tickInterval, h.verifierSignal, func() {
-		questions, isWaiting := map[uint64][]question{}, false
+		requests, isWaiting := map[uint64][]reportRequest{}, false
 		for _, r := range h.getReplicaMap() {
 			if !r.IsVerified() {
-				isWaiting = r.addQuestions(questions) || isWaiting
+				isWaiting = r.verifier.addRequests(requests) || isWaiting
 			}
 		}
-		for storeID, peerQuestions := range questions {
+		for storeID, peerRequests := range requests {
 			if p := h.getPeer(storeID); p.isInspecting.CompareAndSwap(false, true) {
-				h.startTask(func() { h.askPeer(p, storeID, peerQuestions) })
+				h.startTask(func() { h.askPeer(p, storeID, peerRequests) })
 			}
 		}
 		if now := time.Now(); !isWaiting {
@@ -123,47 +132,48 @@ func (h *Host) logAwaitedStores() {
 		"groups", groups, "awaited_stores", fmt.Sprintf("%016x", sortUnique(storeIDs)))
 }
 
-// addQuestions concludes a complete inquiry, and otherwise lists what to ask each peer. It reports whether
-// the inquiry continues.
-func (r *Replica) addQuestions(questions map[uint64][]question) bool {
+// addRequests concludes a complete verification, and otherwise lists what to ask each peer. It reports whether
+// the verification continues.
+func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
+	r := v.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	q := r.inquiry
+	q := v.verification
 	switch {
 	case q == nil:
 	case q.incarnation != r.host.incarnations.getOwn():
-		r.startInquiry(q.reports[q.storeID])
+		v.startVerification(q.reports[q.storeID])
 		sendSignal(r.host.verifierSignal)
 	case !q.canResume() && !q.isComplete():
 		for _, storeID := range q.listRecipients() {
-			questions[storeID] = append(questions[storeID], question{replica: r, inquiry: q, round: q.round})
+			requests[storeID] = append(requests[storeID], reportRequest{replica: r, verification: q, round: q.round})
 		}
-	case !q.canResume() && r.continueTailCopy(q):
+	case !q.canResume() && v.continueTailCopy(q):
 	case !r.host.incarnations.use(q.incarnation):
 	case q.canResume():
-		r.inquiry = nil
+		v.verification = nil
 		r.startRaft()
 	default:
-		r.storeVerification()
+		v.storeVerification()
 	}
-	return r.inquiry != nil
+	return v.verification != nil
 }
 
 // askPeer makes one attempt; runVerifier repeats it.
-func (h *Host) askPeer(p *peer, storeID uint64, questions []question) {
-	reports, err := h.requestReports(storeID, questions)
+func (h *Host) askPeer(p *peer, storeID uint64, requests []reportRequest) {
+	reports, err := h.requestReports(storeID, requests)
 	p.isInspecting.Store(false)
 	if err != nil {
 		h.logger.Debug("replica inspection failed", "peer", formatStoreID(storeID), "error", err)
 		return
 	}
 	hasAdvanced := false
-	for i, q := range questions {
+	for i, q := range requests {
 		r := q.replica
 		r.mutex.Lock()
-		if r.inquiry == q.inquiry {
-			r.inquiry.addReport(storeID, q.round, reports[i])
-			hasAdvanced = hasAdvanced || r.inquiry.round > q.round || r.inquiry.canResume()
+		if r.verifier.verification == q.verification {
+			r.verifier.verification.addReport(storeID, q.round, reports[i])
+			hasAdvanced = hasAdvanced || r.verifier.verification.round > q.round || r.verifier.verification.canResume()
 		}
 		r.mutex.Unlock()
 	}
@@ -172,11 +182,11 @@ func (h *Host) askPeer(p *peer, storeID uint64, questions []question) {
 	}
 }
 
-func (h *Host) requestReports(storeID uint64, questions []question) ([]*nodepb.ReplicaReport, error) {
+func (h *Host) requestReports(storeID uint64, requests []reportRequest) ([]*nodepb.ReplicaReport, error) {
 	ctx, cancel := context.WithTimeout(h.ctx, inspectionTimeout)
 	defer cancel()
 	request := &nodepb.InspectReplicasRequest{Header: h.newHeader(storeID)}
-	for _, q := range questions {
+	for _, q := range requests {
 		request.Groups = append(request.Groups, q.replica.group)
 	}
 	client, err := h.dialPeer(storeID, transport.LaneControl)
@@ -191,8 +201,8 @@ func (h *Host) requestReports(storeID uint64, questions []question) ([]*nodepb.R
 		h.observeOwnIncarnation(storeID, newest)
 		return nil, fmt.Errorf("newest_incarnation=%016x, expected %016x", newest, request.Header.Incarnation)
 	}
-	if len(response.Reports) != len(questions) {
-		return nil, fmt.Errorf("report_count=%d, expected %d", len(response.Reports), len(questions))
+	if len(response.Reports) != len(requests) {
+		return nil, fmt.Errorf("report_count=%d, expected %d", len(response.Reports), len(requests))
 	}
 	return response.Reports, nil
 }

@@ -71,7 +71,7 @@ var mutants = []mutant{
 	},
 	{
 		"rule 16, a voter does not record its confirmations", "cut-transfers", checker.Revocation,
-		replace("multiraft/confirmationtime.go", "		r.recordConfirmation(0)\n	}\n	return", "		_ = r\n	}\n	return"),
+		replace("multiraft/confirmationtime.go", "		r.confirmations.recordConfirmation(0)\n	}\n	return", "		_ = r\n	}\n	return"),
 	},
 	{
 		"log frame not synced", "power-cycle", checker.Linearizability,
@@ -79,7 +79,7 @@ var mutants = []mutant{
 	},
 	{
 		"older disk votes at once", "older-majority", checker.Revocation,
-		replace("multiraft/inquiry.go", "return q.round == inquiryRoundCount", "return true"),
+		replace("multiraft/evidence.go", "return q.round == verificationRoundCount", "return true"),
 	},
 	{
 		"voter verified below a vote floor", "older-majority,kill", checker.Availability,
@@ -102,9 +102,9 @@ var mutants = []mutant{
 				"if s.node.host.TrustDisk() { return &tessalyv1.ForceVerificationResponse{}, nil }; return s.node.recovery.TrustDisks("),
 			replace("multiraft/verification.go", "", `func (h *Host) TrustDisk() bool {
 				for _, r := range h.Replicas() {
-					if r.mutex.Lock(); r.inquiry != nil {
-						r.inquiry.newestPosition = raftlog.Position{}
-						r.storeVerification()
+					if r.mutex.Lock(); r.verifier.verification != nil {
+						r.verifier.verification.newestPosition = raftlog.Position{}
+						r.verifier.storeVerification()
 					}
 					r.mutex.Unlock()
 				}

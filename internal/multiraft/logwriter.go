@@ -1,0 +1,75 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessaly/registry/internal/raftlog"
+)
+
+// storageAppend is a log write with the messages that may be delivered once it is durable.
+type storageAppend struct {
+	write     raftlog.Write
+	responses []*raftpb.Message
+}
+
+// logWriter passes a replica's writes to the log, and delivers their responses in order once they are durable.
+// Its methods require the replica's mutex, except finishAppend.
+type logWriter struct {
+	replica *Replica
+	// unsyncedWriteCount counts the log writes whose responses have not been delivered.
+	unsyncedWriteCount int
+	// isInstalling lasts from Raft's acceptance of a snapshot until the state machine has committed
+	// it. The group's log writes wait in heldAppends meanwhile, so the log is never ahead of the state.
+	isInstalling bool
+	heldAppends  []storageAppend
+}
+
+// handleStorageAppend writes only what Raft requires to be durable. A new commit index alone waits
+// for the group's next write.
+func (w *logWriter) handleStorageAppend(message *raftpb.Message, mustSync bool) {
+	pending := storageAppend{responses: message.GetResponses()}
+	if mustSync || message.Snapshot != nil {
+		pending.write = raftlog.Write{HardState: new(w.replica.hardState), Entries: message.GetEntries()}
+	}
+	if message.Snapshot != nil {
+		metadata := message.Snapshot.GetMetadata()
+		pending.write.Reset = &raftlog.Position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
+		w.isInstalling, w.replica.snapshotReceiver.restoredIndex = true, metadata.GetIndex()
+	}
+	if w.isInstalling {
+		w.heldAppends = append(w.heldAppends, pending)
+		return
+	}
+	w.submitAppend(pending)
+}
+
+func (w *logWriter) submitAppend(pending storageAppend) {
+	r := w.replica
+	if pending.write.HardState == nil && (w.unsyncedWriteCount == 0 || len(pending.responses) == 0) {
+		r.deliverResponses(pending.responses)
+		return
+	}
+	w.unsyncedWriteCount++
+	err := r.log.Stage(pending.write, func(err error) { w.finishAppend(pending.responses, err) })
+	if err != nil {
+		r.host.fail(err)
+	}
+	r.host.output.addLogWrite(r.leadership.IsLeader && !r.configuration.HasQuorum(r.isSelf))
+}
+
+// finishAppend runs on the log's writer, which then calls Host.Flush. After a failure the count of
+// unsynced writes stays above zero, so no later response is delivered either.
+func (w *logWriter) finishAppend(responses []*raftpb.Message, err error) {
+	r := w.replica
+	if err != nil {
+		r.host.fail(err)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	w.unsyncedWriteCount--
+	if r.node != nil {
+		r.deliverResponses(responses)
+		r.stageOutput()
+	}
+}
