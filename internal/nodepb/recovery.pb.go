@@ -425,7 +425,11 @@ type InspectedReplica struct {
 	FloorTerm  uint64 `protobuf:"varint,9,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex uint64 `protobuf:"varint,10,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	// The replica is unverified, and the high-water mark or a peer has shown that its disk is an older copy.
-	OlderCopy     bool `protobuf:"varint,11,opt,name=older_copy,json=olderCopy,proto3" json:"older_copy,omitempty"`
+	OlderCopy bool `protobuf:"varint,11,opt,name=older_copy,json=olderCopy,proto3" json:"older_copy,omitempty"`
+	// The voters after each change in the log that the replica has not applied. Another store may have applied it.
+	LoggedVoters []*VoterSet `protobuf:"bytes,12,rep,name=logged_voters,json=loggedVoters,proto3" json:"logged_voters,omitempty"`
+	// The log could not be read, so logged_voters is unknown.
+	LogUnreadable bool `protobuf:"varint,13,opt,name=log_unreadable,json=logUnreadable,proto3" json:"log_unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +537,20 @@ func (x *InspectedReplica) GetFloorIndex() uint64 {
 func (x *InspectedReplica) GetOlderCopy() bool {
 	if x != nil {
 		return x.OlderCopy
+	}
+	return false
+}
+
+func (x *InspectedReplica) GetLoggedVoters() []*VoterSet {
+	if x != nil {
+		return x.LoggedVoters
+	}
+	return nil
+}
+
+func (x *InspectedReplica) GetLogUnreadable() bool {
+	if x != nil {
+		return x.LogUnreadable
 	}
 	return false
 }
@@ -1075,7 +1093,7 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
+	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
 	"\x14InspectGroupsRequest\"\xe2\x03\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
@@ -1101,7 +1119,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"d\n" +
 	"\x16ReadEpochStartResponse\x124\n" +
 	"\aentries\x18\x01 \x03(\v2\x1a.tessaly.logentry.v1.EntryR\aentries\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xdd\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xc4\x03\n" +
 	"\x10InspectedReplica\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x1a\n" +
 	"\bverified\x18\x02 \x01(\bR\bverified\x12\x12\n" +
@@ -1118,7 +1136,9 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"floorIndex\x12\x1d\n" +
 	"\n" +
-	"older_copy\x18\v \x01(\bR\tolderCopy\"z\n" +
+	"older_copy\x18\v \x01(\bR\tolderCopy\x12>\n" +
+	"\rlogged_voters\x18\f \x03(\v2\x19.tessaly.node.v1.VoterSetR\floggedVoters\x12%\n" +
+	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\"z\n" +
 	"\x16ReplaceTopologyRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x125\n" +
 	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\"\x19\n" +
@@ -1200,9 +1220,10 @@ var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*Node)(nil),                    // 19: tessaly.node.v1.Node
 	(*logentry.Position)(nil),       // 20: tessaly.logentry.v1.Position
 	(*logentry.Entry)(nil),          // 21: tessaly.logentry.v1.Entry
-	(*Topology)(nil),                // 22: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),            // 23: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),    // 24: tessaly.logentry.v1.RecoveryRow
+	(*VoterSet)(nil),                // 22: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                // 23: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),            // 24: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),    // 25: tessaly.logentry.v1.RecoveryRow
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
 	19, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
@@ -1214,35 +1235,36 @@ var file_internal_nodepb_recovery_proto_depIdxs = []int32{
 	2,  // 6: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	20, // 7: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
 	21, // 8: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	22, // 9: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	14, // 10: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	16, // 11: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	23, // 12: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	20, // 13: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	20, // 14: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	24, // 15: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	7,  // 16: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	0,  // 17: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 18: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	5,  // 19: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	8,  // 20: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 21: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	11, // 22: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	12, // 23: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	15, // 24: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	1,  // 25: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 26: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 27: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 28: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	24, // 29: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	24, // 30: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	13, // 31: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	17, // 32: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 9: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	23, // 10: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	14, // 11: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	16, // 12: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	24, // 13: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	20, // 14: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	20, // 15: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	25, // 16: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	7,  // 17: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	0,  // 18: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	3,  // 19: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	5,  // 20: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	8,  // 21: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	10, // 22: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	11, // 23: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	12, // 24: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	15, // 25: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	1,  // 26: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 27: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 28: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 29: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	25, // 30: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	25, // 31: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	13, // 32: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	17, // 33: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1250,6 +1272,7 @@ func file_internal_nodepb_recovery_proto_init() {
 	if File_internal_nodepb_recovery_proto != nil {
 		return
 	}
+	file_internal_nodepb_raft_proto_init()
 	file_internal_nodepb_topology_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1234,14 +1234,16 @@ func (x *ChangeMembershipResponse) GetTopologyVersion() uint64 {
 
 type ForceVerificationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The stores to trust are name and other_names. Without any, every reachable store is trusted.
+	// The stores to trust are name and other_names, unless all_stores is set.
 	Name       string   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	OtherNames []string `protobuf:"bytes,2,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`
 	// Returns the plan, and starts nothing.
 	ValidateOnly bool `protobuf:"varint,3,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
 	// A shard of which the vault has more than the disks waits for a vault operator's approval, and continues
 	// from the vault's state.
-	FromVault     bool `protobuf:"varint,4,opt,name=from_vault,json=fromVault,proto3" json:"from_vault,omitempty"`
+	FromVault bool `protobuf:"varint,4,opt,name=from_vault,json=fromVault,proto3" json:"from_vault,omitempty"`
+	// Trusts every reachable store. It is required exactly if no store is named.
+	AllStores     bool `protobuf:"varint,5,opt,name=all_stores,json=allStores,proto3" json:"all_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1302,13 @@ func (x *ForceVerificationRequest) GetValidateOnly() bool {
 func (x *ForceVerificationRequest) GetFromVault() bool {
 	if x != nil {
 		return x.FromVault
+	}
+	return false
+}
+
+func (x *ForceVerificationRequest) GetAllStores() bool {
+	if x != nil {
+		return x.AllStores
 	}
 	return false
 }
@@ -1548,14 +1557,16 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
 	"\x18ChangeMembershipResponse\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\x93\x01\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xb2\x01\n" +
 	"\x18ForceVerificationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
 	"otherNames\x12#\n" +
 	"\rvalidate_only\x18\x03 \x01(\bR\fvalidateOnly\x12\x1d\n" +
 	"\n" +
-	"from_vault\x18\x04 \x01(\bR\tfromVault\"\xb7\x01\n" +
+	"from_vault\x18\x04 \x01(\bR\tfromVault\x12\x1d\n" +
+	"\n" +
+	"all_stores\x18\x05 \x01(\bR\tallStores\"\xb7\x01\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +

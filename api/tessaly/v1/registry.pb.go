@@ -1358,6 +1358,8 @@ type WriteResult struct {
 	Error *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// Set only by ImportTokens.
 	ImportOutcome ImportOutcome `protobuf:"varint,7,opt,name=import_outcome,json=importOutcome,proto3,enum=tessaly.v1.ImportOutcome" json:"import_outcome,omitempty"`
+	// Set only between a store and a gateway.
+	ImportStep    *ImportStepResult `protobuf:"bytes,8,opt,name=import_step,json=importStep,proto3" json:"import_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1441,13 @@ func (x *WriteResult) GetImportOutcome() ImportOutcome {
 		return x.ImportOutcome
 	}
 	return ImportOutcome_IMPORT_OUTCOME_UNSPECIFIED
+}
+
+func (x *WriteResult) GetImportStep() *ImportStepResult {
+	if x != nil {
+		return x.ImportStep
+	}
+	return nil
 }
 
 // ImportedToken is a token whose secret another system generated.
@@ -1632,9 +1641,14 @@ func (x *ImportTokensResponse) GetResults() []*WriteResult {
 type ImportStep struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId []byte                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	// Absent in the step that binds the secret to token_id.
-	Token         *ImportedToken `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	DryRun        bool           `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Absent in the step that binds the secret to token_id, and in a search.
+	Token  *ImportedToken `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	DryRun bool           `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Fails if the shard knows the secret under another ID.
+	Search bool `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"`
+	// The shard of the secret's alias, and its epoch in the latest ImportStepResult.
+	AliasShard    uint32 `protobuf:"varint,5,opt,name=alias_shard,json=aliasShard,proto3" json:"alias_shard,omitempty"`
+	AliasEpoch    uint64 `protobuf:"varint,6,opt,name=alias_epoch,json=aliasEpoch,proto3" json:"alias_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1704,81 @@ func (x *ImportStep) GetDryRun() bool {
 	return false
 }
 
+func (x *ImportStep) GetSearch() bool {
+	if x != nil {
+		return x.Search
+	}
+	return false
+}
+
+func (x *ImportStep) GetAliasShard() uint32 {
+	if x != nil {
+		return x.AliasShard
+	}
+	return 0
+}
+
+func (x *ImportStep) GetAliasEpoch() uint64 {
+	if x != nil {
+		return x.AliasEpoch
+	}
+	return 0
+}
+
+// ImportStepResult is the answer of an alias's shard that has been recovered.
+type ImportStepResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AliasEpoch uint64                 `protobuf:"varint,1,opt,name=alias_epoch,json=aliasEpoch,proto3" json:"alias_epoch,omitempty"`
+	// The alias may have been lost, and is bound only after a search of every shard.
+	NeedsSearch   bool `protobuf:"varint,2,opt,name=needs_search,json=needsSearch,proto3" json:"needs_search,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportStepResult) Reset() {
+	*x = ImportStepResult{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportStepResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportStepResult) ProtoMessage() {}
+
+func (x *ImportStepResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportStepResult.ProtoReflect.Descriptor instead.
+func (*ImportStepResult) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ImportStepResult) GetAliasEpoch() uint64 {
+	if x != nil {
+		return x.AliasEpoch
+	}
+	return 0
+}
+
+func (x *ImportStepResult) GetNeedsSearch() bool {
+	if x != nil {
+		return x.NeedsSearch
+	}
+	return false
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1713,7 +1802,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1814,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1827,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -1945,7 +2034,7 @@ type BatchWriteRequest struct {
 
 func (x *BatchWriteRequest) Reset() {
 	*x = BatchWriteRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2046,7 @@ func (x *BatchWriteRequest) String() string {
 func (*BatchWriteRequest) ProtoMessage() {}
 
 func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2059,7 @@ func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
 func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchWriteRequest) GetRequestId() string {
@@ -1996,7 +2085,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2097,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2110,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteStreamRequest) GetCalls() []*WriteCall {
@@ -2050,7 +2139,7 @@ type WriteCall struct {
 
 func (x *WriteCall) Reset() {
 	*x = WriteCall{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2151,7 @@ func (x *WriteCall) String() string {
 func (*WriteCall) ProtoMessage() {}
 
 func (x *WriteCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2164,7 @@ func (x *WriteCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
 func (*WriteCall) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteCall) GetCallId() uint64 {
@@ -2122,7 +2211,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2223,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2236,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteStreamResponse) GetReplies() []*WriteReply {
@@ -2168,7 +2257,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2269,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2282,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteReply) GetCallId() uint64 {
@@ -2220,7 +2309,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2321,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2334,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -2267,7 +2356,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2368,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2381,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KeyRange) GetPrefix() string {
@@ -2326,7 +2415,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2427,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2440,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetAccountRequest) GetName() string {
@@ -2382,7 +2471,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2483,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2496,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListAccountsRequest) GetRange() *KeyRange {
@@ -2449,7 +2538,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2550,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2563,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -2506,7 +2595,7 @@ type GetTokenRequest struct {
 
 func (x *GetTokenRequest) Reset() {
 	*x = GetTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2607,7 @@ func (x *GetTokenRequest) String() string {
 func (*GetTokenRequest) ProtoMessage() {}
 
 func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2620,7 @@ func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTokenRequest.ProtoReflect.Descriptor instead.
 func (*GetTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTokenRequest) GetTokenId() string {
@@ -2575,7 +2664,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2676,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2689,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListTokensRequest) GetAccount() string {
@@ -2641,7 +2730,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2742,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2755,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2792,7 +2881,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokePrefixRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xa3\x02\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xe2\x02\n" +
 	"\vWriteResult\x12;\n" +
 	"\vcommit_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12\x1a\n" +
@@ -2802,7 +2891,9 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\btoken_id\x18\x04 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12'\n" +
 	"\x05error\x18\x06 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12@\n" +
-	"\x0eimport_outcome\x18\a \x01(\x0e2\x19.tessaly.v1.ImportOutcomeR\rimportOutcome\"\xd0\x01\n" +
+	"\x0eimport_outcome\x18\a \x01(\x0e2\x19.tessaly.v1.ImportOutcomeR\rimportOutcome\x12=\n" +
+	"\vimport_step\x18\b \x01(\v2\x1c.tessaly.v1.ImportStepResultR\n" +
+	"importStep\"\xd0\x01\n" +
 	"\rImportedToken\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x16\n" +
@@ -2815,12 +2906,21 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x19.tessaly.v1.ImportedTokenR\x06tokens\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"I\n" +
 	"\x14ImportTokensResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\"q\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\"\xcb\x01\n" +
 	"\n" +
 	"ImportStep\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12/\n" +
 	"\x05token\x18\x02 \x01(\v2\x19.tessaly.v1.ImportedTokenR\x05token\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xf6\x06\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06search\x18\x04 \x01(\bR\x06search\x12\x1f\n" +
+	"\valias_shard\x18\x05 \x01(\rR\n" +
+	"aliasShard\x12\x1f\n" +
+	"\valias_epoch\x18\x06 \x01(\x04R\n" +
+	"aliasEpoch\"V\n" +
+	"\x10ImportStepResult\x12\x1f\n" +
+	"\valias_epoch\x18\x01 \x01(\x04R\n" +
+	"aliasEpoch\x12!\n" +
+	"\fneeds_search\x18\x02 \x01(\bR\vneedsSearch\"\xf6\x06\n" +
 	"\tOperation\x12I\n" +
 	"\x0ecreate_account\x18\x01 \x01(\v2 .tessaly.v1.CreateAccountRequestH\x00R\rcreateAccount\x12I\n" +
 	"\x0eupdate_account\x18\x02 \x01(\v2 .tessaly.v1.UpdateAccountRequestH\x00R\rupdateAccount\x12I\n" +
@@ -2964,7 +3064,7 @@ func file_api_tessaly_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(ErrorReason)(0),                   // 0: tessaly.v1.ErrorReason
 	(RecordState)(0),                   // 1: tessaly.v1.RecordState
@@ -2989,103 +3089,105 @@ var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(*ImportTokensRequest)(nil),        // 20: tessaly.v1.ImportTokensRequest
 	(*ImportTokensResponse)(nil),       // 21: tessaly.v1.ImportTokensResponse
 	(*ImportStep)(nil),                 // 22: tessaly.v1.ImportStep
-	(*Operation)(nil),                  // 23: tessaly.v1.Operation
-	(*BatchWriteRequest)(nil),          // 24: tessaly.v1.BatchWriteRequest
-	(*WriteStreamRequest)(nil),         // 25: tessaly.v1.WriteStreamRequest
-	(*WriteCall)(nil),                  // 26: tessaly.v1.WriteCall
-	(*WriteStreamResponse)(nil),        // 27: tessaly.v1.WriteStreamResponse
-	(*WriteReply)(nil),                 // 28: tessaly.v1.WriteReply
-	(*BatchWriteResponse)(nil),         // 29: tessaly.v1.BatchWriteResponse
-	(*KeyRange)(nil),                   // 30: tessaly.v1.KeyRange
-	(*GetAccountRequest)(nil),          // 31: tessaly.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),        // 32: tessaly.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 33: tessaly.v1.ListAccountsResponse
-	(*GetTokenRequest)(nil),            // 34: tessaly.v1.GetTokenRequest
-	(*ListTokensRequest)(nil),          // 35: tessaly.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 36: tessaly.v1.ListTokensResponse
-	(*timestamppb.Timestamp)(nil),      // 37: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 38: google.protobuf.Duration
+	(*ImportStepResult)(nil),           // 23: tessaly.v1.ImportStepResult
+	(*Operation)(nil),                  // 24: tessaly.v1.Operation
+	(*BatchWriteRequest)(nil),          // 25: tessaly.v1.BatchWriteRequest
+	(*WriteStreamRequest)(nil),         // 26: tessaly.v1.WriteStreamRequest
+	(*WriteCall)(nil),                  // 27: tessaly.v1.WriteCall
+	(*WriteStreamResponse)(nil),        // 28: tessaly.v1.WriteStreamResponse
+	(*WriteReply)(nil),                 // 29: tessaly.v1.WriteReply
+	(*BatchWriteResponse)(nil),         // 30: tessaly.v1.BatchWriteResponse
+	(*KeyRange)(nil),                   // 31: tessaly.v1.KeyRange
+	(*GetAccountRequest)(nil),          // 32: tessaly.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),        // 33: tessaly.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 34: tessaly.v1.ListAccountsResponse
+	(*GetTokenRequest)(nil),            // 35: tessaly.v1.GetTokenRequest
+	(*ListTokensRequest)(nil),          // 36: tessaly.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 37: tessaly.v1.ListTokensResponse
+	(*timestamppb.Timestamp)(nil),      // 38: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 39: google.protobuf.Duration
 }
 var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	0,  // 0: tessaly.v1.Error.reason:type_name -> tessaly.v1.ErrorReason
 	1,  // 1: tessaly.v1.Account.state:type_name -> tessaly.v1.RecordState
-	37, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
-	37, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
+	38, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
+	38, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: tessaly.v1.Token.state:type_name -> tessaly.v1.RecordState
-	37, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	37, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	38, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	38, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
 	6,  // 7: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
-	38, // 8: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	38, // 9: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	37, // 10: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	39, // 8: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
+	39, // 9: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	38, // 10: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
 	3,  // 11: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
 	2,  // 12: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
-	37, // 13: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
-	19, // 14: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
-	18, // 15: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
-	19, // 16: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
-	7,  // 17: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
-	8,  // 18: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
-	9,  // 19: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
-	10, // 20: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
-	11, // 21: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
-	12, // 22: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
-	13, // 23: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
-	14, // 24: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
-	15, // 25: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
-	16, // 26: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 27: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
-	22, // 28: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
-	23, // 29: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	26, // 30: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
-	23, // 31: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
-	28, // 32: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
-	18, // 33: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
-	18, // 34: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	30, // 35: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
-	4,  // 36: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	5,  // 37: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	7,  // 38: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	8,  // 39: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	9,  // 40: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	10, // 41: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	11, // 42: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	12, // 43: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	13, // 44: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	14, // 45: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	15, // 46: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	16, // 47: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 48: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	24, // 49: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	20, // 50: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
-	25, // 51: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
-	31, // 52: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	32, // 53: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	34, // 54: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	35, // 55: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	18, // 56: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 57: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 58: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	18, // 59: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	18, // 60: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	18, // 61: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	18, // 62: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	18, // 63: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	18, // 64: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	18, // 65: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	18, // 66: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	29, // 67: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	21, // 68: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
-	27, // 69: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
-	4,  // 70: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	33, // 71: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	5,  // 72: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	36, // 73: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	56, // [56:74] is the sub-list for method output_type
-	38, // [38:56] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	23, // 13: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
+	38, // 14: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
+	19, // 15: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
+	18, // 16: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
+	19, // 17: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
+	7,  // 18: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
+	8,  // 19: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
+	9,  // 20: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
+	10, // 21: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
+	11, // 22: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
+	12, // 23: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
+	13, // 24: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
+	14, // 25: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
+	15, // 26: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
+	16, // 27: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 28: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
+	22, // 29: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
+	24, // 30: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
+	27, // 31: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	24, // 32: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	29, // 33: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	18, // 34: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	18, // 35: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	31, // 36: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	4,  // 37: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
+	5,  // 38: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
+	7,  // 39: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	8,  // 40: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	9,  // 41: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	10, // 42: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	11, // 43: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	12, // 44: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	13, // 45: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	14, // 46: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	15, // 47: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	16, // 48: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 49: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	25, // 50: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	20, // 51: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
+	26, // 52: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	32, // 53: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	33, // 54: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	35, // 55: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	36, // 56: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	18, // 57: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 58: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 59: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	18, // 60: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	18, // 61: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	18, // 62: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	18, // 63: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	18, // 64: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	18, // 65: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	18, // 66: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	18, // 67: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	30, // 68: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	21, // 69: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
+	28, // 70: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	4,  // 71: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	34, // 72: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	5,  // 73: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	37, // 74: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	57, // [57:75] is the sub-list for method output_type
+	39, // [39:57] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_registry_proto_init() }
@@ -3095,7 +3197,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 	}
 	file_api_tessaly_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[20].OneofWrappers = []any{
+	file_api_tessaly_v1_registry_proto_msgTypes[21].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_UpdateAccount)(nil),
 		(*Operation_DeleteAccount)(nil),
@@ -3115,7 +3217,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_registry_proto_rawDesc), len(file_api_tessaly_v1_registry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -509,8 +509,10 @@ type OpenRestoreRequest struct {
 	// Up to 64 letters, digits and hyphens. The server generates one if it is empty.
 	JobId         string                `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	Specification *RestoreSpecification `protobuf:"bytes,2,opt,name=specification,proto3" json:"specification,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Required for a range without a prefix whose start or end is empty, so that an unset field widens no restore.
+	AllowUnboundedRange bool `protobuf:"varint,3,opt,name=allow_unbounded_range,json=allowUnboundedRange,proto3" json:"allow_unbounded_range,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OpenRestoreRequest) Reset() {
@@ -555,6 +557,13 @@ func (x *OpenRestoreRequest) GetSpecification() *RestoreSpecification {
 		return x.Specification
 	}
 	return nil
+}
+
+func (x *OpenRestoreRequest) GetAllowUnboundedRange() bool {
+	if x != nil {
+		return x.AllowUnboundedRange
+	}
+	return false
 }
 
 type GetRestoreRequest struct {
@@ -772,10 +781,11 @@ const file_api_tessaly_v1_restore_proto_rawDesc = "" +
 	"\x14finished_shard_count\x18\b \x01(\rR\x12finishedShardCount\x121\n" +
 	"\x06report\x18\t \x01(\v2\x19.tessaly.v1.RestoreReportR\x06report\x12#\n" +
 	"\rcancel_reason\x18\n" +
-	" \x01(\tR\fcancelReason\"s\n" +
+	" \x01(\tR\fcancelReason\"\xa7\x01\n" +
 	"\x12OpenRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
-	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\"*\n" +
+	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x122\n" +
+	"\x15allow_unbounded_range\x18\x03 \x01(\bR\x13allowUnboundedRange\"*\n" +
 	"\x11GetRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\x15\n" +
 	"\x13ListRestoresRequest\"M\n" +
