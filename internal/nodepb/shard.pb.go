@@ -1144,9 +1144,11 @@ type FollowRequest struct {
 	WitnessStoreId uint64      `protobuf:"fixed64,5,opt,name=witness_store_id,json=witnessStoreId,proto3" json:"witness_store_id,omitempty"`
 	Probes         []*LogProbe `protobuf:"bytes,6,rep,name=probes,proto3" json:"probes,omitempty"`
 	// The last FollowResponse.ping_number, sent at once.
-	PingNumber    uint64 `protobuf:"varint,7,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PingNumber uint64 `protobuf:"varint,7,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
+	// Set with ping_number: the gateway's fanout.ComputeInterval, in nanoseconds.
+	FanOutInterval int64 `protobuf:"varint,8,opt,name=fan_out_interval,json=fanOutInterval,proto3" json:"fan_out_interval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -1224,6 +1226,13 @@ func (x *FollowRequest) GetProbes() []*LogProbe {
 func (x *FollowRequest) GetPingNumber() uint64 {
 	if x != nil {
 		return x.PingNumber
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetFanOutInterval() int64 {
+	if x != nil {
+		return x.FanOutInterval
 	}
 	return 0
 }
@@ -1706,9 +1715,11 @@ type FollowResponse struct {
 	// Unless it is zero, the gateway returns it. The store compares the gateways' delays.
 	PingNumber uint64 `protobuf:"varint,6,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
 	// Set with a ping if the store gives the gateway no lease.
-	OnProbation   bool `protobuf:"varint,7,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnProbation bool `protobuf:"varint,7,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// Set with a ping: the longest fan-out interval of the store and its gateways, in nanoseconds.
+	FanOutInterval int64 `protobuf:"varint,8,opt,name=fan_out_interval,json=fanOutInterval,proto3" json:"fan_out_interval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FollowResponse) Reset() {
@@ -1788,6 +1799,13 @@ func (x *FollowResponse) GetOnProbation() bool {
 		return x.OnProbation
 	}
 	return false
+}
+
+func (x *FollowResponse) GetFanOutInterval() int64 {
+	if x != nil {
+		return x.FanOutInterval
+	}
+	return 0
 }
 
 // Leadership is sent for each led shard when the stream opens, when the store has applied the
@@ -2251,7 +2269,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
-	"packedRows\"\xa9\x03\n" +
+	"packedRows\"\xd3\x03\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
@@ -2260,7 +2278,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\x121\n" +
 	"\x06probes\x18\x06 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\x12\x1f\n" +
 	"\vping_number\x18\a \x01(\x04R\n" +
-	"pingNumber\"\xd8\x01\n" +
+	"pingNumber\x12(\n" +
+	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutInterval\"\xd8\x01\n" +
 	"\bLogProbe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12\x16\n" +
@@ -2297,7 +2316,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\fwitness_term\x18\x05 \x01(\x04R\vwitnessTerm\"@\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xda\x02\n" +
+	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\x84\x03\n" +
 	"\x0eFollowResponse\x12=\n" +
 	"\vleaderships\x18\x01 \x03(\v2\x1b.tessaly.node.v1.LeadershipR\vleaderships\x126\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1c.tessaly.node.v1.ShardUpdateR\aupdates\x12.\n" +
@@ -2306,7 +2325,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rprobe_replies\x18\x05 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\fprobeReplies\x12\x1f\n" +
 	"\vping_number\x18\x06 \x01(\x04R\n" +
 	"pingNumber\x12!\n" +
-	"\fon_probation\x18\a \x01(\bR\vonProbation\"P\n" +
+	"\fon_probation\x18\a \x01(\bR\vonProbation\x12(\n" +
+	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutInterval\"P\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +

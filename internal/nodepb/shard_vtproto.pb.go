@@ -1180,6 +1180,11 @@ func (m *FollowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FanOutInterval != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FanOutInterval))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.PingNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PingNumber))
 		i--
@@ -1659,6 +1664,11 @@ func (m *FollowResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FanOutInterval != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FanOutInterval))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.OnProbation {
 		i--
@@ -2561,6 +2571,9 @@ func (m *FollowRequest) SizeVT() (n int) {
 	if m.PingNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PingNumber))
 	}
+	if m.FanOutInterval != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FanOutInterval))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2754,6 +2767,9 @@ func (m *FollowResponse) SizeVT() (n int) {
 	}
 	if m.OnProbation {
 		n += 2
+	}
+	if m.FanOutInterval != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FanOutInterval))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5523,6 +5539,25 @@ func (m *FollowRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FanOutInterval", wireType)
+			}
+			m.FanOutInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FanOutInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6655,6 +6690,25 @@ func (m *FollowResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnProbation = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FanOutInterval", wireType)
+			}
+			m.FanOutInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FanOutInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10037,6 +10091,25 @@ func (m *FollowRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FanOutInterval", wireType)
+			}
+			m.FanOutInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FanOutInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11166,6 +11239,25 @@ func (m *FollowResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnProbation = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FanOutInterval", wireType)
+			}
+			m.FanOutInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FanOutInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
