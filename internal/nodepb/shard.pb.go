@@ -1340,8 +1340,11 @@ type ProbeReply struct {
 	OutgoingVoters []uint64               `protobuf:"fixed64,5,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	LastTerm       uint64                 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastSequence   uint64                 `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	// An encoded ValidityChanges.
+	// An encoded ValidityChanges, with those after after_sequence.
 	Changes       []byte `protobuf:"bytes,8,opt,name=changes,proto3" json:"changes,omitempty"`
+	AfterSequence uint64 `protobuf:"varint,9,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// Zero unless the store leads last_term.
+	ReleasedFloor uint64 `protobuf:"varint,10,opt,name=released_floor,json=releasedFloor,proto3" json:"released_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,6 +1433,20 @@ func (x *ProbeReply) GetChanges() []byte {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ProbeReply) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetReleasedFloor() uint64 {
+	if x != nil {
+		return x.ReleasedFloor
+	}
+	return 0
 }
 
 // Subscription starts the shard's updates after received_sequence, which it also acknowledges. It
@@ -2287,7 +2304,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\x12\x1b\n" +
 	"\tbase_hash\x18\x05 \x01(\x06R\bbaseHash\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
-	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"\xf4\x01\n" +
+	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"\xc2\x02\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
@@ -2297,7 +2314,10 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x05 \x03(\x06R\x0eoutgoingVoters\x12\x1b\n" +
 	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\x12\x18\n" +
-	"\achanges\x18\b \x01(\fR\achanges\"\xc4\x01\n" +
+	"\achanges\x18\b \x01(\fR\achanges\x12%\n" +
+	"\x0eafter_sequence\x18\t \x01(\x04R\rafterSequence\x12%\n" +
+	"\x0ereleased_floor\x18\n" +
+	" \x01(\x04R\rreleasedFloor\"\xc4\x01\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
