@@ -162,7 +162,7 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 		return call, nil
 	case !call.claimReceive():
 	case isAlone:
-		call.isAlone = true
+		call.isAlone = !call.isBulk
 		return call, nil
 	default:
 		// A large message would delay the other calls.

@@ -55,6 +55,8 @@ type stream struct {
 	// receive is nil until StartReceiving. isReceiving is true while a call of it is due or running, and after its last.
 	receive     func() (isOpen bool)
 	isReceiving bool
+	// isBulk is set by MarkBulk.
+	isBulk bool
 	// isMessageIncomplete is true while only a part of a response message has been queued.
 	isMessageIncomplete bool
 }
