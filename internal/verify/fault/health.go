@@ -23,7 +23,7 @@ const (
 )
 
 // logMarkers are texts that no node's log may contain.
-var logMarkers = []string{"WARNING: DATA RACE", "panic: ", "fatal error: ", "tsr_"}
+var logMarkers = []string{"WARNING: DATA RACE", "panic: ", "fatal error: ", "tsr_", "sk_live_"}
 
 // pollUntilSuccess repeats attempt until it succeeds, ctx ends or controlTimeout has passed, and returns its last error.
 func pollUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {

@@ -32,6 +32,9 @@ const (
 	GetAccount Kind = "get_account"
 	GetToken   Kind = "get_token"
 	ListTokens Kind = "list_tokens"
+	// RepeatImport imports a secret that is already imported or revoked. It must change nothing, so it is a read.
+	// Its state is StateActive for the outcome EXISTING, StateAbsent for DELETED, and otherwise the outcome's name.
+	RepeatImport Kind = "repeat_import"
 )
 
 // Expiry, admin tokens, restores, calls to the vault, and observations of the harness.
@@ -79,7 +82,7 @@ func (k Kind) IsRevocation() bool {
 
 // IsRead reports whether the kind reads an account or its tokens.
 func (k Kind) IsRead() bool {
-	return k == Check || k == GetAccount || k == GetToken || k == ListTokens
+	return k == Check || k == GetAccount || k == GetToken || k == ListTokens || k == RepeatImport
 }
 
 // Outcome classifies a response.
@@ -177,6 +180,8 @@ type Request struct {
 	ExpireTime       Time   `json:"expire_time,omitzero"`
 	AttemptTime      Time   `json:"attempt_time,omitzero"`
 	RangeEnd         string `json:"range_end,omitzero"`
+	// IsTombstone marks the revocation of a secret that is not imported.
+	IsTombstone bool `json:"is_tombstone,omitzero"`
 }
 
 // Result holds the fields of a response. CommitTime is on the cluster's clock.

@@ -226,6 +226,10 @@ func (s State) Predict(kind history.Kind, tokenID string) history.Result {
 		return history.Result{State: state, AccountUID: s.account.uid, Scope: s.getGrantedScopes(tokenID)}
 	case kind == history.Check:
 		return history.Result{State: state}
+	case kind == history.RepeatImport && (state == history.StateRevoked || s.getToken(tokenID).isCovered):
+		return history.Result{State: history.StateRevoked}
+	case kind == history.RepeatImport && (state == history.StateActive || state == history.StateDisabled):
+		return history.Result{State: history.StateActive}
 	case kind == history.GetToken && s.getToken(tokenID).exists:
 		found := s.getToken(tokenID)
 		return history.Result{State: state, Document: found.document, Scope: found.scope, Audience: found.audience}

@@ -9,14 +9,14 @@ import (
 	"github.com/tessaly/registry/internal/verify/history"
 )
 
-// importPercent of the races' tokens are imported. Each has a new account, where an import means the same as an issuance.
+// importPercent of the tokens of races and restores are imported. Each has a new account, where an import means the same as an issuance.
 const importPercent = 30
 
 func (c credential) isImported() bool { return c.secret != "" && !token.HasNativePrefix(c.secret) }
 
 // generateImport returns a token that is not yet imported, and the request that the history records for its import.
-func (w *worker) generateImport(account string) (credential, history.Request) {
-	secret := dataset.Generator{}.ImportedSecret(w.random.Uint64())
+func (w *worker) generateImport(account string, secretIndex uint64) (credential, history.Request) {
+	secret := dataset.Generator{}.ImportedSecret(secretIndex)
 	digest, _ := token.ComputeImportedDigest(secret)
 	generated := credential{account, digest.BuildID(token.SlotOf(account), token.NoExpiry).String(), secret}
 	w.accounts.mutex.Lock()
@@ -26,10 +26,14 @@ func (w *worker) generateImport(account string) (credential, history.Request) {
 }
 
 // writeBySecret makes one attempt to import a token, for history.IssueToken, or else to revoke it by its secret.
+// A caller that repeats attempts sets request.ID.
 func (w *worker) writeBySecret(ctx context.Context, kind history.Kind, request history.Request, secret string) *history.Event {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	request.ID = w.generateValue()
+	isRepeatable := request.ID != ""
+	if !isRepeatable {
+		request.ID = w.generateValue()
+	}
 	event := &history.Event{Kind: kind, Node: w.primary.name, Protocol: protocolClient, Request: request, Start: w.recorder.Now()}
 	var result client.WriteResult
 	var err error
@@ -37,14 +41,25 @@ func (w *worker) writeBySecret(ctx context.Context, kind history.Kind, request h
 		var results []client.ImportResult
 		results, err = w.primary.leaseClient.ImportTokens(ctx, []client.ImportedToken{{Account: request.Account, SHA256: digest}}, client.ImportOptions{})
 		// After any other result, an attempt that the client or the gateway repeated has or may have imported it.
-		if result, event.Outcome = results[0].WriteResult, history.Unknown; results[0].Outcome == client.ImportImported {
+		switch event.Outcome = history.Unknown; {
+		case results[0].Outcome == client.ImportImported:
+			result, event.Outcome = results[0].WriteResult, history.OK
+		case !isRepeatable:
+		case results[0].Outcome == client.ImportExisting:
 			event.Outcome = history.OK
+		case client.ReasonOf(err) == client.ReasonFailedPrecondition && client.OutcomeOf(err) == client.OutcomeRejected:
+			event.Outcome = history.Refused // A node is not upgraded, or a shard is quarantined.
+		case err != nil:
+			event.Outcome = classifyClientError(err)
+		default:
+			// Nothing has revoked or deleted the token, so the model reports this outcome as a wrong answer.
+			event.Outcome, event.Detail = history.Rejected, results[0].Outcome.String()
 		}
 	} else {
 		result, err = w.primary.leaseClient.Write(ctx, client.RevokeImportedToken{SHA256: digest}, client.WithRequestID(request.ID))
 		event.Outcome = classifyClientError(err)
 	}
-	if event.Outcome == history.OK {
+	if event.Outcome == history.OK && !result.CommitTime.IsZero() {
 		event.Result = history.Result{CommitTime: history.Time(result.CommitTime.UnixNano()), Revision: result.Revision, AccountUID: result.AccountUID}
 	} else if err != nil {
 		event.Detail = err.Error()

@@ -80,7 +80,7 @@ func (r *races) runRace(w *worker, ctx context.Context) {
 	}
 	var request history.Request
 	if !hasToken && w.hasChance(importPercent) {
-		token, request = w.generateImport(token.account)
+		token, request = w.generateImport(token.account, w.random.Uint64())
 	} else if request = w.buildRequest(kind, token.account); !hasToken {
 		token = w.pickToken(token.account)
 	}

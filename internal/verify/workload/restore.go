@@ -32,6 +32,8 @@ type restoreRound struct {
 	prefix string
 	// names ends with two accounts just outside the range, which the restore must not change.
 	names []string
+	// imported are the tokens whose import was acknowledged. Every target time follows their imports.
+	imported []credential
 }
 
 // runRestoreRound restores a range to a time in the middle of its writes. Half of the rounds then undo
@@ -67,7 +69,11 @@ func (r *restoreRound) writeRandomly(ctx context.Context) (commitTimes []history
 	for index, account := range r.names {
 		if r.accounts.addAccount(account, false); index > 0 { // The first account may be created later, or never.
 			r.send(ctx, history.CreateAccount, account)
-			r.send(ctx, history.IssueToken, account)
+			if r.options.IsUpgrade || !r.hasChance(importPercent) {
+				r.send(ctx, history.IssueToken, account)
+			} else if token, request := r.generateImport(account, computeSecretIndex(account)); r.repeatWriteBySecret(ctx, history.IssueToken, request, token.secret) {
+				r.imported = append(r.imported, token)
+			}
 		}
 	}
 	for count := 0; count < restoreWriteCount && ctx.Err() == nil; count++ {
@@ -90,6 +96,7 @@ func (r *restoreRound) restore(ctx context.Context, targetTime history.Time) (hi
 		keyRange = client.KeyRange{Start: r.prefix, End: strings.TrimSuffix(r.prefix, "/") + "0"}
 	}
 	specification := client.Restore{Range: keyRange, TargetTime: targetTime.AsTime()}.BuildSpecification()
+	r.repeatImports(ctx)
 	var job *tessalyv1.RestoreStatus
 	opening := &history.Event{Kind: history.OpenRestore, Request: request, Start: r.recorder.Now()}
 	err := r.retry(ctx, restoreCallTimeout, func(ctx context.Context) (err error) {
@@ -104,13 +111,21 @@ func (r *restoreRound) restore(ctx context.Context, targetTime history.Time) (hi
 	}
 	application := &history.Event{Kind: history.ApplyRestore, Request: request, Start: r.recorder.Now()}
 	err = r.applyJob(ctx, &vaultv1.ApproveRestoreRequest{JobId: request.ID, Specification: specification})
-	r.recorder.AddResult(application, err)
+	if r.recorder.AddResult(application, err); err == nil {
+		r.repeatImports(ctx)
+	}
 	for _, account := range r.names {
 		if err == nil {
 			err = r.readAccount(ctx, account, [][]*gateway{r.gateways})
 		}
 	}
 	return convertTime(job.OpenTime), err
+}
+
+func (r *restoreRound) repeatImports(ctx context.Context) {
+	for _, token := range r.imported {
+		r.repeatImport(ctx, token)
+	}
 }
 
 // applyJob approves a job on every copy that it can reach, and waits until the job has finished.

@@ -123,9 +123,14 @@ func (w *worker) advanceSentinels(ctx context.Context) {
 	w.accounts.addAccount(account, true)
 	w.write(ctx, history.CreateAccount, w.buildRequest(history.CreateAccount, account), 0)
 	w.write(ctx, history.IssueToken, w.buildRequest(history.IssueToken, account), 0)
-	if token, isDue := w.accounts.exchangeSentinel(w.pickToken(account), w.hasChance(30)); isDue {
+	w.replaceSentinel(ctx, w.pickToken(account))
+}
+
+// replaceSentinel queues a valid token, and revokes the oldest sentinel if that is due.
+func (w *worker) replaceSentinel(ctx context.Context, newest credential) {
+	if token, isDue := w.accounts.exchangeSentinel(newest, w.hasChance(30)); isDue {
 		kind := pick(w, []history.Kind{history.RevokeToken, history.RotateToken, history.RevokeAccount, history.RevokeAccountTokens, history.RevokePrefix})
-		w.write(ctx, kind, w.buildRequest(kind, token.account), 0)
+		w.writeToken(ctx, kind, token)
 		w.readWithTimeout(ctx, pick(w, w.gateways), query{kind: history.Check, credential: token}, shortTimeout)
 	}
 }

@@ -126,6 +126,7 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 			repeat(primary, writeInterval, (*worker).writeHotAccount)
 		}
 		repeat(primary, sentinelInterval, (*worker).advanceSentinels)
+		repeat(primary, importInterval, w.guardProcedure((*worker).runImportRound))
 	}
 	repeat(w.gateways[0], retryInterval, w.guardProcedure((*worker).watchExpiry))
 	repeat(nil, retryInterval, (*worker).checkEarlierExpiry)
