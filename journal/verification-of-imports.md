@@ -12,6 +12,7 @@ import, and a change to each checker that looks for issuances. Concurrent import
 
 **Details.**
 
+- Three quarters of the imports have an audience, and each has a document. The repeated import has none, and must not change the first.
 - An import has no request ID. `EXISTING` after an attempt with an unknown outcome acknowledges it, without a commit time.
 - A tombstone is not in the account's shard, so its commit time is not ordered with the account's.
 - The secret derives from the account's name. One from the seed would collide with the permanent alias of an earlier run on the same cluster.
@@ -20,5 +21,5 @@ import, and a change to each checker that looks for issuances. Concurrent import
 **Result.** A run of 20 s with six faults had 195 first imports, 20 tombstones, 462 answered repeats (39 in restored ranges) and 4,997
 answered checks of imported secrets on six protocols. An upgrade had 43 refused attempts and then 60 imports. No checker reported a violation.
 
-**Not covered.** Expiries, scopes, audiences and documents in an import, batches, imports over HTTP, revocation through OAuth, a first import
+**Not covered.** Expiries and scopes in an import, batches, imports over HTTP, revocation through OAuth, a first import
 after a revocation of the account or a prefix, and a restore to a time before the import.

@@ -125,6 +125,15 @@ func TestVerifyDetectsPlantedDataBugs(t *testing.T) {
 		}, func(response proto.Message) bool {
 			return response.(*tessalyv1.CheckResponse).Result == tessalyv1.CheckResult_CHECK_RESULT_VALID
 		})},
+		// Only the agent checks issued tokens with an admin token.
+		"tells the agent that revoked tokens are valid": {checker: checker.Revocation, proxy: faultyProxy{rewriteTokenStream: func(message any) {
+			response, _ := message.(*tessalyv1.CheckStreamResponse)
+			for _, result := range response.GetResults() {
+				if result.InvalidReason == tessalyv1.InvalidReason_INVALID_REASON_REVOKED {
+					result.Result, result.InvalidReason = tessalyv1.CheckResult_CHECK_RESULT_VALID, 0
+				}
+			}
+		}}},
 		"revokes a longer prefix": {checker: checker.Revocation, proxy: plantRequestChange(func(request *tessalyv1.RevokePrefixRequest) {
 			request.Prefix += "other"
 		})},

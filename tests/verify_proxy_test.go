@@ -48,8 +48,10 @@ func (c *proxiedCall) forward() error {
 
 // faultyProxy plants a bug in front of every gateway and vault copy of a correct cluster.
 type faultyProxy struct {
-	// handleCall, unless nil, serves each unary call. Streams are forwarded unchanged.
+	// handleCall, unless nil, serves each unary call.
 	handleCall func(*proxiedCall) error
+	// rewriteTokenStream, unless nil, edits each response on a stream whose caller has an admin token.
+	rewriteTokenStream func(any)
 	// skipsVaultAuthentication lets any caller act as the vault operator.
 	skipsVaultAuthentication bool
 	// droppedMetadataKey is not forwarded. Without authorizationKey, a call has the proxy's operator certificate.
@@ -130,7 +132,12 @@ func (p faultyProxy) handleStream(upstream *grpc.ClientConn, stream grpc.ServerS
 			return err
 		}
 		go func() { _ = copyMessages(forwarded.SendMsg, stream.RecvMsg, descriptor.Input()) }()
-		return copyMessages(stream.SendMsg, forwarded.RecvMsg, descriptor.Output())
+		return copyMessages(func(response any) error {
+			if p.rewriteTokenStream != nil && len(metadata.ValueFromIncomingContext(ctx, authorizationKey)) > 0 {
+				p.rewriteTokenStream(response)
+			}
+			return stream.SendMsg(response)
+		}, forwarded.RecvMsg, descriptor.Output())
 	}
 	call := &proxiedCall{ctx, upstream, method, newMessage(descriptor.Input()), newMessage(descriptor.Output())}
 	if err := stream.RecvMsg(call.request); err != nil {

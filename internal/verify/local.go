@@ -37,7 +37,7 @@ func BuildLocalTarget(cluster *devcluster.Cluster) (workload.Target, error) {
 	}
 	target.Gateways, target.NodeCertificates = nil, map[string]tls.Certificate{}
 	for _, node := range cluster.ListNodes(devcluster.RoleGateway) {
-		target.Gateways = append(target.Gateways, workload.Endpoint{Name: node.Name, Address: node.GRPCAddress, HTTPAddress: node.HTTPAddress})
+		target.Gateways = append(target.Gateways, workload.Endpoint{Name: node.Name, Address: node.GRPCAddress, Zone: node.Zone, HTTPAddress: node.HTTPAddress})
 		directory := filepath.Dir(node.LogFile)
 		target.NodeCertificates[node.Name], err = tls.LoadX509KeyPair(filepath.Join(directory, "node.crt"), filepath.Join(directory, "node.key"))
 		if err != nil {

@@ -19,6 +19,8 @@ type Report struct {
 	// Outcomes counts the events by kind and outcome.
 	Outcomes    map[history.Kind]map[history.Outcome]int `json:"outcomes"`
 	FaultCounts map[string]int                           `json:"fault_counts"`
+	// FailoverChecks counts the checks through the agent and through the Go client that has every gateway, by outcome.
+	FailoverChecks map[string]map[history.Outcome]int `json:"failover_checks"`
 	// LongestRecoverySeconds is the longest wait for recovery between two faults.
 	LongestRecoverySeconds float64          `json:"longest_recovery_seconds"`
 	Checkers               []checker.Result `json:"checkers"`
@@ -29,6 +31,7 @@ func BuildReport(recorded *history.History) *Report {
 	report := &Report{
 		Seed: recorded.Seed, DurationSeconds: recorded.Duration.Seconds(), Checkers: checker.CheckHistory(recorded),
 		Outcomes: map[history.Kind]map[history.Outcome]int{}, FaultCounts: map[string]int{},
+		FailoverChecks: map[string]map[history.Outcome]int{history.FailoverClient: {}, history.Agent: {}},
 	}
 	report.Passed = len(report.ListFailedCheckers()) == 0
 	var longestRecovery time.Duration
@@ -44,6 +47,9 @@ func BuildReport(recorded *history.History) *Report {
 			if report.OperationCount++; slices.Contains([]history.Outcome{history.OK, history.Rejected}, event.Outcome) {
 				report.AnsweredCount++
 			}
+		}
+		if event.IsFailoverCheck() {
+			report.FailoverChecks[event.Node][event.Outcome]++
 		}
 		if report.Outcomes[event.Kind] == nil {
 			report.Outcomes[event.Kind] = map[history.Outcome]int{}

@@ -40,7 +40,7 @@ type Options struct {
 	Cluster *devcluster.Cluster
 	Faults  []string
 	// IsUpgrade restarts one zone of Cluster after another with the current executable, at even intervals.
-	// FailoverTimeout then limits each check that must not fail. Zero selects the Go client's default.
+	// FailoverTimeout then limits each check that must not fail. Zero selects the Go client's and the agent's default.
 	IsUpgrade       bool
 	FailoverTimeout time.Duration
 	// WaitTimeout limits each wait for availability or recovery. Zero selects DefaultWaitTimeout.
@@ -75,12 +75,18 @@ func Record(ctx context.Context, options Options) (recorded *history.History, er
 		Cluster: options.Cluster, Recorder: recorder, Seed: options.Seed, Names: options.Faults,
 		Load: load, WaitTimeout: options.WaitTimeout, Progress: options.Progress,
 	})}
+	stopAgent, err := current.startAgent(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("start an agent: %w", err)
+	}
 	if err = current.sendLoad(ctx); err == nil {
 		err = current.finish(ctx)
 	}
+	stopAgent()
 	return recorder.BuildHistory(history.Header{
 		Seed: options.Seed, Recorders: []string{recorderID}, Duration: options.Duration,
-		Gateways: workload.ListNames(options.Target.Gateways), VaultCopies: workload.ListNames(options.Target.VaultCopies),
+		Gateways:    append(workload.ListNames(options.Target.Gateways), history.FailoverClient, history.Agent),
+		VaultCopies: workload.ListNames(options.Target.VaultCopies),
 	}), err
 }
 

@@ -14,10 +14,11 @@ const (
 )
 
 // checkAvailability requires that the rest of the cluster served during each fault of one zone or of the vault,
-// and that a rolling upgrade without other faults failed no check of a client that can fail over.
+// and that a rolling upgrade without other faults failed no check of a caller that can fail over.
 func checkAvailability(x *index, result *Result) {
-	if !slices.ContainsFunc(x.byKind[history.InjectFault], func(fault *history.Event) bool { return fault.Fault.Name != history.UpgradeFault }) {
-		for _, check := range filterEvents(x.byKind[history.Check], func(check *history.Event) bool { return check.Protocol == history.FailoverProtocol }) {
+	faults := x.byKind[history.InjectFault]
+	if len(faults) > 0 && !slices.ContainsFunc(faults, func(fault *history.Event) bool { return fault.Fault.Name != history.UpgradeFault }) {
+		for _, check := range filterEvents(x.byKind[history.Check], (*history.Event).IsFailoverCheck) {
 			result.expect(check.Outcome == history.OK, "a check failed during a rolling upgrade", append(x.selectFaults(check), check)...)
 		}
 	}

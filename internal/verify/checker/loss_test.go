@@ -76,15 +76,19 @@ func TestOneZonesClockPermitsNoWrongExpiry(t *testing.T) {
 }
 
 func TestRollingUpgradeFailsNoCheck(t *testing.T) {
-	failCheck := func(faultName string) func(*script) {
+	failCheck := func(caller string, faultNames ...string) func(*script) {
 		return func(s *script) {
-			s.addFault(50, 100, history.Fault{Name: faultName})
-			s.addUnknown(200, 201, history.Check, tokenRequest).Protocol = history.FailoverProtocol
+			for _, name := range faultNames {
+				s.addFault(50, 100, history.Fault{Name: name})
+			}
+			s.addUnknown(200, 201, history.Check, tokenRequest).Node = caller
 		}
 	}
 	runScripts(t, map[string]scriptCase{
-		"without another fault": {failCheck(history.UpgradeFault), []string{Availability}},
-		"with another fault":    {build: failCheck("kill-all")},
+		"through the Go client":                 {failCheck(history.FailoverClient, history.UpgradeFault), []string{Availability}},
+		"through the agent":                     {failCheck(history.Agent, history.UpgradeFault), []string{Availability}},
+		"with another fault":                    {build: failCheck(history.FailoverClient, history.UpgradeFault, "kill-all")},
+		"with unrecorded faults and no upgrade": {build: failCheck(history.FailoverClient)},
 	})
 }
 

@@ -22,8 +22,15 @@ const (
 	voterCount   = 3
 )
 
-// logMarkers are texts that no node's log may contain.
-var logMarkers = []string{"WARNING: DATA RACE", "panic: ", "fatal error: ", "tsr_", "sk_live_"}
+// FindLogMarker returns a text that log contains and that no log may contain, or "".
+func FindLogMarker(log []byte) string {
+	for _, marker := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: ", "tsr_", "sk_live_"} {
+		if bytes.Contains(log, []byte(marker)) {
+			return marker
+		}
+	}
+	return ""
+}
 
 // pollUntilSuccess repeats attempt until it succeeds, ctx ends or controlTimeout has passed, and returns its last error.
 func pollUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
@@ -95,10 +102,8 @@ func (i *Injector) InspectNodes() error {
 		if node.Crashed && node.Name != i.nodeWithFullDisk {
 			event.Outcome, event.Detail = history.Rejected, "the process exited by itself"
 		}
-		for _, marker := range logMarkers {
-			if bytes.Contains(appended, []byte(marker)) {
-				event.Outcome, event.Detail = history.Rejected, fmt.Sprintf("%s contains %q", node.LogFile, marker)
-			}
+		if marker := FindLogMarker(appended); marker != "" {
+			event.Outcome, event.Detail = history.Rejected, fmt.Sprintf("%s contains %q", node.LogFile, marker)
 		}
 		i.Recorder.Add(event)
 	}

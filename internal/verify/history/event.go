@@ -201,8 +201,16 @@ type Result struct {
 // UpgradeFault is the name of the restart of one zone in a rolling upgrade.
 const UpgradeFault = "upgrade"
 
-// FailoverProtocol is the protocol of a check through a Go client that has every gateway.
-const FailoverProtocol = "failover_client"
+// The callers that fail over among the gateways. Their events have these names as Node.
+const (
+	FailoverClient = "failover_client"
+	Agent          = "agent"
+)
+
+// IsFailoverCheck reports whether the event is a check through a caller that fails over.
+func (e *Event) IsFailoverCheck() bool {
+	return e.Kind == Check && (e.Node == FailoverClient || e.Node == Agent)
+}
 
 // Fault describes an injected fault.
 type Fault struct {

@@ -23,7 +23,8 @@ type Header struct {
 	Recorders []string `json:"recorders,omitzero"`
 	// Duration is how long the load ran.
 	Duration time.Duration `json:"duration,omitzero"`
-	Gateways []string      `json:"gateways,omitzero"`
+	// Gateways includes the callers that fail over.
+	Gateways []string `json:"gateways,omitzero"`
 	// VaultCopies is empty if the vault was not observed.
 	VaultCopies []string `json:"vault_copies,omitzero"`
 }

@@ -39,21 +39,15 @@ func (w *worker) runAdminRound(ctx context.Context) {
 	w.primary = pick(w, w.gateways)
 	parent := w.buildPrivatePrefix("admin") + w.generateValue() + "/"
 	account, scopes := parent+"account", []string{"tessaly:check:" + parent, "tessaly:read:" + parent, "tessaly:write:" + parent}
-	secret, id := client.GenerateToken(account, time.Now().Add(adminTokenLifetime))
-	setUp, requestID := []client.Operation{
-		client.CreateAccount{Name: account, Scopes: scopes}, client.IssueToken{Account: account, TokenID: id, Scopes: scopes},
-	}, client.WithRequestID(w.generateValue())
-	if w.retry(ctx, writeTimeout, func(ctx context.Context) error {
-		_, err := pick(w, w.gateways).leaseClient.WriteBatch(ctx, setUp, requestID)
-		return err
-	}) != nil {
+	token, err := w.issueAdminToken(ctx, account, scopes, adminTokenLifetime)
+	if err != nil {
 		return
 	}
 	callers := map[string]*client.Client{}
 	for _, destination := range w.gateways {
 		tlsConfig := w.target.TLS.Clone()
 		tlsConfig.Certificates, tlsConfig.GetClientCertificate, tlsConfig.ClientSessionCache = nil, nil, nil
-		caller, err := client.New(client.Options{Endpoints: []client.Endpoint{{Address: destination.address}}, TLS: tlsConfig, AdminToken: secret})
+		caller, err := client.New(client.Options{Endpoints: []client.Endpoint{{Address: destination.address}}, TLS: tlsConfig, AdminToken: token.secret})
 		if err != nil {
 			w.recorder.AddResult(&history.Event{Kind: history.UseAdminToken, Node: destination.name, Start: w.recorder.Now()}, err)
 			continue
@@ -61,12 +55,24 @@ func (w *worker) runAdminRound(ctx context.Context) {
 		defer caller.Close()
 		callers[destination.name] = caller
 	}
-	request := history.Request{Account: account, TokenID: id}
+	request := history.Request{Account: account, TokenID: token.id}
 	w.useAdminToken(ctx, callers, request)
 	w.pause(ctx, adminUseTime)
 	// A revocation of the account or the prefix would leave a row in every gateway's memory for each round.
 	w.write(ctx, history.RevokeToken, request, 0)
 	w.useAdminToken(ctx, callers, request)
+}
+
+// issueAdminToken creates an account and its token, without recording either write.
+func (w *worker) issueAdminToken(ctx context.Context, account string, scopes []string, lifetime time.Duration) (credential, error) {
+	secret, id := client.GenerateToken(account, time.Now().Add(lifetime))
+	setUp, requestID := []client.Operation{
+		client.CreateAccount{Name: account, Scopes: scopes}, client.IssueToken{Account: account, TokenID: id, Scopes: scopes},
+	}, client.WithRequestID(w.generateValue())
+	return credential{account, id, secret}, w.retry(ctx, writeTimeout, func(ctx context.Context) error {
+		_, err := pick(w, w.gateways).leaseClient.WriteBatch(ctx, setUp, requestID)
+		return err
+	})
 }
 
 // useAdminToken sends each of adminCalls to each gateway, all at once.

@@ -52,7 +52,7 @@ func (w *Workload) DiscoverHTTPAddresses(ctx context.Context) error {
 }
 
 func (g *gateway) checkWithHTTP(ctx context.Context, protocol, secret string, request history.Request) (history.Result, error) {
-	message, err := buildHTTPCheck(ctx, g.httpAddress, protocol, secret, request)
+	message, err := g.buildHTTPCheck(ctx, protocol, secret, request)
 	if err != nil {
 		return history.Result{}, err
 	}
@@ -75,7 +75,7 @@ func (g *gateway) checkWithHTTP(ctx context.Context, protocol, secret string, re
 	}
 }
 
-func buildHTTPCheck(ctx context.Context, address, protocol, secret string, request history.Request) (*http.Request, error) {
+func (g *gateway) buildHTTPCheck(ctx context.Context, protocol, secret string, request history.Request) (*http.Request, error) {
 	header, query, body := http.Header{"Content-Type": {"application/json"}}, url.Values{}, ""
 	var sendTime int64
 	if request.HasSendTime {
@@ -104,7 +104,7 @@ func buildHTTPCheck(ctx context.Context, address, protocol, secret string, reque
 	default:
 		body = fmt.Sprintf(`{"apiVersion": "authentication.k8s.io/v1", "kind": "TokenReview", "spec": {"token": %q, "audiences": [%q]}}`, secret, request.Audience)
 	}
-	location := url.URL{Scheme: "https", Host: address, Path: protocol, RawQuery: query.Encode()}
+	location := url.URL{Scheme: g.httpScheme, Host: g.httpAddress, Path: protocol, RawQuery: query.Encode()}
 	message, err := http.NewRequestWithContext(ctx, http.MethodPost, location.String(), strings.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -98,7 +98,8 @@ func (w *worker) checkAroundRepeatedImport(ctx context.Context, token credential
 	w.checkOnEachGateway(ctx, token)
 }
 
-// repeatImport makes one attempt to import a secret whose import or revocation was acknowledged.
+// repeatImport makes one attempt to import a secret whose import or revocation was acknowledged. It sends no
+// document, and the token must keep its own.
 func (w *worker) repeatImport(ctx context.Context, token credential) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
@@ -107,7 +108,7 @@ func (w *worker) repeatImport(ctx context.Context, token credential) {
 		Kind: history.RepeatImport, Node: destination.name, Protocol: protocolClient,
 		Request: history.Request{Account: token.account, TokenID: token.id}, Start: w.recorder.Now(),
 	}
-	results, err := destination.leaseClient.ImportTokens(ctx, []client.ImportedToken{{Account: token.account, SHA256: client.ComputeSHA256(token.secret)}}, client.ImportOptions{})
+	results, err := destination.leaseClient.ImportTokens(ctx, []client.ImportedToken{buildImport(token.account, token.secret)}, client.ImportOptions{})
 	switch outcome := results[0].Outcome; {
 	case err != nil:
 	case outcome == client.ImportExisting:

@@ -22,7 +22,18 @@ func (w *worker) generateImport(account string, secretIndex uint64) (credential,
 	w.accounts.mutex.Lock()
 	defer w.accounts.mutex.Unlock()
 	w.accounts.tokens[account] = append(w.accounts.tokens[account], generated)
-	return generated, history.Request{Account: account, NewTokenID: generated.id, Document: digestDocument(nil)}
+	request := history.Request{Account: account, NewTokenID: generated.id, Audience: joinList(buildImport(account, secret).Audiences)}
+	w.setDocument(&request)
+	return generated, request
+}
+
+// buildImport returns the fields that every import of a secret must repeat. Three quarters of the secrets get an audience.
+func buildImport(account, secret string) client.ImportedToken {
+	imported := client.ImportedToken{Account: account, SHA256: client.ComputeSHA256(secret)}
+	if computeSecretIndex(secret)%4 != 0 {
+		imported.Audiences = []string{mainAudience}
+	}
+	return imported
 }
 
 // writeBySecret makes one attempt to import a token, for history.IssueToken, or else to revoke it by its secret.
@@ -37,9 +48,10 @@ func (w *worker) writeBySecret(ctx context.Context, kind history.Kind, request h
 	event := &history.Event{Kind: kind, Node: w.primary.name, Protocol: protocolClient, Request: request, Start: w.recorder.Now()}
 	var result client.WriteResult
 	var err error
-	if digest := client.ComputeSHA256(secret); kind == history.IssueToken {
+	if imported := buildImport(request.Account, secret); kind == history.IssueToken {
 		var results []client.ImportResult
-		results, err = w.primary.leaseClient.ImportTokens(ctx, []client.ImportedToken{{Account: request.Account, SHA256: digest}}, client.ImportOptions{})
+		imported.Document = buildDocument(request)
+		results, err = w.primary.leaseClient.ImportTokens(ctx, []client.ImportedToken{imported}, client.ImportOptions{})
 		// After any other result, an attempt that the client or the gateway repeated has or may have imported it.
 		switch event.Outcome = history.Unknown; {
 		case results[0].Outcome == client.ImportImported:
@@ -56,7 +68,7 @@ func (w *worker) writeBySecret(ctx context.Context, kind history.Kind, request h
 			event.Outcome, event.Detail = history.Rejected, results[0].Outcome.String()
 		}
 	} else {
-		result, err = w.primary.leaseClient.Write(ctx, client.RevokeImportedToken{SHA256: digest}, client.WithRequestID(request.ID))
+		result, err = w.primary.leaseClient.Write(ctx, client.RevokeImportedToken{SHA256: imported.SHA256}, client.WithRequestID(request.ID))
 		event.Outcome = classifyClientError(err)
 	}
 	if event.Outcome == history.OK && !result.CommitTime.IsZero() {

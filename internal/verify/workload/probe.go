@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,15 +25,15 @@ const (
 )
 
 // WaitUntilServing waits until each gateway, except the excluded ones, commits a write on every shard and
-// answers checks of many names.
+// answers checks of many names, and until each caller that fails over answers such checks.
 func (w *Workload) WaitUntilServing(ctx context.Context, excluded []string) error {
 	var probes errgroup.Group
-	for _, probed := range w.gateways {
+	for _, probed := range slices.Concat(w.gateways, w.callers) {
 		if !slices.Contains(excluded, probed.name) {
 			sender := w.newWorker(probed)
 			probes.Go(func() error {
-				if err := sender.probeGateway(ctx); err != nil {
-					return fmt.Errorf("gateway=%s: %w", probed.name, err)
+				if err := sender.probeService(ctx); err != nil {
+					return fmt.Errorf("endpoint=%s: %w", probed.name, err)
 				}
 				return nil
 			})
@@ -41,24 +42,28 @@ func (w *Workload) WaitUntilServing(ctx context.Context, excluded []string) erro
 	return probes.Wait()
 }
 
-// probeGateway uses a prefix that has no accounts. Its revocation is the one write that reaches every shard.
-func (w *worker) probeGateway(ctx context.Context) error {
-	prefix := w.options.Prefix + "probe/"
-	err := w.retry(ctx, probeTimeout, func(ctx context.Context) error {
-		_, err := w.primary.registry.RevokePrefix(ctx, &tessalyv1.RevokePrefixRequest{Prefix: prefix})
-		return err
-	})
+// probeService uses a prefix that has no accounts. Its revocation is the one write that reaches every shard.
+func (w *worker) probeService(ctx context.Context) (err error) {
+	prefix, protocol := w.options.Prefix+"probe/", protocolGRPC
+	if w.primary.checkProtocols != nil {
+		protocol = w.primary.checkProtocols[0]
+	} else {
+		err = w.retry(ctx, probeTimeout, func(ctx context.Context) error {
+			_, err := w.primary.registry.RevokePrefix(ctx, &tessalyv1.RevokePrefixRequest{Prefix: prefix})
+			return err
+		})
+	}
 	for index := 0; err == nil && index < probeCheckCount; index++ {
 		secret, _ := client.GenerateToken(fmt.Sprint(prefix, index), time.Now().Add(tokenLifetime))
 		err = w.retry(ctx, probeTimeout, func(ctx context.Context) error {
-			_, err := w.primary.checkWithGRPC(ctx, secret, history.Request{HasSendTime: true})
+			_, err := w.primary.check(ctx, protocol, secret, history.Request{HasSendTime: true})
 			return err
 		})
 	}
 	return err
 }
 
-// ReadAllRecords reads every account and token that a request has named, and checks every token on every gateway.
+// ReadAllRecords reads every account and token that a request has named, and checks every token on every gateway and caller.
 func (w *Workload) ReadAllRecords(ctx context.Context) error {
 	w.accounts.mutex.Lock()
 	names := slices.Sorted(maps.Keys(w.accounts.tokens))
@@ -68,7 +73,9 @@ func (w *Workload) ReadAllRecords(ctx context.Context) error {
 	readers.SetLimit(finalReaderCount)
 	for _, account := range names {
 		reader := w.newWorker(nil)
-		readers.Go(func() error { return reader.readAccount(ctx, account, groups) })
+		readers.Go(func() error {
+			return cmp.Or(reader.readAccount(ctx, account, groups), reader.checkAccountWithCallers(ctx, account))
+		})
 	}
 	return readers.Wait()
 }

@@ -37,26 +37,19 @@ func (w *worker) read(ctx context.Context, destination *gateway, q query) *histo
 	}
 	if q.kind == history.Check {
 		event.Protocol, event.Request.HasSendTime = pick(w, []string{protocolGRPC, protocolClient}), w.hasChance(70)
-		if destination.httpAddress != "" && w.hasChance(httpPercent) {
+		if destination.checkProtocols != nil {
+			event.Protocol = pick(w, destination.checkProtocols)
+		} else if destination.httpAddress != "" && w.hasChance(httpPercent) {
 			event.Protocol = pick(w, httpProtocols)
 		}
 		w.setRequirement(&event.Request, event.Protocol)
 	}
 	event.Start = w.recorder.Now()
 	var err error
-	switch {
-	case event.Protocol == protocolClient && event.Request.HasSendTime:
-		event.Result, err = checkWithClient(ctx, destination.leaseClient, q.secret, event.Request)
-	case event.Protocol == protocolClient:
-		event.Result, err = checkWithClient(ctx, destination.barrierClient, q.secret, event.Request)
-	case slices.Contains(httpProtocols, event.Protocol):
-		event.Result, err = destination.checkWithHTTP(ctx, event.Protocol, q.secret, event.Request)
-	case q.kind == history.Check:
-		event.Result, err = destination.checkWithGRPC(ctx, q.secret, event.Request)
-	default:
-		if event.Result, err = destination.readRecord(ctx, q); client.ReasonOf(err) == client.ReasonNotFound {
-			event.Result, err = history.Result{State: history.StateAbsent}, nil
-		}
+	if q.kind == history.Check {
+		event.Result, err = destination.check(ctx, event.Protocol, q.secret, event.Request)
+	} else if event.Result, err = destination.readRecord(ctx, q); client.ReasonOf(err) == client.ReasonNotFound {
+		event.Result, err = history.Result{State: history.StateAbsent}, nil
 	}
 	if q.isImported() && event.Result.State == convertInvalidReason(client.InvalidMalformed) {
 		// The secret has no alias yet.
@@ -103,6 +96,19 @@ func (w *worker) readAccount(ctx context.Context, account string, groups [][]*ga
 		}
 	}
 	return nil
+}
+
+func (g *gateway) check(ctx context.Context, protocol, secret string, request history.Request) (history.Result, error) {
+	switch {
+	case protocol == protocolClient && request.HasSendTime:
+		return checkWithClient(ctx, g.leaseClient, secret, request)
+	case protocol == protocolClient:
+		return checkWithClient(ctx, g.barrierClient, secret, request)
+	case protocol == protocolGRPC:
+		return g.checkWithGRPC(ctx, secret, request)
+	default:
+		return g.checkWithHTTP(ctx, protocol, secret, request)
+	}
 }
 
 func checkWithClient(ctx context.Context, sender *client.Client, secret string, request history.Request) (history.Result, error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ const maxReconnectDelay = 100 * time.Millisecond
 
 // Endpoint is one gateway or vault copy.
 type Endpoint struct {
-	Name, Address string
+	Name, Address, Zone string
 	// HTTPAddress is a gateway's HTTPS listener. If it is empty, DiscoverHTTPAddresses looks it up.
 	HTTPAddress string
 }
@@ -33,8 +34,9 @@ type Endpoint struct {
 // Target is the public side of a cluster.
 type Target struct {
 	Gateways []Endpoint
-	// TLS holds the live CA and an operator certificate.
-	TLS *tls.Config
+	// TLS holds the live CA, which is in CAFile, and an operator certificate.
+	TLS    *tls.Config
+	CAFile string
 	// VaultCopies has one node of each copy. Without any, no vault promise and no restore is tested.
 	VaultCopies []Endpoint
 	VaultTLS    *tls.Config
@@ -52,9 +54,16 @@ func LoadTarget(profilePath, vaultProfilePath string) (Target, error) {
 	if profile.AdminToken != "" {
 		return Target{}, fmt.Errorf("profile=%s has an admin token, expected an operator certificate", profilePath)
 	}
+	files, err := config.LoadProfile(profilePath)
+	if err != nil {
+		return Target{}, err
+	}
 	target := Target{TLS: profile.TLS}
+	if target.CAFile, err = filepath.Abs(files.CAFile); err != nil {
+		return Target{}, err
+	}
 	for _, endpoint := range profile.Endpoints {
-		target.Gateways = append(target.Gateways, Endpoint{Name: endpoint.Address, Address: endpoint.Address})
+		target.Gateways = append(target.Gateways, Endpoint{Name: endpoint.Address, Address: endpoint.Address, Zone: endpoint.Zone})
 	}
 	if vaultProfilePath == "" {
 		return target, nil
@@ -99,15 +108,18 @@ func ListNames(endpoints []Endpoint) (names []string) {
 }
 
 // gateway holds the connections to one gateway. None of them fails over or hedges to another.
+// A caller that fails over has the same type, with only the connections that its checkProtocols need.
 type gateway struct {
 	name, address string
+	// checkProtocols is set only for a caller.
+	checkProtocols []string
 	// httpAddress is empty if it is unknown. The gateway then gets no HTTP request.
-	httpAddress string
-	httpClient  *http.Client
-	cluster     tessalyv1.ClusterServiceClient
-	registry    tessalyv1.RegistryServiceClient
-	checks      tessalyv1.CheckServiceClient
-	restores    tessalyv1.RestoreServiceClient
+	httpScheme, httpAddress string
+	httpClient              *http.Client
+	cluster                 tessalyv1.ClusterServiceClient
+	registry                tessalyv1.RegistryServiceClient
+	checks                  tessalyv1.CheckServiceClient
+	restores                tessalyv1.RestoreServiceClient
 	// leaseClient sends its time with each check, and barrierClient does not.
 	leaseClient, barrierClient *client.Client
 }
@@ -120,8 +132,12 @@ type vaultCopy struct {
 }
 
 func dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+	return dialTarget("passthrough:///"+address, credentials.NewTLS(tlsConfig))
+}
+
+func dialTarget(target string, transportCredentials credentials.TransportCredentials) (*grpc.ClientConn, error) {
 	delays := backoff.Config{BaseDelay: maxReconnectDelay / 5, Multiplier: 2, MaxDelay: maxReconnectDelay}
-	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)), grpc.WithNoProxy(),
+	return grpc.NewClient(target, grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy(),
 		grpc.WithDisableRetry(), grpc.WithConnectParams(grpc.ConnectParams{Backoff: delays, MinConnectTimeout: longTimeout}))
 }
 
@@ -132,33 +148,23 @@ func (w *Workload) connectGateway(endpoint Endpoint) error {
 	}
 	w.closers = append(w.closers, connection)
 	connected := &gateway{
-		name: endpoint.Name, address: endpoint.Address, httpAddress: endpoint.HTTPAddress,
+		name: endpoint.Name, address: endpoint.Address, httpScheme: "https", httpAddress: endpoint.HTTPAddress,
 		httpClient: &http.Client{Transport: &http.Transport{TLSClientConfig: w.target.TLS.Clone(), MaxIdleConnsPerHost: finalReaderCount}},
 		cluster:    tessalyv1.NewClusterServiceClient(connection), registry: tessalyv1.NewRegistryServiceClient(connection),
 		checks: tessalyv1.NewCheckServiceClient(connection), restores: tessalyv1.NewRestoreServiceClient(connection),
 	}
-	for omitSendTime, destination := range map[bool]**client.Client{false: &connected.leaseClient, true: &connected.barrierClient} {
-		*destination, err = client.New(client.Options{
-			Endpoints: []client.Endpoint{{Address: endpoint.Address}}, TLS: w.target.TLS, CheckTimeout: longTimeout, OmitSendTime: omitSendTime,
-		})
-		if err != nil {
-			return err
-		}
-		w.closers = append(w.closers, *destination)
-	}
 	w.gateways = append(w.gateways, connected)
-	return nil
+	return w.connectClients(connected, client.Options{Endpoints: []client.Endpoint{{Address: endpoint.Address}}, TLS: w.target.TLS, CheckTimeout: longTimeout})
 }
 
-func (w *Workload) connectFailoverClient() (err error) {
-	options := client.Options{TLS: w.target.TLS, CheckTimeout: w.options.FailoverTimeout}
-	for _, endpoint := range w.target.Gateways {
-		options.Endpoints = append(options.Endpoints, client.Endpoint{Address: endpoint.Address})
+func (w *Workload) connectClients(connected *gateway, options client.Options) (err error) {
+	for _, destination := range []**client.Client{&connected.leaseClient, &connected.barrierClient} {
+		if *destination, err = client.New(options); err != nil {
+			return err
+		}
+		w.closers, options.OmitSendTime = append(w.closers, *destination), true
 	}
-	if w.failoverClient, err = client.New(options); err == nil {
-		w.closers = append(w.closers, w.failoverClient)
-	}
-	return err
+	return nil
 }
 
 func (w *Workload) connectCopy(endpoint Endpoint) error {
@@ -173,8 +179,10 @@ func (w *Workload) connectCopy(endpoint Endpoint) error {
 
 // Close closes every connection.
 func (w *Workload) Close() (err error) {
-	for _, connected := range w.gateways {
-		connected.httpClient.CloseIdleConnections()
+	for _, connected := range slices.Concat(w.gateways, w.callers) {
+		if connected.httpClient != nil {
+			connected.httpClient.CloseIdleConnections()
+		}
 	}
 	for _, closer := range w.closers {
 		err = errors.Join(err, closer.Close())

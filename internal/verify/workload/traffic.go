@@ -109,7 +109,7 @@ func (w *worker) writeHotAccount(ctx context.Context) {
 	}
 	request := w.buildRequest(kind, account)
 	if (kind == history.UpdateAccount || kind == history.DeleteAccount) && w.hasChance(25) {
-		current := w.readWithTimeout(ctx, w.primary, query{kind: history.GetAccount, credential: credential{account: account}}, shortTimeout)
+		current := w.readWithTimeout(ctx, pick(w, w.gateways), query{kind: history.GetAccount, credential: credential{account: account}}, shortTimeout)
 		request.ExpectedRevision = current.Result.Revision
 	}
 	w.write(ctx, kind, request, abandonPercent)
@@ -155,21 +155,6 @@ func (w *worker) readAnyRecord(ctx context.Context) {
 	}
 	if account := w.pickAccountToRead(); account != "" {
 		w.readWithTimeout(ctx, w.primary, w.buildQuery(account), timeout)
-	}
-}
-
-// checkWithFailover checks a token as an application does: through a client that has every gateway.
-func (w *worker) checkWithFailover(ctx context.Context) {
-	account := w.pickAccountToRead()
-	if account == "" {
-		return
-	}
-	if token := w.pickToken(account); token.secret != "" {
-		request := history.Request{Account: account, TokenID: token.id, HasSendTime: true}
-		event := &history.Event{Kind: history.Check, Protocol: history.FailoverProtocol, Request: request, Start: w.recorder.Now()}
-		var err error
-		event.Result, err = checkWithClient(ctx, w.failoverClient, token.secret, request)
-		w.recorder.AddResult(event, err)
 	}
 }
 

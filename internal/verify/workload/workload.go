@@ -30,9 +30,8 @@ const (
 	// tokenLifetime exceeds every run plus every clock step, so only the tokens of watchExpiry expire.
 	tokenLifetime = 48 * time.Hour
 
-	readersPerGateway   = 6
-	writersPerGateway   = 2
-	failoverReaderCount = 8
+	readersPerGateway = 6
+	writersPerGateway = 2
 )
 
 // Options configures a Workload.
@@ -43,9 +42,9 @@ type Options struct {
 	Prefix string
 	// RecorderID is unique among the recorders that share Prefix.
 	RecorderID string
-	// IsUpgrade limits the load to requests that the first release answers as the current code does, and adds checks through
-	// a client that fails over, with FailoverTimeout or, if that is zero, the client's default timeout.
-	IsUpgrade       bool
+	// IsUpgrade limits the load to requests that the first release answers as the current code does.
+	IsUpgrade bool
+	// FailoverTimeout limits a check of the Go client that fails over. Zero selects the client's default.
 	FailoverTimeout time.Duration
 }
 
@@ -57,8 +56,8 @@ type Workload struct {
 	gateways []*gateway
 	copies   []*vaultCopy
 	closers  []io.Closer
-	// failoverClient has every gateway.
-	failoverClient *client.Client
+	// callers fail over among the gateways; see ConnectCallers.
+	callers []*gateway
 	// Each running procedure holds one unit of procedures; see SuspendProcedures.
 	procedures *semaphore.Weighted
 
@@ -72,9 +71,6 @@ type Workload struct {
 // New returns a workload that has sent nothing. The caller closes it.
 func New(options Options, recorder *history.Recorder) (*Workload, error) {
 	w := &Workload{target: options.Target, options: options, recorder: recorder, procedures: semaphore.NewWeighted(math.MaxInt32)}
-	if err := w.connectFailoverClient(); err != nil {
-		return nil, err
-	}
 	for _, endpoint := range w.target.Gateways {
 		if err := w.connectGateway(endpoint); err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to gateway=%s: %w", endpoint.Name, err), w.Close())
@@ -130,8 +126,13 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 	}
 	repeat(w.gateways[0], retryInterval, w.guardProcedure((*worker).watchExpiry))
 	repeat(nil, retryInterval, (*worker).checkEarlierExpiry)
-	for index := 0; index < failoverReaderCount && w.options.IsUpgrade; index++ {
-		repeat(nil, readInterval, (*worker).checkWithFailover)
+	for _, caller := range w.callers {
+		for range readersPerCaller {
+			repeat(caller, readInterval, (*worker).checkWithFailover)
+		}
+		if caller.leaseClient != nil {
+			repeat(caller, writeInterval, (*worker).writeHotAccount)
+		}
 	}
 	for _, observed := range w.copies {
 		repeat(nil, statusInterval, func(sender *worker, ctx context.Context) { sender.observeCopy(ctx, observed) })

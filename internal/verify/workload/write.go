@@ -37,7 +37,9 @@ const (
 func (w *worker) write(ctx context.Context, kind history.Kind, request history.Request, abandonPercent int) *history.Event {
 	request.ID = w.generateValue()
 	protocol := pick(w, []string{protocolGRPC, protocolBatch, protocolClient})
-	if kind == history.RevokePrefix && protocol == protocolBatch {
+	if w.primary.name == history.FailoverClient {
+		protocol = protocolClient
+	} else if kind == history.RevokePrefix && protocol == protocolBatch {
 		protocol = protocolGRPC
 	}
 	for destination := w.primary; ; destination = pick(w, w.gateways) {
