@@ -46,7 +46,7 @@ an older disk loses acknowledged writes unnoticed, and tokens that they revoked 
 		Example: `  tessaly cluster trust-disk --dry-run
   tessaly cluster trust-disk --yes`,
 		RunE: func(command *cobra.Command, names []string) error {
-			request.OtherNames = names
+			request.OtherNames, request.AllStores = names, len(names) == 0
 			return app.callNodes(func(connection grpc.ClientConnInterface) error {
 				return runTrustDisk(command.Context(), app, connection, request, withoutVault)
 			})

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raftlog"
@@ -20,26 +21,45 @@ func NewEpochState(epoch uint64, voters []uint64) AppliedState {
 	return AppliedState{Index: epoch, Term: epoch, Configuration: Configuration{Voters: sortUnique(voters)}}
 }
 
-// Inspect describes the replica's log and state, also if it is unverified or retired.
+// Inspect describes the replica's log and state, also if it is unverified or retired. It does no I/O.
 func (r *Replica) Inspect() *nodepb.InspectedReplica {
+	inspected, _ := r.inspectState()
+	return inspected
+}
+
+// InspectWithLog is Inspect with the voters of the configuration changes that are only in the log.
+func (r *Replica) InspectWithLog() *nodepb.InspectedReplica {
+	inspected, configurationIndex := r.inspectState()
+	changes, err := readLoggedChanges(r.log, configurationIndex)
+	inspected.LogUnreadable = err != nil
+	voters := inspected.Voters
+	for _, change := range changes {
+		voters = slices.DeleteFunc(sortUnique(slices.Concat(voters, change.added)), func(storeID uint64) bool { return slices.Contains(change.removed, storeID) })
+		inspected.LoggedVoters = append(inspected.LoggedVoters, &nodepb.VoterSet{Index: change.index, StoreIds: voters})
+	}
+	return inspected
+}
+
+// inspectState also returns the index through which the reported voters include every change.
+func (r *Replica) inspectState() (*nodepb.InspectedReplica, uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	last := r.log.LastPosition()
 	// A restart can take the state machine back to an earlier configuration, where it stays until the replica is verified.
-	configuration := r.applied.Configuration
+	configuration, index := r.applied.Configuration, r.applied.Index
 	switch recorded := r.record.AppliedVoters; {
 	case recorded.GetIndex() <= r.applied.Index:
 	case !recorded.Joint:
-		configuration = Configuration{Voters: recorded.StoreIds}
+		configuration, index = Configuration{Voters: recorded.StoreIds}, recorded.Index
 	case len(recorded.OutgoingStoreIds) > 0:
-		configuration = Configuration{Voters: recorded.IncomingStoreIds, OutgoingVoters: recorded.OutgoingStoreIds}
+		configuration, index = Configuration{Voters: recorded.IncomingStoreIds, OutgoingVoters: recorded.OutgoingStoreIds}, recorded.Index
 	}
 	return &nodepb.InspectedReplica{
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
 		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
 		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters,
 		FloorTerm: r.record.FloorTerm, FloorIndex: r.record.FloorIndex, OlderCopy: r.verifier.verification != nil && r.host.mark.isOlderCopy.Load(),
-	}
+	}, index
 }
 
 // Retire ends the replica's part in its group unless it has reached epoch, and keeps its log and state. It lasts

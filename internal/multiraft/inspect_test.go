@@ -56,3 +56,26 @@ func TestInspectReportsARecordedJointConfiguration(t *testing.T) {
 	inspected := leader.getReplica().Inspect()
 	require.Equal(t, [][]uint64{incoming, {1, 2, 3}}, [][]uint64{inspected.Voters, inspected.OutgoingVoters})
 }
+
+func TestInspectReportsTheVotersOfAnUnappliedChange(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, _ := c.pinLeader()
+	for _, s := range c.stores {
+		if s != leader {
+			s.stop()
+		}
+	}
+	incoming := []uint64{leader.id, 8, 9}
+	require.NoError(t, leader.getReplica().proposeUncheckedChange(Configuration{Voters: incoming}))
+	waitUntil(t, "the change is in the log", func() bool { return len(leader.getReplica().log.FindConfigurationIndexes(0)) > 0 })
+	require.NoError(t, leader.host.log.WaitDurable())
+	leader.stop()
+	leader.start()
+
+	inspected := leader.getReplica().InspectWithLog()
+	require.False(t, inspected.LogUnreadable)
+	require.Equal(t, []uint64{1, 2, 3}, inspected.Voters)
+	require.Len(t, inspected.LoggedVoters, 1)
+	require.Equal(t, incoming, inspected.LoggedVoters[0].StoreIds)
+}

@@ -277,14 +277,20 @@ func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaRepor
 	return report, nil
 }
 
-// listPendingVoters returns the voters that each configuration change after appliedIndex adds.
-func listPendingVoters(log *raftlog.Group, appliedIndex uint64) ([]*nodepb.VoterSet, error) {
+// loggedChange is a configuration change in a replica's log.
+type loggedChange struct {
+	index          uint64
+	added, removed []uint64
+}
+
+// readLoggedChanges returns how each configuration change after appliedIndex changes the voters.
+func readLoggedChanges(log *raftlog.Group, appliedIndex uint64) ([]loggedChange, error) {
 	indexes := log.FindConfigurationIndexes(appliedIndex)
 	if log.FirstIndex() > appliedIndex+1 {
 		return nil, errLogChanged
 	}
-	var pending []*nodepb.VoterSet
-	for _, index := range indexes {
+	changes := make([]loggedChange, len(indexes))
+	for position, index := range indexes {
 		entries, err := log.ReadEntries(index, index+1, 0)
 		if err != nil {
 			return nil, err
@@ -292,17 +298,28 @@ func listPendingVoters(log *raftlog.Group, appliedIndex uint64) ([]*nodepb.Voter
 		if entries[0].GetType() == raftpb.EntryNormal {
 			return nil, errLogChanged
 		}
-		change, err := decodeConfigurationChange(entries[0])
+		decoded, err := decodeConfigurationChange(entries[0])
 		if err != nil {
 			return nil, err
 		}
-		voters := &nodepb.VoterSet{Index: index}
-		for _, single := range change.GetChanges() {
+		change := &changes[position]
+		change.index = index
+		for _, single := range decoded.GetChanges() {
 			if single.GetType() == raftpb.ConfChangeAddNode {
-				voters.StoreIds = append(voters.StoreIds, single.GetNodeId())
+				change.added = append(change.added, single.GetNodeId())
+			} else {
+				change.removed = append(change.removed, single.GetNodeId())
 			}
 		}
-		pending = append(pending, voters)
 	}
-	return pending, nil
+	return changes, nil
+}
+
+// listPendingVoters returns the voters that each configuration change after appliedIndex adds.
+func listPendingVoters(log *raftlog.Group, appliedIndex uint64) (pending []*nodepb.VoterSet, err error) {
+	changes, err := readLoggedChanges(log, appliedIndex)
+	for _, change := range changes {
+		pending = append(pending, &nodepb.VoterSet{Index: change.index, StoreIds: change.added})
+	}
+	return pending, err
 }

@@ -78,7 +78,7 @@ func (m *Manager) waitForVoters(ctx context.Context, group uint32, placed *nodep
 	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
 	for {
-		if answers := m.inspectVoters(ctx, placed.BootstrapStoreIds); answers.canSeed(group, placed) {
+		if answers, _ := m.inspectVoters(ctx, placed.BootstrapStoreIds); answers.canSeed(group, placed) {
 			return answers, nil
 		}
 		if !waitForNextStep(ctx) {

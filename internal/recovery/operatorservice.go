@@ -42,7 +42,10 @@ func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecov
 	if m.options.Topology.Get() == nil {
 		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", m.options.Self.Name)
 	}
-	current := m.waitForPeersTopology(ctx)
+	current, err := m.waitForPeersTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	inspect := sync.OnceValue(func() survey {
@@ -62,16 +65,19 @@ func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecov
 	return response, nil
 }
 
-// waitForPeersTopology returns the topology once it is as new as that of every reachable peer, or after a timeout. A node that
+// waitForPeersTopology returns the topology once it is as new as that of every reachable peer. A node that
 // has not yet learned of a recovery would report none, or an earlier one as complete.
-func (m *Manager) waitForPeersTopology(ctx context.Context) *nodepb.Topology {
+func (m *Manager) waitForPeersTopology(ctx context.Context) (*nodepb.Topology, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*peerTimeout)
 	defer cancel()
 	answers, _ := m.inspectNodes(ctx, listNames(m.options.Topology.Get().Nodes))
 	for {
 		current := m.options.Topology.Get()
-		if !slices.ContainsFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion > current.Version }) || !waitForNextStep(ctx) {
-			return current
+		if !slices.ContainsFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion > current.Version }) {
+			return current, nil
+		}
+		if !waitForNextStep(ctx) {
+			return nil, apierror.New(reasonUnavailable, "topology_version=%d is older than that of a peer", current.Version)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		response.ExpectsVault, response.Replicas = options.ExpectsVault, map[uint32]*nodepb.InspectedReplica{}
 		response.VaultPositions = options.Store.ListArchivedPositions()
 		for _, replica := range options.Store.Host().Replicas() {
-			response.Replicas[replica.Group()] = replica.Inspect()
+			response.Replicas[replica.Group()] = replica.InspectWithLog()
 		}
 	}
 	return response, nil

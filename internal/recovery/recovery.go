@@ -63,7 +63,8 @@ type Options struct {
 
 // Manager performs one node's part of a recovery.
 type Manager struct {
-	options Options
+	options  Options
+	dialPeer func(name string) (nodepb.RecoveryPeerServiceClient, error)
 	// groupMutexes lets one goroutine at a time seed or replace a group's replica.
 	groupMutexes [token.MaxShardCount + 1]sync.Mutex
 	// transitions holds, under those mutexes, what this store has seeded while the group's recovery is pending.
@@ -71,7 +72,9 @@ type Manager struct {
 }
 
 // NewManager returns a manager that changes no replica until Run.
-func NewManager(options Options) *Manager { return &Manager{options: options} }
+func NewManager(options Options) *Manager {
+	return &Manager{options: options, dialPeer: options.dialPeer}
+}
 
 // RegisterNodeServices adds the services for nodes and the vault to the node listener's server.
 func (m *Manager) RegisterNodeServices(server grpc.ServiceRegistrar) {
@@ -86,8 +89,8 @@ func (m *Manager) GetOperatorService() tessalyv1.RecoveryServiceServer {
 	return &operatorService{manager: m}
 }
 
-func (m *Manager) dialPeer(name string) (nodepb.RecoveryPeerServiceClient, error) {
-	connection, err := m.options.Pool.DialNode(name, transport.LaneRequest)
+func (o *Options) dialPeer(name string) (nodepb.RecoveryPeerServiceClient, error) {
+	connection, err := o.Pool.DialNode(name, transport.LaneRequest)
 	if err != nil {
 		return nil, apierror.New(reasonUnavailable, "%v", err)
 	}

@@ -55,14 +55,20 @@ func waitForNextStep(ctx context.Context) bool {
 // reformGroups retires every replica of an earlier epoch before it does anything that may wait.
 func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacement) (err error) {
 	var pendingVoters []uint64
+	witnesses := make([][]uint64, len(groups))
 	for group, placed := range groups {
 		m.retireReplica(uint32(group), placed)
 		if m.isPendingVoter(placed) {
 			pendingVoters = append(pendingVoters, placed.BootstrapStoreIds...)
 		}
+		witnesses[group] = m.listTrustWitnesses(uint32(group), placed)
 	}
-	answers := m.inspectVoters(ctx, pendingVoters)
+	answers, mismatched := m.inspectVoters(ctx, slices.Concat(pendingVoters, slices.Concat(witnesses...)))
 	for group, placed := range groups {
+		// A witness that is about to retire its replica would count as absent, and the shard would be quarantined.
+		if slices.ContainsFunc(witnesses[group], func(storeID uint64) bool { return mismatched.findStore(storeID) != nil }) {
+			continue
+		}
 		if mutex := &m.groupMutexes[group]; placed.Epoch != 0 && mutex.TryLock() {
 			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers); stepErr != nil {
 				err = errors.Join(err, fmt.Errorf("group=%d: %w", group, stepErr))
@@ -90,15 +96,22 @@ func (m *Manager) isPendingSeed(placed *nodepb.GroupPlacement) bool {
 	return placed.GetRecovery() != nil && placed.BootstrapStoreIds[0] == m.options.Self.StoreId
 }
 
-// inspectVoters leaves out a store with another topology version: it may not have retired its replicas yet, or may
+// inspectVoters separates the answer of a store with another topology version: it may not have retired its replicas yet, or may
 // know that the recovery is over.
-func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) survey {
+func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (current, mismatched survey) {
 	if len(storeIDs) == 0 {
-		return nil
+		return nil, nil
 	}
 	version := m.options.Topology.Get().GetVersion()
 	answers, _ := m.inspectNodes(ctx, slices.Compact(placement.NameStores(m.options.Topology, storeIDs)))
-	return slices.DeleteFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion != version })
+	for _, answer := range answers {
+		if answer.TopologyVersion == version {
+			current = append(current, answer)
+		} else {
+			mismatched = append(mismatched, answer)
+		}
+	}
+	return current, mismatched
 }
 
 // reformGroup takes this store's next step for one group. A retired replica is kept until the new epoch has a state
@@ -176,8 +189,7 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers
 	row, err := m.options.Store.StartEpoch(store.EpochStart{
 		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds, ExpectsVault: m.options.ExpectsVault,
 		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
-		// If the absent voter has returned since the plan, it may have committed entries with another store.
-		IsTrusted:        placed.Recovery.Trusted && !getLastPosition(replica.Inspect()).IsOlderThan(getLastPosition(answers.findSurvivor(group).GetReplicas()[group])),
+		IsTrusted:        placed.Recovery.Trusted && answers.confirmsNewestLog(group, replica.InspectWithLog()),
 		KeepTransition:   func(transition *store.EpochTransition) { m.transitions[group] = transition },
 		ShortestLogIndex: answers.findShortestLog(group),
 	})

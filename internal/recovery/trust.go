@@ -29,6 +29,9 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	if request.Name != "" {
 		names = append(names, request.Name)
 	}
+	if request.AllStores != (len(names) == 0) {
+		return nil, apierror.New(reasonInvalid, "all_stores=%t with store_count=%d, expected either all_stores or the names of stores", request.AllStores, len(names))
+	}
 	for _, name := range names {
 		if node, _ := m.options.Topology.NodeByName(name); node.GetStoreId() == 0 {
 			return nil, apierror.New(reasonPrecondition, "node %q is not a store of the cluster", name)
@@ -112,7 +115,7 @@ func (s survey) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names [
 		return false
 	}
 	hasUnreachableFloor := s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })
-	if s.hasAnswered(slices.Concat(newest.Voters, newest.OutgoingVoters)) && !hasUnreachableFloor {
+	if s.hasAnswered(s.listAwaitedVoters(group, newest)) && !hasUnreachableFloor {
 		return false
 	}
 	isAbsent := func(storeID uint64) bool {
@@ -120,10 +123,59 @@ func (s survey) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names [
 		replica, isNamed := answer.GetReplicas()[group], len(names) == 0 || slices.Contains(names, answer.GetNode().GetName())
 		return !hasState(replica, placed) || !isNamed && !canVoteFor(replica, newest)
 	}
-	// Either set of a joint configuration may have committed alone: before its leader entered it, or after one left it.
-	return !slices.ContainsFunc([][]uint64{newest.Voters, newest.OutgoingVoters}, func(voters []uint64) bool {
-		return multiraft.Configuration{Voters: voters}.HasQuorum(isAbsent)
+	return !mayHaveCommitted(newest, isAbsent)
+}
+
+// listVoterSets returns every set of voters of which a majority may have committed entries that the replica lacks. Either
+// set of a joint configuration may have done so alone: before its leader entered it, or after one left it. A leader may
+// also have applied a change that the replica has only logged.
+func listVoterSets(replica *nodepb.InspectedReplica) [][]uint64 {
+	sets := [][]uint64{replica.GetVoters(), replica.GetOutgoingVoters()}
+	for _, logged := range replica.GetLoggedVoters() {
+		sets = append(sets, logged.GetStoreIds())
+	}
+	return sets
+}
+
+// mayHaveCommitted reports whether the stores that satisfy include may have committed entries that the replica lacks.
+func mayHaveCommitted(replica *nodepb.InspectedReplica, include func(storeID uint64) bool) bool {
+	return replica.GetLogUnreadable() || slices.ContainsFunc(listVoterSets(replica), func(voters []uint64) bool {
+		return multiraft.Configuration{Voters: voters}.HasQuorum(include)
 	})
+}
+
+// listAwaitedVoters returns the stores whose reports an unverified replica waits for.
+func (s survey) listAwaitedVoters(group uint32, newest *nodepb.InspectedReplica) []uint64 {
+	voters := slices.Concat(newest.Voters, newest.OutgoingVoters)
+	for _, answer := range s {
+		for _, logged := range answer.GetReplicas()[group].GetLoggedVoters() {
+			if logged.GetIndex() > newest.AppliedIndex {
+				voters = append(voters, logged.GetStoreIds()...)
+			}
+		}
+	}
+	return voters
+}
+
+// listTrustWitnesses returns the stores that the seed of a trusted epoch must ask besides the epoch's voters: none, unless
+// the earlier voters have a quorum without those, as they can while a replica moves.
+func (m *Manager) listTrustWitnesses(group uint32, placed *nodepb.GroupPlacement) []uint64 {
+	replica := m.options.Store.Host().Replica(group)
+	if !m.isPendingSeed(placed) || !placed.Recovery.Trusted || replica == nil || !replica.IsRetired() {
+		return nil
+	}
+	own := replica.InspectWithLog()
+	if !mayHaveCommitted(own, func(storeID uint64) bool { return !slices.Contains(placed.BootstrapStoreIds, storeID) }) {
+		return nil
+	}
+	return slices.Concat(listVoterSets(own)...)
+}
+
+// confirmsNewestLog reports whether the answers, which are from retired replicas, show that own has every committed entry.
+// An absent voter may have returned since the plan, and committed entries with another store.
+func (s survey) confirmsNewestLog(group uint32, own *nodepb.InspectedReplica) bool {
+	isAbsent := func(storeID uint64) bool { return s.findStore(storeID).GetReplicas()[group].GetAppliedIndex() == 0 }
+	return !mayHaveCommitted(own, isAbsent) && !getLastPosition(own).IsOlderThan(getLastPosition(s.findSurvivor(group).GetReplicas()[group]))
 }
 
 func (s survey) isVaultUnknown() bool {

@@ -3,8 +3,11 @@ package recovery
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -27,6 +30,14 @@ func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 		answer.Replicas[group].OutgoingVoters = threeVoters
 		return answer
 	}
+	// The store has not applied the change that leads to voters.
+	logged := func(storeID uint64, voters ...uint64) *nodepb.InspectGroupsResponse {
+		answer := rebooted(storeID)
+		answer.Replicas[group].LoggedVoters = []*nodepb.VoterSet{{Index: 7, StoreIds: voters}}
+		return answer
+	}
+	unreadable := rebooted(1)
+	unreadable.Replicas[group].LogUnreadable = true
 	leader := running(1)
 	leader.Replicas[group].Leading = true
 	for name, test := range map[string]struct {
@@ -46,10 +57,33 @@ func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 		"one joint voter is down":         {answers: survey{joint(2), joint(3), joint(4)}, expected: true},
 		"two incoming voters are down":    {answers: survey{joint(2), joint(3)}},
 		"two outgoing voters are down":    {answers: survey{joint(2), joint(4)}},
+		"one logged voter is down":        {answers: survey{logged(2, 1, 2, 4), rebooted(3), rebooted(4)}, expected: true},
+		"two logged voters are down":      {answers: survey{logged(2, 1, 2, 4), rebooted(3)}},
+		"only a logged voter is down":     {answers: survey{rebooted(1), logged(2, 1, 2, 4), rebooted(3)}, expected: true},
+		"the newest log is unreadable":    {answers: survey{unreadable, rebooted(2)}},
 		"no log meets the floor": {
 			answers: survey{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
 		},
 	} {
-		require.Equal(t, test.expected, test.answers.awaitsTrust(group, new(nodepb.GroupPlacement), test.names), name)
+		assert.Equal(t, test.expected, test.answers.awaitsTrust(group, new(nodepb.GroupPlacement), test.names), name)
+	}
+}
+
+// Between the plan and the seed, the absent store 2 can return and commit with store 3, which is no voter of the epoch.
+func TestSeedTrustsItsLogOnlyWithAStoppedStoreOfEveryQuorum(t *testing.T) {
+	buildReplica := func(lastIndex uint64) *nodepb.InspectedReplica {
+		return &nodepb.InspectedReplica{AppliedIndex: 5, LastTerm: 2, LastIndex: lastIndex, Voters: []uint64{1, 2, 3}}
+	}
+	own := buildReplica(9)
+	assert.True(t, buildSurvey(own, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
+	assert.False(t, buildSurvey(own, nil, buildReplica(10)).confirmsNewestLog(testGroup, own))
+	assert.False(t, buildSurvey(own, nil, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
+}
+
+func TestTrustingEveryStoreMustBeExplicit(t *testing.T) {
+	m := newTestManager(t, new(nodepb.InspectGroupsResponse))
+	for _, request := range []*tessalyv1.ForceVerificationRequest{{}, {Name: "a1", AllStores: true}} {
+		_, err := m.TrustDisks(t.Context(), request, "operator:root")
+		require.Equal(t, reasonInvalid, apierror.ReasonOf(err), "request=%v", request)
 	}
 }
