@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/registry"
 )
 
 // restoreJobIDLength is the number of base-32 digits in a generated job ID.
@@ -20,6 +21,8 @@ type RestoreStatus = tessalyv1.RestoreStatus
 // Restore describes a restore job.
 type Restore struct {
 	Range KeyRange
+	// AllowUnboundedRange permits a Range without a Prefix whose Start or End is empty. With neither, it holds every name.
+	AllowUnboundedRange bool
 	// TargetTime is inclusive: the range returns to the state committed at or before it.
 	TargetTime time.Time
 	// ChangedBy, unless empty, limits the job to the accounts that this principal changed after TargetTime.
@@ -49,7 +52,12 @@ func (c *Client) OpenRestore(ctx context.Context, jobID string, restore Restore)
 		// The server would generate a new ID for each retry.
 		return nil, newError(ReasonInvalidArgument, "job_id is empty, expected an ID such as that of GenerateRestoreJobID")
 	}
-	return c.getRestoreService().OpenRestore(ctx, &tessalyv1.OpenRestoreRequest{JobId: jobID, Specification: restore.BuildSpecification()})
+	request := &tessalyv1.OpenRestoreRequest{JobId: jobID, Specification: restore.BuildSpecification(), AllowUnboundedRange: restore.AllowUnboundedRange}
+	// A gateway of the first release does not check this.
+	if err := registry.ValidateRestoreBounds(request); err != nil {
+		return nil, newError(ReasonInvalidArgument, "%v", err)
+	}
+	return c.getRestoreService().OpenRestore(ctx, request)
 }
 
 // GetRestore returns the status of a job, open or closed.

@@ -43,7 +43,8 @@ func (f *restoreFlags) buildRestore() (client.Restore, error) {
 	if err != nil {
 		return client.Restore{}, err
 	}
-	restore := client.Restore{Range: f.keyRange, TargetTime: target, ChangedBy: f.changedBy, BlockedPrincipals: f.blockedPrincipals}
+	// An empty flag value is a usage error, so a bound that is empty here was omitted on purpose.
+	restore := client.Restore{Range: f.keyRange, AllowUnboundedRange: true, TargetTime: target, ChangedBy: f.changedBy, BlockedPrincipals: f.blockedPrincipals}
 	_, err = registry.ValidateRestoreSpecification(restore.BuildSpecification())
 	return restore, withExitCode(exitUsage, err)
 }

@@ -92,7 +92,7 @@ func (s restoreService) OpenRestore(ctx context.Context, request *tessalyv1.Open
 	if _, err := registry.ValidateRestoreSpecification(specification); err != nil {
 		return nil, err
 	}
-	if err := registry.ValidateJobID(jobID); err != nil {
+	if err := cmp.Or(registry.ValidateRestoreBounds(request), registry.ValidateJobID(jobID)); err != nil {
 		return nil, err
 	}
 	// The target time may be a commit time from another gateway, slightly ahead of a leader's clock.

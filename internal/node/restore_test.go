@@ -42,6 +42,20 @@ func TestRestoreService(t *testing.T) {
 	connection := c.connectAsOperator("a1")
 	first, second := tessalyv1.NewRestoreServiceClient(connection), tessalyv1.NewRestoreServiceClient(c.connectAsOperator("b1"))
 
+	t.Run("an unset field widens no range", func(t *testing.T) {
+		for _, keyRange := range []*tessalyv1.KeyRange{nil, {}, {Start: "pay/"}, {End: "pay/"}} {
+			request := buildOpenRequest("", "")
+			request.Specification.Range = keyRange
+			_, err := first.OpenRestore(t.Context(), request)
+			require.Equal(t, codes.InvalidArgument, status.Code(err), "range=%v", keyRange)
+			request.AllowUnboundedRange = true
+			job, err := first.OpenRestore(t.Context(), request)
+			require.NoError(t, err)
+			_, err = first.CancelRestore(t.Context(), &tessalyv1.CancelRestoreRequest{JobId: job.GetJobId()})
+			require.NoError(t, err)
+		}
+	})
+
 	t.Run("a fence blocks a principal on every shard until an operator cancels", func(t *testing.T) {
 		c.runSuccessfully("account", "create", "automation", "--scope", "tessaly:write")
 		var admin struct {

@@ -41,6 +41,15 @@ func ResolveKeyRange(keyRange *tessalyv1.KeyRange) (NameRange, error) {
 	return names, nil
 }
 
+// ValidateRestoreBounds refuses to open a restore whose range an unset field may have widened.
+func ValidateRestoreBounds(request *tessalyv1.OpenRestoreRequest) error {
+	keyRange := request.GetSpecification().GetRange()
+	if request.GetAllowUnboundedRange() || keyRange.GetPrefix() != "" || keyRange.GetStart() != "" && keyRange.GetEnd() != "" {
+		return nil
+	}
+	return newArgumentError("range: expected a prefix, both start and end, or allow_unbounded_range")
+}
+
 // IsEmpty reports whether the range holds no name.
 func (r NameRange) IsEmpty() bool { return r.End != "" && r.Start >= r.End }
 
