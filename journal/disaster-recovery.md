@@ -66,3 +66,14 @@ The largest burst is often the initial import, and restoring to before it would 
 operation, and a principal's creations never move the suggested time before its deletions. The baseline is the lower
 quartile, because the median is the incident's own rate once that fills half of the window. The weights and thresholds
 were not tuned on real incidents.
+
+## Duration of a small recovery
+
+A local cluster (`tessaly dev up`: 3 nodes, 3 vault copies, 12 shards) with 20,000 accounts and 204,000 tokens, loaded by
+`tessaly bench load --accounts 20000 --tokens 200000 --preload-document-bytes 4096`, which is 270 MB per store. One
+32-core machine whose load average was 90 to 120 from other work; three runs each. Larger data has not been measured.
+
+| From the first command until | Rebuild | Forced recovery from one survivor |
+|---|---|---|
+| `approve` returns | 6.7, 6.7, 4.7 s | 0.4, 0.5, 0.5 s |
+| Every shard serves, the 5 s wait for old leases included | 12.6, 14.4, 10.4 s | 13.1, 11.1, 11.9 s |

@@ -132,3 +132,22 @@ Not done:
 Each JSON body was bounded, but not their sum. Reserving the declared length in advance would let a few slow uploads take the whole
 budget, and says nothing for a chunked body. So a body reserves memory as it is read, from its 65th KiB on, and is refused as overloaded
 when 512 MiB are in use. The factors of 6 per byte and 128 per comma are estimates, not measurements.
+
+## Cost of each protocol in the first release
+
+The gateway's CPU time per request, beside the same request to an empty handler on the same server, which reads no body and sets
+no header. The table has the median and range of three runs of `go test ./tests -run '^$' -bench Adapters -benchtime 120000x`: one
+token, 128 callers with a certificate, HTTP/1.1 over TLS, and a gateway-only process with `GOMAXPROCS=2`. The machine was an otherwise idle 32-core
+AMD EPYC virtual machine, and the commit `898a628`. The target for an HTTP check is a ratio of 1.3, which only `/v1/auth` meets in every run.
+
+| Protocol | Check | Empty handler | Ratio |
+|---|---|---|---|
+| `/v1/auth` | 44 µs | 35 µs | 1.29 (1.27 to 1.29) |
+| Introspection | 50 µs | 38 µs | 1.33 (1.31 to 1.33) |
+| TokenReview | 51 µs | 39 µs | 1.33 (1.30 to 1.35) |
+| `POST /v1/check` | 52 µs | 41 µs | 1.30 (1.29 to 1.34) |
+| Envoy over gRPC on 4 connections, beside the gRPC health check; measured with a send time, which Envoy no longer has | 14 µs | 8 µs | 1.80 (1.78 to 1.85) |
+| `/v1/auth` without a send time, with its share of the barriers; on a machine that also ran builds | 95 µs | 47 µs | 2.03 (2.01 to 2.05) |
+
+The last row is from earlier runs of 60,000 requests. All other rows have a send time.
+For the highest rates use the [Go client](../docs/client.md), which batches checks.

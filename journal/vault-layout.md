@@ -99,3 +99,18 @@ fell into a gap are no longer counted, which the plan reports as incomplete hist
 | | 500,000 | 900 ms | 7.1 ms |
 | Ten names, after one revocation per account | 50,000 | 477 ms | 0.17 ms |
 | | 500,000 | 5,635 ms | 0.31 ms |
+
+## Capacity figures
+
+These are from one 32-core AMD EPYC
+machine with other load. The write mix is 40% issues and 25% updates with a 3 KB compressed document, 30% revocations and 5%
+account changes.
+
+| Measure | Result | Source |
+|---|---|---|
+| Object store per write | 2,400 bytes, of which 2,320 are the entry | `go test ./internal/vault/history -run xxx -bench . -benchtime 1x` |
+| Index per write | 285 bytes | the same |
+| One shard: ingest, index rebuild, reading all rows | 60 to 90, 97 and 45 MB/s (scattered documents, uncached); shards run in parallel | the same |
+| Bytes read per restored byte of 3 KB documents, for target times up to 14 days old | 1.2 from segments, 0.2 to 0.3 from the index | `go test ./internal/vault/history -run Narrow -v` |
+| The same on real processes, for a plan and its restore to 14 days ago, of 40 accounts written daily | 1.1 from segments, 2.6 to 2.7 from the index; the test requires at most 5 in total | `go test ./tests -run TestRetentionOverTwentyDays -v` |
+| CPU at 6,000 writes/s | 0.25 cores per copy, without compactions of the index | the same |

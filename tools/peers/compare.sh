@@ -3,6 +3,24 @@
 # connections. docs/benchmarks.md describes the method. Run it from the repository's root, on Linux.
 #
 # usage: tools/peers/compare.sh [tessaly] [postgresql] [valkey] [transports] [fleet] [fleet_postgresql] [stock]
+#
+# It needs Go, openssl, PostgreSQL 17 or later, Valkey with TLS and Debian's python3-grpcio. Its servers listen on
+# 127.0.0.1 from FIRST_PORT, and are removed afterwards.
+#
+# Systems, without writes:
+#   tessaly           three gateway-and-store nodes with two cores each
+#   postgresql        one server with 4 GB of shared buffers; a check is a prepared index-only look-up
+#   valkey            six instances, one per core, each with every token; a check is one GET
+# Each of them runs three scenarios:
+#   batched           closed loop, 8,192 checks in flight: the Go client's streams, or pipelines of 256 on 24 connections
+#   single            closed loop, 96 connections with one check each
+#   fixed             30,000 checks/s on 96 connections, open loop
+# With the core sets of `tessaly bench check`; FLEET_CONNECTIONS and FLEET_RATE scale the last three:
+#   transports        180,000 requests/s on 10,000 connections to a TLS echo, and to grpcserver and grpc-go with empty handlers
+#   fleet             the fleet load with its writes; then its connections and rate against the TLS echo, as the limit
+#   fleet_postgresql  the same against PostgreSQL, without writes or required scopes; it starts a process per connection
+#   stock             a tenth of the fleet load through grpc-go, and a hundredth through 48 Python processes with grpcio,
+#                     whose latency includes a socket to the generator
 set -euo pipefail
 
 tokens=${TOKENS:-1000000}
