@@ -98,3 +98,17 @@ did not yet have the new topology, and listed no shard, so the simulated operato
 
 `GetRecovery` now waits for that topology instead of refusing, because a refusal would end `recovery status --wait` during ordinary rebalancing. It costs up to a second while a node is silent.
 With the wait, 107 of 108 runs passed. The other one reported no stalled recovery, and its output was not kept, so its cause is unknown.
+
+## A false violation in a quarantine
+
+One of 108 runs of `verify --duration 5s --seed 273792565 --recovery-timeout 15s` had failed, and its log was lost. In a loop of three such runs on 8 cores, the
+failure of the 53rd was kept. Its history showed this order, within one forced recovery:
+
+1. An issue went to the gateway that had just been killed, and got no answer.
+2. Another client revoked that ID. The revocation was acknowledged, by the two stores that were destroyed a second later, with the vault down.
+3. The first client repeated the issue after the recovery. It committed, and the token was valid during the quarantine.
+
+`revocation` required that no token with a revocation in the lost interval is valid during the quarantine. But the documentation answers for a token that is issued after
+the recovery as usual, and no reachable machine knew of the revocation. So the checker was wrong, and the guarantees omitted the case. Now a token whose issue
+may have committed after the command is held to the revocations outside the interval only. One whose repeated issue returns an older commit time is still held to all. The saved
+history passes, with 2 of its 7,265 observations removed. The lost log may have had this cause or another.

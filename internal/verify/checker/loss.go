@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessaly/registry/internal/verify/history"
@@ -8,7 +9,7 @@ import (
 
 // An operator's command that overrides a lost quorum may lose the writes of one interval, Fault.Loss. An account without a
 // write in that interval keeps every promise. For any other account, the history is checked in full up to the end of the
-// interval, and from then on only its revocations are: all of them during a quarantine, and later those outside such intervals.
+// interval, and from then on only its revocations are: all of them for a quarantined token, and otherwise those outside such intervals.
 
 // mayBeLost reports whether loss may include the effect of a write or a restore, or what a read has revealed.
 func mayBeLost(event *history.Event, loss *history.Interval) bool {
@@ -45,6 +46,19 @@ func (x *index) applyLosses(account *partition) {
 		account.reads, account.staleReads = filterEvents(account.reads, isEarlier), filterEvents(account.staleReads, isEarlier)
 		return
 	}
+}
+
+// findTokensIssuedAfter returns the IDs of the tokens whose issue may have committed after lossTime. No quarantine covers them, so
+// a lost revocation of such an ID, which preceded a repeated attempt to issue it, does not hold.
+func findTokensIssuedAfter(account *partition, lossTime history.Time) map[string]bool {
+	tokenIDs := map[string]bool{}
+	for _, write := range account.writes {
+		commitTime := cmp.Or(write.Result.CommitTime, getLatestEffect(write))
+		if write.Request.NewTokenID != "" && write.Outcome != history.Rejected && min(commitTime, getLatestEffect(write)) > lossTime {
+			tokenIDs[write.Request.NewTokenID] = true
+		}
+	}
+	return tokenIDs
 }
 
 // hasLostWrites reports whether the accounts that event names may have lost writes before it ended.

@@ -29,6 +29,15 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			build(s)
 		}
 	}
+	// The issue of token u is acknowledged during the quarantine, and its ID was revoked before that.
+	revokeDuringIssue := func(revocationStart, issueCommitTime int) func(*script) {
+		return func(s *script) {
+			s.addLoss()
+			s.add(90, 230, history.IssueToken, history.Request{NewTokenID: "u"}).Result.CommitTime = convertMilliseconds(issueCommitTime)
+			s.add(revocationStart, revocationStart+1, history.RevokeToken, history.Request{TokenID: "u"})
+			s.addCheck(240, 241, history.StateActive).Request.TokenID = "u"
+		}
+	}
 	rejectRotation := func(start int) func(*script) {
 		return func(s *script) {
 			s.addLoss()
@@ -48,6 +57,10 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			revokeAndCheck(150, 151, 400)(s)
 			s.add(250, 251, history.RevokeAccountTokens, history.Request{})
 		}, []string{Revocation}},
+		"issues an ID whose revocation was lost":              {build: revokeDuringIssue(150, 201)},
+		"answers for an older token whose issue was repeated": {revokeDuringIssue(150, 140), []string{Revocation}},
+		"issues an ID that was revoked before the interval":   {revokeDuringIssue(95, 201), []string{Revocation}},
+		"issues an ID that was revoked after the interval":    {revokeDuringIssue(210, 201), []string{Revocation}},
 		"loses a token of an unaffected account": {func(s *script) {
 			s.addLoss()
 			s.addCheck(400, 401, history.StateAbsent)

@@ -20,12 +20,13 @@ func checkRevocation(x *index, result *Result) {
 	for _, account := range x.partitions {
 		checkRevokedReads(account.reads, findRevocations(account, acceptEvent), result)
 		if whole := account.afterLoss; whole != nil {
-			quarantinedReads := filterEvents(whole.reads, func(read *history.Event) bool {
-				return account.lossTime < read.End && read.End <= account.quarantineEnd
-			})
-			checkRevokedReads(quarantinedReads, findRevocations(whole, acceptEvent), result)
-			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > max(account.lossTime, account.quarantineEnd) })
-			checkRevokedReads(laterReads, findRevocations(whole, x.isDurable), result)
+			newTokens := findTokensIssuedAfter(whole, account.lossTime)
+			isQuarantined := func(read *history.Event) bool {
+				return read.End <= account.quarantineEnd && !newTokens[read.Request.TokenID]
+			}
+			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > account.lossTime })
+			checkRevokedReads(filterEvents(laterReads, isQuarantined), findRevocations(whole, acceptEvent), result)
+			checkRevokedReads(slices.DeleteFunc(laterReads, isQuarantined), findRevocations(whole, x.isDurable), result)
 		}
 	}
 }
