@@ -80,7 +80,11 @@ tests of older disks cover these now, except the heartbeat check, whose removal 
 and `TestCandidateRequestsVotesOnlyOnceItsTermIsDurable` covers the durable term. Those tests pin each rule, but no longer show the
 divergence that follows without it. Groups of five voters, which placement never forms, are no longer simulated.
 
-## Replay is not exact for every seed
+## The last source of inexact replays
 
-In vendored builds, `TestReplayIsExact` failed in 6 of 8 runs at `714e2db`, where seed 3 gave one of two histories. With two commits reverted, seed 1 did the same. Which seeds are affected changes with the
-code, and the source of the nondeterminism is not found.
+In vendored builds, `TestReplayIsExact` failed in 6 of 8 runs at `714e2db`, where seed 3 gave one of two histories. Which seeds were affected changed with the code:
+later it was one of 90. The first guess was the random name of the run's directory, but that seed gave three histories with one fixed name.
+
+A trace of every draw, with its stack and the goroutine that it chose, showed one extra scheduling of the bubble's root goroutine, 922,052 draws into the run. The root runs
+at the earliest deadline in the timer heap, even if that timer has been stopped and nothing is due. Which stopped timers remain in the heap differs between runs, most likely
+because `select` adds and removes its timers in the order of the channels' addresses. The root then runs alone, so the scheduler now draws only when it has a choice.
