@@ -11,16 +11,27 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 )
 
-// Reserved ports lie below the kernel's default ephemeral range. A reservation does not stop a program that names the
-// port, and an ephemeral port may be one that another program was assigned, has closed, and is about to listen on again.
 const (
-	firstPort       = 24000
-	lastPort        = 32767
+	portCount       = 8768
+	defaultEndPort  = 32768
+	firstUserPort   = 1024
 	maxPortAttempts = 1000
 )
+
+// getEndPort returns the port above the portCount that may be reserved. They lie below the kernel's ephemeral range, if that
+// leaves room. A reservation does not stop a program that names the port, and an ephemeral port may be one that another
+// program was assigned, has closed, and is about to listen on again.
+var getEndPort = sync.OnceValue(func() (endPort int) {
+	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Only Linux has it.
+	if _, err := fmt.Sscan(string(content), &endPort); err != nil || endPort < firstUserPort+portCount {
+		return defaultEndPort
+	}
+	return min(endPort, defaultEndPort)
+})
 
 // CanListenWhileReserved reports whether a server can listen on a reserved port. Otherwise the reservations must
 // be closed first.
@@ -47,6 +58,7 @@ func (r *Reservations) ReserveAddress(address *string) error {
 
 // ReservePorts reserves count consecutive ports, and returns the first.
 func (r *Reservations) ReservePorts(count int) (first int, err error) {
+	firstPort, lastPort := getEndPort()-portCount, getEndPort()-1
 	for range maxPortAttempts {
 		first = firstPort + rand.IntN(lastPort-firstPort+2-count)
 		if err = r.reserveRange(first, count); err == nil {
