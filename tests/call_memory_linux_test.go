@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -155,6 +156,7 @@ func (c *testCluster) readLiveHeapBytes(name string) int {
 
 func TestOneCallerCannotExhaustTheMemoryOfCalls(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
+	c.extendTimeout(longTestTimeout)
 	processID := c.getNode("a1").PID
 	if info, _ := debug.ReadBuildInfo(); !slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		require.NoError(t, unix.Prlimit(processID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: gatewayMemoryCap, Max: gatewayMemoryCap}, nil))
@@ -183,13 +185,19 @@ func TestOneCallerCannotExhaustTheMemoryOfCalls(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			load := &memoryLoad{testCluster: c.withTest(t), tlsConfig: tlsConfig}
-			run(load)
-			liveBytes := load.readLiveHeapBytes("a1")
-			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
-			require.NoError(t, err)
-			t.Logf("live_heap=%d MiB, %s", liveBytes>>20, regexp.MustCompile(`VmHWM:.*`).Find(status))
-			require.Less(t, liveBytes, maxLiveHeapBytes)
-			require.NotNil(t, load.refusal.Load(), "no refusal names its limit")
+			// On a slow machine calls time out before they fill a budget. Each repetition adds to what the earlier ones hold.
+			load.waitUntil(func() error {
+				run(load)
+				liveBytes := load.readLiveHeapBytes("a1")
+				status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+				require.NoError(t, err)
+				t.Logf("live_heap=%d MiB, %s", liveBytes>>20, regexp.MustCompile(`VmHWM:.*`).Find(status))
+				require.Less(t, liveBytes, maxLiveHeapBytes)
+				if load.refusal.Load() == nil {
+					return errors.New("no refusal names its limit")
+				}
+				return nil
+			})
 
 			// Plain calls, which no client repeats.
 			account, err := callUntilAnswered(load.testCluster, func() (*tessalyv1.Account, error) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,10 +67,13 @@ func (c *testCluster) rotateUnderTraffic(service *client.Client, warnings warnin
 	running, stop := context.WithCancel(c.ctx)
 	defer stop()
 	var traffic errgroup.Group
+	var inFlight sync.RWMutex
 	for range 4 {
 		traffic.Go(func() (err error) {
 			for ; err == nil && running.Err() == nil; time.Sleep(time.Millisecond) {
+				inFlight.RLock()
 				err = sendRequests()
+				inFlight.RUnlock()
 			}
 			return err
 		})
@@ -83,6 +87,9 @@ func (c *testCluster) rotateUnderTraffic(service *client.Client, warnings warnin
 	}
 	install()
 	c.waitUntil(readAccount)
+	// A write keeps the credential with which it began, so those from before the reload must end first.
+	inFlight.Lock()
+	inFlight.Unlock() //nolint:staticcheck // The lock only waits for them.
 	retire()
 	stop()
 	require.NoError(c.t, errors.Join(traffic.Wait(), sendRequests()))

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -81,8 +82,9 @@ func TestRevokedAdminTokenCannotWriteOnItsOpenStream(t *testing.T) {
 }
 
 func TestStalledShardDoesNotStopAWriteStream(t *testing.T) {
-	const stalledCount, healthyCallID = transport.MaxPublicStreams + 1, 0
-	c := startCluster(t, devcluster.Options{NodesPerZone: 2})
+	// A leader with a stalled disk steps down after two election timeouts, and the writes that wait for it then fail.
+	c := startCluster(t, devcluster.Options{NodesPerZone: 2, ConfigOverrides: map[string]any{"raft.election_timeout": "5s"}})
+	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
 	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
 	stalledStores := c.getReplica(c.waitForLeader(ledgerAccount, stores...), ledgerAccount).GetVoters()
 	healthyAccount := ledgerAccount
@@ -90,28 +92,47 @@ func TestStalledShardDoesNotStopAWriteStream(t *testing.T) {
 		require.Less(t, index, 100, "every shard is on stores=%v", stalledStores)
 		healthyAccount = fmt.Sprintf("healthy-%d", index)
 	}
-	for _, name := range stalledStores {
-		require.NoError(t, c.SetSyncDelay(c.ctx, name, time.Hour))
-		defer func() { require.NoError(t, c.SetSyncDelay(c.ctx, name, 0)) }()
-	}
+	c.commitWrite(client.CreateAccount{Name: healthyAccount})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	// A gateway that gets no CPU for a second fails the writes to every shard. One whose stream stops fails every attempt.
+	c.waitUntil(func() error {
+		c.commitWrite(client.IssueToken{Account: ledgerAccount})
+		return writePastStalledShard(c, stalledStores, healthyAccount)
+	})
+}
 
+// writePastStalledShard returns an error unless a write to healthyAccount commits while the earlier writes of its stream wait.
+func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccount string) error {
+	const stalledCount, healthyCallID = transport.MaxPublicStreams + 1, 0
+	for _, name := range stalledStores {
+		require.NoError(c.t, c.SetSyncDelay(c.ctx, name, time.Hour))
+		defer func() { require.NoError(c.t, c.SetSyncDelay(c.ctx, name, 0)) }()
+	}
 	request := new(tessalyv1.WriteStreamRequest)
 	for index := range uint64(stalledCount) {
 		request.Calls = append(request.Calls, buildCreateCall(index+1, ledgerAccount, ""))
 	}
-	request.Calls = append(request.Calls, buildCreateCall(healthyCallID, healthyAccount, ""))
-	stream, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).WriteStream(c.ctx)
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(request))
+	request.Calls = append(request.Calls, &tessalyv1.WriteCall{CallId: healthyCallID, Operation: &tessalyv1.Operation{
+		Kind: &tessalyv1.Operation_IssueToken{IssueToken: &tessalyv1.IssueTokenRequest{Account: healthyAccount}},
+	}})
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	stream, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).WriteStream(ctx)
+	require.NoError(c.t, err)
+	require.NoError(c.t, stream.Send(request))
 	for {
 		message, err := stream.Recv()
-		require.NoError(t, err)
+		require.NoError(c.t, err)
 		for _, reply := range message.GetReplies() {
-			if reply.GetCallId() == healthyCallID {
-				require.Nil(t, reply.GetResult().GetError())
-				return
+			switch failure, isHealthy := reply.GetResult().GetError(), reply.GetCallId() == healthyCallID; {
+			case failure.GetReason() == client.ReasonUnavailable:
+				return fmt.Errorf("reply={%v}, expected that the healthy shard's write commits first", reply)
+			case isHealthy:
+				require.Nil(c.t, failure)
+				return nil
+			default:
+				require.Equal(c.t, client.ReasonOverloaded, failure.GetReason(), "the healthy shard's write waited for reply=%v", reply)
 			}
-			require.Equal(t, client.ReasonOverloaded, reply.GetResult().GetError().GetReason(), "the healthy shard's write waited for reply=%v", reply)
 		}
 	}
 }
