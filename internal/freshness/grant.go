@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A holder requests a grant after this part of its lease, and at least every maxRenewalInterval.
-	renewalsPerLease   = 4
+	// A holder requests a grant after renewalEighths eighths of its lease, and at least every maxRenewalInterval.
+	renewalEighths     = 3
 	maxRenewalInterval = 100 * time.Millisecond
 	// maxSendAge is the age from which a send time counts as wrong, such as one in milliseconds. It would lie before
 	// the end of every lease.
@@ -47,6 +47,12 @@ func (h *Holder[Change]) NeedsRequest() bool {
 	return !h.isClosed && g.isDue && (len(g.outstanding) < maxRequestsInFlight || g.hasTicked)
 }
 
+// RenewEarly makes the renewal due that Tick would make due within lookahead. The caller has a message for the leader anyway.
+func (h *Holder[Change]) RenewEarly(now Instant, lookahead time.Duration) {
+	g := &h.grants
+	g.isDue = g.isDue || now.Monotonic+lookahead-g.last.sendTime.Monotonic >= g.renewalInterval
+}
+
 // CreateRequest returns the next grant request, for the leader of Term. The caller reads now before it sends the request.
 func (h *Holder[Change]) CreateRequest(now Instant, leaseRequested bool) GrantRequest {
 	g := &h.grants
@@ -79,7 +85,7 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 	g.hasCaughtUp = g.hasCaughtUp || grant.Sequence <= h.received && h.released >= h.snapshotSequence
 	g.renewalInterval = maxRenewalInterval
 	if grant.LeaseDuration > 0 && !h.isClosed && (!request.isWitnessed || h.confirmLeader()) {
-		g.renewalInterval = min(grant.LeaseDuration/renewalsPerLease, maxRenewalInterval)
+		g.renewalInterval = min(grant.LeaseDuration/8*renewalEighths, maxRenewalInterval)
 		// Rule 12: the leader still counts what an earlier subscription has acknowledged.
 		g.nextLease = lease{sequence: max(grant.Sequence, g.acknowledged), end: Instant{
 			Monotonic: request.sendTime.Monotonic + grant.LeaseDuration,

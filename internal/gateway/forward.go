@@ -44,10 +44,10 @@ func (w shardWitness) ReadTerm() uint64 { return w.store.ReadConfirmableTerm(w.s
 
 func (w shardWitness) ConfirmTerm() uint64 { return w.store.ConfirmTerm(w.shard) }
 
-// newWriteClient returns the client of the stream that carries the small writes to one store.
-func newWriteClient(dialer Dialer, storeID uint64) *callstream.Client[*nodepb.WriteReply] {
+// newWriteClient returns the client of the stream that carries the small writes to the session's store.
+func (s *session) newWriteClient() *callstream.Client[*nodepb.WriteReply] {
 	return callstream.NewClient(forwardInterval, func(ctx context.Context) (opened callstream.Stream[*nodepb.WriteReply], err error) {
-		connection, err := dialer.DialStore(storeID, transport.LaneRequest)
+		connection, err := s.gateway.options.Dialer.DialStore(s.storeID, transport.LaneRequest)
 		if err != nil {
 			return opened, status.Error(codes.Unavailable, err.Error())
 		}
@@ -62,9 +62,9 @@ func newWriteClient(dialer Dialer, storeID uint64) *callstream.Client[*nodepb.Wr
 			})
 		}
 		opened.TrySend = func(item callstream.Item, otherCount int) bool {
-			var maxDelay time.Duration
+			maxDelay := s.computeRequestDelay()
 			if otherCount >= busyCallCount {
-				maxDelay = maxForwardDelay
+				maxDelay = max(maxDelay, maxForwardDelay)
 			}
 			return transport.TrySend(stream.Context(), &nodepb.WriteCalls{Calls: []*nodepb.WriteCall{item.(*nodepb.WriteCall)}}, maxDelay)
 		}

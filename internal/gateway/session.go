@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tessaly/registry/internal/callstream"
 	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/fanout"
+	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -21,6 +24,8 @@ const (
 	// contactTimeout is the silence of the stores after which the gateway asks its callers to prefer another.
 	contactTimeout    = 120 * time.Millisecond
 	reconnectInterval = 50 * time.Millisecond
+	// renewalLookahead is the store's interval between pings.
+	renewalLookahead = 40 * time.Millisecond
 	// maxUnsentProbes bounds the probes that wait for a store that does not read.
 	maxUnsentProbes = 1024
 )
@@ -36,7 +41,10 @@ type session struct {
 	lastMessageTime atomic.Int64
 	// isOnProbation is the store's verdict at its last ping.
 	isOnProbation atomic.Bool
-	writes        *callstream.Client[*nodepb.WriteReply]
+	// fanOutInterval is that of the store's last ping, and frames limits the frames that answer no message of the store.
+	fanOutInterval atomic.Int64
+	frames         fanout.Limiter
+	writes         *callstream.Client[*nodepb.WriteReply]
 
 	// sender is that of the current stream, or nil.
 	sender     atomic.Pointer[sessionSender]
@@ -50,7 +58,18 @@ type session struct {
 }
 
 func newSession(gateway *Gateway, storeID uint64, zone string) *session {
-	return &session{gateway: gateway, storeID: storeID, zone: zone, writes: newWriteClient(gateway.options.Dialer, storeID), sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{}), unsent: new(nodepb.FollowRequest)}
+	created := &session{gateway: gateway, storeID: storeID, zone: zone, sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{}), unsent: new(nodepb.FollowRequest)}
+	created.writes = created.newWriteClient()
+	return created
+}
+
+// computeRequestDelay returns how long a write, probe or grant request may wait for another frame to the store.
+func (s *session) computeRequestDelay() time.Duration {
+	interval := time.Duration(s.fanOutInterval.Load())
+	if interval == 0 {
+		return 0
+	}
+	return s.frames.ComputeDelay(s.gateway.options.Clock.Monotonic(), interval)
 }
 
 // schedule makes the sender ask the shard for its messages.
@@ -172,11 +191,8 @@ func (s *session) receiveMessages(stream nodepb.ShardService_FollowClient, sende
 func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 	now := s.gateway.readClocks()
 	s.lastMessageTime.Store(int64(now.Monotonic))
-	if number := message.GetPingNumber(); number != 0 {
-		s.isOnProbation.Store(message.GetOnProbation())
-		s.mutex.Lock()
-		s.unsent.PingNumber = number
-		s.mutex.Unlock()
+	if message.GetPingNumber() != 0 {
+		s.answerPing(message, now)
 	}
 	messageTime, _ := s.gateway.correctTime(now)
 	// After a pause that stopped this node's clocks, its time is early until the next probes.
@@ -203,6 +219,21 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 			return nil
 		}),
 	)
+}
+
+// answerPing also renews the leases from the store, in the same message. All gateways then renew at once, in one quorum round.
+func (s *session) answerPing(ping *nodepb.FollowResponse, now freshness.Instant) {
+	s.isOnProbation.Store(ping.GetOnProbation())
+	s.fanOutInterval.Store(int64(fanout.ClampInterval(time.Duration(ping.GetFanOutInterval()))))
+	for _, followed := range s.gateway.getShards() {
+		if leader := followed.leader.Load(); leader != nil && leader.session == s {
+			followed.updateHolder(func() { followed.holder.RenewEarly(now, renewalLookahead) })
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unsent.PingNumber = ping.GetPingNumber()
+	s.unsent.FanOutInterval = int64(fanout.ComputeInterval(len(s.gateway.getSessions()), runtime.GOMAXPROCS(0)))
 }
 
 func dispatchByShard[Item interface{ GetShard() uint32 }](gateway *Gateway, items []Item, handle func(*shard, Item) error) error {

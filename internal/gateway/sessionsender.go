@@ -86,14 +86,27 @@ func (s *sessionSender) sendMessage() error {
 	if message.SizeVT() == 0 {
 		return nil
 	}
-	if acknowledgements := (nodepb.FollowRequest{Acknowledgements: message.GetAcknowledgements()}); s.session.gateway.options.LocalStore != nil && acknowledgements.SizeVT() == message.SizeVT() {
-		transport.DelayNextSend(s.stream.Context(), maxAcknowledgementDelay)
+	if maxDelay := s.computeMaxDelay(message); maxDelay > 0 {
+		transport.DelayNextSend(s.stream.Context(), maxDelay)
 	}
 	// After io.EOF, the receiver gets the stream's status.
 	if err := s.stream.Send(message); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
+}
+
+// computeMaxDelay returns how long a message that is not empty may wait for another frame.
+func (s *sessionSender) computeMaxDelay(message *nodepb.FollowRequest) time.Duration {
+	switch {
+	case message.GetPingNumber() != 0 || len(message.GetSubscriptions())+len(message.GetLeaseReturns()) > 0:
+		return 0
+	case len(message.GetAcknowledgements()) == 0:
+		return s.session.computeRequestDelay()
+	case s.session.gateway.options.LocalStore != nil && len(message.GetGrantRequests())+len(message.GetProbes()) == 0:
+		return maxAcknowledgementDelay
+	}
+	return 0
 }
 
 func (s *sessionSender) collectMessage(now freshness.Instant) *nodepb.FollowRequest {

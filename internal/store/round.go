@@ -6,13 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessaly/registry/internal/fanout"
 	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/store/follow"
 	"github.com/tessaly/registry/internal/transport"
 )
 
-// A write that overlaps no other never waits for its round. See journal/shared-links.md.
+// Without a fan-out interval, a write that overlaps no other never waits for its round. See journal/shared-links.md.
 const (
 	// roundInterval is the shortest time between the starts of two rounds while earlier proposals await their release.
 	roundInterval = 2 * time.Millisecond
@@ -84,12 +85,16 @@ func (s *roundScheduler) startRoundIfDue() {
 		return
 	}
 	now := time.Now()
-	elapsed := min(now.Sub(s.startTime), idleRoundBurst*idleRoundInterval)
+	elapsed := min(now.Sub(s.startTime), max(idleRoundBurst*idleRoundInterval, fanout.MaxInterval))
 	credit := min(s.idleCredit+elapsed, idleRoundBurst*idleRoundInterval)
-	if s.isOverlapped && credit < idleRoundInterval && elapsed < roundInterval {
+	interval := s.hub.GetFanOutInterval()
+	if s.isOverlapped && credit < idleRoundInterval {
+		interval = max(interval, roundInterval)
+	}
+	if elapsed < interval {
 		if !s.isTimerSet {
 			s.isTimerSet = true
-			s.timer.Reset(roundInterval - elapsed)
+			s.timer.Reset(interval - elapsed)
 		}
 		return
 	}
@@ -129,7 +134,7 @@ func (s *roundScheduler) runRound() {
 	}
 	// A slow evaluation may have outlasted the round's own cork.
 	defer s.multiplexer.Cork().Release()
-	s.hub.DispatchAfter(func() {
+	s.hub.DispatchRound(func() {
 		for index, scheduled := range leaders {
 			if drafts[index] != nil {
 				scheduled.proposeJobs(drafts[index])

@@ -11,6 +11,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/fanout"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
@@ -51,6 +52,7 @@ func (s *shardService) WriteStream(stream nodepb.ShardService_WriteStreamServer)
 
 // receiveWrites starts the stream's calls until it fails. Admission bounds those that have no reply yet.
 func (s *shardService) receiveWrites(ctx context.Context, stream nodepb.ShardService_WriteStreamServer, replies *callstream.Outbox) error {
+	var frames fanout.Limiter
 	return transport.ReceiveAll(ctx, stream.Recv, func(message *nodepb.WriteCalls) error {
 		if !replies.WaitForSpace(ctx, nil) {
 			return cmp.Or(context.Cause(ctx), context.Canceled)
@@ -60,7 +62,8 @@ func (s *shardService) receiveWrites(ctx context.Context, stream nodepb.ShardSer
 			s.store.StartWrite(ctx, call.GetRequest(), func(results []*tessalyv1.WriteResult, err error) {
 				failure := status.Convert(err)
 				reply := &nodepb.WriteReply{CallId: callID, Results: results, StatusCode: uint32(failure.Code()), StatusMessage: failure.Message()}
-				if !transport.TrySend(ctx, &nodepb.WriteReplies{Replies: []*nodepb.WriteReply{reply}}, 0) {
+				maxDelay := frames.ComputeDelay(s.store.options.Clock.Monotonic(), s.store.hub.GetFanOutInterval())
+				if !transport.TrySend(ctx, &nodepb.WriteReplies{Replies: []*nodepb.WriteReply{reply}}, maxDelay) {
 					replies.Add(reply)
 				}
 			})

@@ -40,10 +40,6 @@ func (d *dispatcher) claim() bool {
 	return !wasRunning
 }
 
-// DispatchAfter runs work, which must not block, and then sends what it has given the hub's publishers in one response
-// per gateway.
-func (h *Hub) DispatchAfter(work func()) { h.dispatcher.dispatchAfter(work) }
-
 // dispatchAfter runs work, which must not block, and then sends what it scheduled from the calling goroutine.
 func (d *dispatcher) dispatchAfter(work func()) {
 	isClaimed := d.claim()

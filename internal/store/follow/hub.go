@@ -3,13 +3,13 @@
 // gateways' acknowledgements and grant requests, and answers their probes. It never waits for the state database.
 //
 // Lock order: Hub.mutex or stream.sendMutex, then stream.mutex or Publisher.mutex, then dispatcher.mutex.
-// LogTail.mutex and probations.mutex are leaves.
+// LogTail.mutex, probations.mutex and grantQueue.mutex are leaves.
 package follow
 
 import (
-	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessaly/registry/internal/clock"
@@ -37,10 +37,14 @@ type Hub struct {
 	options    Options
 	dispatcher dispatcher
 	probations probations
+	grants     grantQueue
+	// fanOutInterval is updated at each ping.
+	fanOutInterval atomic.Int64
 
-	mutex      sync.Mutex
-	publishers map[uint32]*Publisher
-	streams    map[*stream]struct{}
+	mutex        sync.Mutex
+	publishers   map[uint32]*Publisher
+	streams      map[*stream]struct{}
+	nextPingTime time.Duration
 }
 
 // NewHub returns a hub that leads no shard.
@@ -48,27 +52,6 @@ func NewHub(options Options) *Hub {
 	return &Hub{
 		options: options, dispatcher: dispatcher{multiplexer: options.Multiplexer}, probations: probations{gateways: make(map[string]*gatewayRecord)},
 		publishers: make(map[uint32]*Publisher), streams: make(map[*stream]struct{}),
-	}
-}
-
-// Run pings the gateways until ctx ends.
-func (h *Hub) Run(ctx context.Context) {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		h.dispatcher.dispatchAfter(func() {
-			number := h.probations.startRound(h.options.Clock.Monotonic())
-			h.mutex.Lock()
-			defer h.mutex.Unlock()
-			for stream := range h.streams {
-				stream.queuePing(number)
-			}
-		})
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/fanout"
 	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -35,6 +35,13 @@ type stream struct {
 	wake        chan struct{}
 	// isScheduled is true while the stream is in the dispatcher's queue.
 	isScheduled atomic.Bool
+	// isUrgent is set if the next response must not wait for another frame, and must flush those that do.
+	isUrgent atomic.Bool
+	// hasAwaitedGrant is set with a grant for which a query may wait. replyFrames limits the frames for those and for probe replies.
+	hasAwaitedGrant atomic.Bool
+	replyFrames     fanout.Limiter
+	// fanOutInterval is the gateway's own, from its last answer to a ping.
+	fanOutInterval atomic.Int64
 
 	// sendMutex is held from building a response until it is sent, and guards isClosed.
 	sendMutex sync.Mutex
@@ -49,13 +56,6 @@ type stream struct {
 	pingNumber uint64
 	// subscriptions is written by the receiver only, which may therefore read it without the mutex.
 	subscriptions map[uint32]*subscription
-}
-
-// requestArrival is when a grant request was received, by both clocks.
-type requestArrival struct {
-	isLeaseAllowed bool
-	monotonic      time.Duration
-	unixNano       int64
 }
 
 // Serve handles one Follow call until it fails, the gateway ends it or stop is closed.
@@ -154,11 +154,21 @@ func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error)
 
 // sendResponse sends whatever is pending. It requires s.sendMutex.
 func (s *stream) sendResponse() error {
+	isUrgent, hasAwaitedGrant, interval := s.isUrgent.Swap(false), s.hasAwaitedGrant.Swap(false), s.hub.GetFanOutInterval()
 	response := s.buildResponse()
-	if response.GetPingNumber() == 0 && len(response.GetLeaderships())+len(response.GetUpdates())+len(response.GetGrants())+len(response.GetProbeReplies()) == 0 {
+	switch {
+	case response.GetPingNumber() != 0:
+		response.OnProbation = s.hub.probations.isOnProbation(s.gatewayName, s.hub.options.Clock.Monotonic())
+		response.FanOutInterval = int64(interval)
+	case isUrgent || len(response.GetLeaderships()) > 0:
+	case len(response.GetUpdates())+len(response.GetGrants())+len(response.GetProbeReplies()) == 0:
 		return nil
+	case interval == 0:
+	case hasAwaitedGrant || len(response.GetProbeReplies()) > 0:
+		transport.DelayNextSend(s.call.Context(), s.replyFrames.ComputeDelay(s.hub.options.Clock.Monotonic(), interval))
+	default:
+		transport.DelayNextSend(s.call.Context(), fanout.ComputeMaxDelay(interval))
 	}
-	response.OnProbation = response.GetPingNumber() != 0 && s.hub.probations.isOnProbation(s.gatewayName, s.hub.options.Clock.Monotonic())
 	response.WallTime = s.hub.options.MajorityTime.Read().Earliest
 	return s.call.Send(response)
 }
@@ -225,12 +235,13 @@ func (s *stream) handleRequest(request *nodepb.FollowRequest) {
 		}
 	}
 	if len(request.GetGrantRequests()) > 0 {
-		s.requestGrants(request.GetGrantRequests(), request.GetWitnessStoreId())
+		s.requestGrants(request)
 	}
 	if len(request.GetProbes()) > 0 {
 		s.answerProbes(request.GetProbes())
 	}
 	if request.GetPingNumber() != 0 {
+		s.fanOutInterval.Store(int64(fanout.ClampInterval(time.Duration(request.GetFanOutInterval()))))
 		s.hub.probations.recordAnswer(s.gatewayName, request.GetPingNumber(), s.hub.options.Clock.Monotonic())
 	}
 }
@@ -256,41 +267,4 @@ func (s *stream) findSubscription(shard uint32, holderID uint64) *subscription {
 		return subscriber
 	}
 	return nil
-}
-
-// requestGrants starts one quorum round for all requests and returns at once. A request that is not
-// confirmed gets no reply.
-func (s *stream) requestGrants(requests []*nodepb.GrantRequest, witnessID uint64) {
-	type pendingGrant struct {
-		subscriber *subscription
-		request    *nodepb.GrantRequest
-	}
-	options := &s.hub.options
-	arrival := requestArrival{monotonic: options.Clock.Monotonic(), unixNano: options.MajorityTime.Read().Earliest}
-	arrival.isLeaseAllowed = !s.hub.probations.isOnProbation(s.gatewayName, arrival.monotonic)
-	pending, claims := make([]pendingGrant, 0, len(requests)), make([]multiraft.Claim, 0, len(requests))
-	for _, request := range requests {
-		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
-			claim := subscriber.publisher.term.Claim
-			if term := request.GetWitnessTerm(); term != 0 && term <= claim.Term {
-				claim.WitnessID = witnessID
-			}
-			pending, claims = append(pending, pendingGrant{subscriber, request}), append(claims, claim)
-		}
-	}
-	if len(claims) == 0 {
-		return
-	}
-	err := options.ConfirmLeadership(claims, func(confirmations []multiraft.Confirmation) {
-		s.hub.dispatcher.dispatchAfter(func() {
-			for _, confirmation := range confirmations {
-				if next := pending[confirmation.Index]; confirmation.Confirmed {
-					next.subscriber.grant(next.request, arrival)
-				}
-			}
-		})
-	})
-	if err != nil {
-		options.Logger.Debug("grant requests dropped", "request_count", len(claims), "error", err)
-	}
 }

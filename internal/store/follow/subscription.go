@@ -94,6 +94,9 @@ func (s *subscription) grant(request *nodepb.GrantRequest, arrival requestArriva
 				Sequence: grant.Sequence, LeaseDuration: int64(grant.LeaseDuration), LeaderTime: arrival.unixNano,
 			}
 		}
+		if !arrival.isRenewal {
+			s.stream.hasAwaitedGrant.Store(true)
+		}
 		s.notify()
 	})
 }
