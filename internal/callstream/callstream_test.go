@@ -131,7 +131,7 @@ func TestPeerThatDoesNotReadBoundsTheBacklog(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, sentCount, maxUnsentBytes/MaxItemBytes+1)
-	require.Empty(t, client.current.replies)
+	require.Empty(t, client.current.callbacks)
 
 	abandoned := make(chan struct{})
 	close(abandoned)

@@ -57,8 +57,8 @@ type connection[R Reply] struct {
 	err           error
 	// trySend is set before opened is closed.
 	trySend func(item Item, otherCount int) bool
-	// replies has a channel of capacity one for each waiting call. Client.mutex guards it.
-	replies map[uint64]chan R
+	// callbacks has one for each waiting call. Client.mutex guards it.
+	callbacks map[uint64]func(R, error)
 }
 
 // NewClient returns a client whose streams come from open, and must end with the context passed to it.
@@ -85,7 +85,13 @@ func (c *Client[R]) Close() {
 // so a server may end a stream with those only before it reads a call.
 func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build func(callID uint64) Item) (reply R, mayHaveArrived bool, err error) {
 	replied := make(chan R, 1)
-	current, callID, otherCount := c.registerCall(replied)
+	current, callID, otherCount := c.registerCall(func(reply R, err error) {
+		if err == nil {
+			replied <- reply
+		} else {
+			close(replied)
+		}
+	})
 	if current == nil {
 		return reply, false, status.Error(codes.Unavailable, "the call stream is closed")
 	}
@@ -107,25 +113,55 @@ func (c *Client[R]) Call(ctx context.Context, abandoned <-chan struct{}, build f
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(current.replies, callID)
+	delete(current.callbacks, callID)
 	return reply, mayHaveArrived, cmp.Or(current.err, status.FromContextError(ctx.Err()).Err(), err, errAbandoned)
 }
 
+// TryStart is Call for a caller that does not wait. It returns nil, and sends nothing, if the stream is not open or has a
+// backlog. Otherwise it calls done once, unless cancel is called first. done must not block.
+func (c *Client[R]) TryStart(build func(callID uint64) Item, done func(R, error)) (cancel func()) {
+	current, callID, otherCount := c.registerCall(done)
+	if current == nil {
+		return nil
+	}
+	cancel = func() { c.takeCallback(current, callID) }
+	select {
+	case <-current.opened:
+		if item := build(callID); current.trySend != nil && current.trySend(item, otherCount) || current.outbox.tryAdd(item) {
+			return cancel
+		}
+	default:
+	}
+	if c.takeCallback(current, callID) == nil {
+		return cancel // The stream has failed the call.
+	}
+	return nil
+}
+
+// takeCallback returns nil if the call has ended.
+func (c *Client[R]) takeCallback(current *connection[R], callID uint64) func(R, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	done := current.callbacks[callID]
+	delete(current.callbacks, callID)
+	return done
+}
+
 // registerCall returns a nil connection after Close.
-func (c *Client[R]) registerCall(replied chan R) (current *connection[R], callID uint64, otherCount int) {
+func (c *Client[R]) registerCall(done func(R, error)) (current *connection[R], callID uint64, otherCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current == nil {
 		if c.lifetime.Err() != nil {
 			return nil, 0, 0
 		}
-		created := &connection[R]{outbox: NewOutbox(c.interval), opened: make(chan struct{}), ended: make(chan struct{}), replies: make(map[uint64]chan R)}
+		created := &connection[R]{outbox: NewOutbox(c.interval), opened: make(chan struct{}), ended: make(chan struct{}), callbacks: make(map[uint64]func(R, error))}
 		c.current = created
 		c.goroutines.Go(func() { c.endConnection(created, c.runConnection(created)) })
 	}
 	c.lastCallID++
-	c.current.replies[c.lastCallID] = replied
-	return c.current, c.lastCallID, len(c.current.replies) - 1
+	c.current.callbacks[c.lastCallID] = done
+	return c.current, c.lastCallID, len(c.current.callbacks) - 1
 }
 
 func (c *connection[R]) waitUntilOpen(ctx context.Context, abandoned <-chan struct{}) bool {
@@ -161,12 +197,9 @@ func (c *Client[R]) runConnection(current *connection[R]) error {
 		}
 	})
 	err = stream.ReceiveAll(func(replies []R) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
 		for _, reply := range replies {
-			if replied, isWaiting := current.replies[reply.GetCallId()]; isWaiting {
-				delete(current.replies, reply.GetCallId())
-				replied <- reply
+			if done := c.takeCallback(current, reply.GetCallId()); done != nil {
+				done(reply, nil)
 			}
 		}
 	})
@@ -178,10 +211,11 @@ func (c *Client[R]) runConnection(current *connection[R]) error {
 
 func (c *Client[R]) endConnection(current *connection[R], cause error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.current, current.err = nil, cause
+	callbacks := current.callbacks
+	c.current, current.err, current.callbacks = nil, cause, nil
 	close(current.ended)
-	for _, replied := range current.replies {
-		close(replied)
+	c.mutex.Unlock()
+	for _, done := range callbacks {
+		done(*new(R), cause)
 	}
 }

@@ -27,6 +27,11 @@ const (
 	burstCount = 8
 	// maxSpareCount bounds the sent messages whose buffers are kept for reuse.
 	maxSpareCount = 4
+	// A task sends at most maxTaskBytes. If that takes maxTaskDuration, the peer may not be reading, and no task sends
+	// for taskSuspension.
+	maxTaskBytes    = 16 << 10
+	maxTaskDuration = 5 * time.Millisecond
+	taskSuspension  = time.Second
 
 	itemFieldNumber = 1
 )
@@ -37,12 +42,24 @@ type Item interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
-// Outbox encodes items into messages, which one goroutine sends in order. It is safe for concurrent use.
+// Outbox encodes items into messages, which one goroutine at a time sends in order. It is safe for concurrent use.
+// Lock order: sendMutex, mutex.
 type Outbox struct {
 	interval time.Duration
 	added    chan struct{}
 	// ended is closed when Run returns.
 	ended chan struct{}
+	// schedule and isWritable are nil unless SendFromTasks has set them.
+	schedule   func(task func())
+	isWritable func(byteCount int) bool
+
+	// sendMutex is held from taking messages until they are sent, and guards the fields up to mutex.
+	sendMutex sync.Mutex
+	// send is nil unless Run is running. sendErr is its first error.
+	send                       func(message any) error
+	sendErr                    error
+	nextSendTime, nextTaskTime time.Time
+	sending                    []*encodedMessage
 
 	mutex            sync.Mutex
 	messages, spares []*encodedMessage
@@ -60,12 +77,19 @@ func NewOutbox(interval time.Duration) *Outbox {
 	return &Outbox{interval: interval, added: make(chan struct{}, 1), ended: make(chan struct{})}
 }
 
+// SendFromTasks lets a task send what Run would send at once, which saves waking that goroutine. schedule runs a task soon,
+// without blocking its caller. isWritable reports whether a message is unlikely to wait for the peer. It must precede Add.
+func (o *Outbox) SendFromTasks(schedule func(task func()), isWritable func(byteCount int) bool) {
+	o.schedule, o.isWritable = schedule, isWritable
+}
+
 // Add encodes item, which the caller may change afterwards. It never waits for the stream.
 func (o *Outbox) Add(item Item) { o.encodeItem(item, item.SizeVT(), 0) }
 
 // encodeItem adds an item of the given size, for which unsentBytes already has reservedBytes.
 func (o *Outbox) encodeItem(item Item, size, reservedBytes int) {
 	o.mutex.Lock()
+	isFirst := len(o.messages) == 0
 	message := o.getOpenMessage()
 	startSize := len(message.data)
 	data := protowire.AppendVarint(protowire.AppendTag(message.data, itemFieldNumber, protowire.BytesType), uint64(size))
@@ -76,11 +100,48 @@ func (o *Outbox) encodeItem(item Item, size, reservedBytes int) {
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: size=%d: %v", item, size, err))
 	}
+	if isFirst && o.schedule != nil {
+		o.schedule(o.runTask)
+	} else if isFirst {
+		o.wakeSender()
+	}
+}
+
+func (o *Outbox) wakeSender() {
 	select {
 	case o.added <- struct{}{}:
 	default:
 	}
 }
+
+// runTask sends the messages, or leaves them to Run.
+func (o *Outbox) runTask() {
+	if !o.sendMutex.TryLock() {
+		o.wakeSender()
+		return
+	}
+	defer o.sendMutex.Unlock()
+	now, byteCount := time.Now(), o.getUnsentBytes()
+	if o.send == nil || now.Before(o.nextSendTime) || now.Before(o.nextTaskTime) || byteCount > maxTaskBytes || !o.isWritable(byteCount) {
+		o.wakeSender()
+		return
+	}
+	if o.sendMessages(now); o.sendErr != nil {
+		o.wakeSender()
+	}
+	if time.Since(now) >= maxTaskDuration {
+		o.nextTaskTime = time.Now().Add(taskSuspension)
+	}
+}
+
+func (o *Outbox) getUnsentBytes() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.unsentBytes
+}
+
+// HasSpace reports whether WaitForSpace would return at once.
+func (o *Outbox) HasSpace() bool { return o.getUnsentBytes() <= maxUnsentBytes }
 
 // getOpenMessage requires o.mutex.
 func (o *Outbox) getOpenMessage() *encodedMessage {
@@ -133,33 +194,55 @@ func (o *Outbox) waitForBacklog(ctx context.Context, abandoned <-chan struct{}, 
 // first error of send, or the cause of the end of ctx.
 func (o *Outbox) Run(ctx context.Context, send func(message any) error) error {
 	defer close(o.ended)
-	var nextSendTime time.Time
-	var messages []*encodedMessage
+	o.setSend(send)
+	defer o.setSend(nil)
 	for {
 		select {
 		case <-o.added:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		now := time.Now()
-		if earliest := now.Add(-burstCount * o.interval); nextSendTime.Before(earliest) {
-			nextSendTime = earliest
+		if err := o.sendInTurn(); err != nil {
+			return err
 		}
-		time.Sleep(nextSendTime.Sub(now))
-		o.mutex.Lock()
-		messages, o.messages = o.messages, messages[:0]
-		o.mutex.Unlock()
-		if len(messages) > 0 {
-			nextSendTime = nextSendTime.Add(o.interval)
+	}
+}
+
+func (o *Outbox) setSend(send func(message any) error) {
+	o.sendMutex.Lock()
+	defer o.sendMutex.Unlock()
+	o.send = send
+}
+
+func (o *Outbox) sendInTurn() error {
+	o.sendMutex.Lock()
+	defer o.sendMutex.Unlock()
+	now := time.Now()
+	time.Sleep(o.nextSendTime.Sub(now))
+	o.sendMessages(now)
+	return o.sendErr
+}
+
+// sendMessages requires o.sendMutex.
+func (o *Outbox) sendMessages(now time.Time) {
+	o.mutex.Lock()
+	o.sending, o.messages = o.messages, o.sending[:0]
+	o.mutex.Unlock()
+	if earliest := now.Add(-burstCount * o.interval); o.nextSendTime.Before(earliest) {
+		o.nextSendTime = earliest
+	}
+	if len(o.sending) > 0 {
+		o.nextSendTime = o.nextSendTime.Add(o.interval)
+	}
+	for _, message := range o.sending {
+		if o.sendErr == nil {
+			o.sendErr = o.send(message)
 		}
-		for _, message := range messages {
-			if err := send(message); err != nil {
-				return err
-			}
+		if o.sendErr == nil {
 			o.recycleMessage(message)
 		}
-		clear(messages)
 	}
+	clear(o.sending)
 }
 
 func (o *Outbox) recycleMessage(message *encodedMessage) {

@@ -29,12 +29,32 @@ func (o *Outbox) addInTurn(ctx context.Context, abandoned <-chan struct{}, item 
 	return nil
 }
 
+// tryAdd is addInTurn that returns false instead of waiting.
+func (o *Outbox) tryAdd(item Item) bool {
+	size := item.SizeVT()
+	o.mutex.Lock()
+	isReserved := o.tryReserve(size)
+	o.mutex.Unlock()
+	if isReserved {
+		o.encodeItem(item, size, size)
+	}
+	return isReserved
+}
+
+// tryReserve requires o.mutex.
+func (o *Outbox) tryReserve(size int) bool {
+	hasTurn := o.unsentBytes <= maxUnsentBytes && o.waiters.Len() == 0
+	if hasTurn {
+		o.unsentBytes += size
+	}
+	return hasTurn
+}
+
 // reserveOrEnqueue returns nil if it has reserved size.
 func (o *Outbox) reserveOrEnqueue(size int, maxWait time.Duration) *list.Element {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.unsentBytes <= maxUnsentBytes && o.waiters.Len() == 0 {
-		o.unsentBytes += size
+	if o.tryReserve(size) {
 		return nil
 	}
 	queued := &waiter{size: size, decided: make(chan error, 1)}

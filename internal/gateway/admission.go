@@ -70,14 +70,34 @@ func (a *admission) newReservation(ctx context.Context, class requestClass, prin
 
 // admit reserves size bytes and a share of the CPUs until the result is released. It waits only for the CPUs.
 func (a *admission) admit(ctx context.Context, class requestClass, principal *nodepb.Principal, size int) (*reservation, error) {
+	return a.reserve(ctx, class, principal, size, func(weight int) error {
+		err := a.cpu.Acquire(ctx, class.priority, weight)
+		if err != nil {
+			a.refusedRequests.WithLabelValues(class.name).Inc()
+			err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has too many %s in progress: %v", class.name, err)
+		}
+		return err
+	})
+}
+
+// tryAdmit is admit that fails with errMustWait instead of waiting.
+func (a *admission) tryAdmit(ctx context.Context, class requestClass, principal *nodepb.Principal, size int) (*reservation, error) {
+	return a.reserve(ctx, class, principal, size, func(weight int) error {
+		if !a.cpu.TryAcquire(class.priority, weight) {
+			return errMustWait
+		}
+		return nil
+	})
+}
+
+func (a *admission) reserve(ctx context.Context, class requestClass, principal *nodepb.Principal, size int, acquireCPU func(weight int) error) (*reservation, error) {
 	reserved, weight := a.newReservation(ctx, class, principal), 1+size/bytesPerWeight
 	if err := reserved.add(int64(size + requestOverhead)); err != nil {
 		return nil, err
 	}
-	if err := a.cpu.Acquire(ctx, class.priority, weight); err != nil {
+	if err := acquireCPU(weight); err != nil {
 		reserved.release()
-		a.refusedRequests.WithLabelValues(class.name).Inc()
-		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has too many %s in progress: %v", class.name, err)
+		return nil, err
 	}
 	reserved.cpuWeight = weight
 	return reserved, nil

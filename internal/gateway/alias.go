@@ -182,11 +182,7 @@ type secretRevocation struct {
 	digestID token.ID
 }
 
-// resolveSecrets rewrites each revocation of a secret to name the imported token's ID, if the secret has an alias, and
-// otherwise its digest ID. It returns the latter. A stale alias may be one that a recovery lost, so each needs a proof.
-func (g *Gateway) resolveSecrets(ctx context.Context, operations []*tessalyv1.Operation) (unresolved []secretRevocation, err error) {
-	var revocations []secretRevocation
-	var digests []token.Digest
+func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []secretRevocation) {
 	for _, operation := range operations {
 		request := operation.GetRevokeToken()
 		if request == nil {
@@ -194,8 +190,18 @@ func (g *Gateway) resolveSecrets(ctx context.Context, operations []*tessalyv1.Op
 		}
 		// PrepareOperation reports an error.
 		if digestID, err := registry.SelectTokenID(request.GetTokenId(), request.GetImportedSha256()); err == nil && digestID.IsDigestID() {
-			revocations, digests = append(revocations, secretRevocation{request, digestID}), append(digests, digestID.Digest())
+			revocations = append(revocations, secretRevocation{request, digestID})
 		}
+	}
+	return revocations
+}
+
+// resolveSecrets rewrites each revocation to name the imported token's ID, if the secret has an alias, and otherwise
+// its digest ID. It returns the latter. A stale alias may be one that a recovery lost, so each needs a proof.
+func (g *Gateway) resolveSecrets(ctx context.Context, revocations []secretRevocation) (unresolved []secretRevocation, err error) {
+	digests := make([]token.Digest, len(revocations))
+	for position, revocation := range revocations {
+		digests[position] = revocation.digestID.Digest()
 	}
 	aliases, err := g.proveAliases(ctx, digests)
 	for position, alias := range aliases {

@@ -49,6 +49,8 @@ type Options struct {
 	MajorityTime *clock.Majority
 	// LocalStore is nil if the process has no store.
 	LocalStore LocalStore
+	// Multiplexer runs the replies to writes. It may be nil.
+	Multiplexer *transport.Multiplexer
 
 	// TrustSameHostCallers accepts send times from callers that do not prove that they run on another kernel, so that
 	// they get the lease path. It is off because a hypervisor pause may stop their clock together with the gateway's.

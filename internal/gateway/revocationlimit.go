@@ -111,24 +111,31 @@ type revocationLimiter struct {
 	credits revocationCredits
 }
 
-// chargeRevocations debits the caller's rate limit for the revocations among the operations.
-func (l *revocationLimiter) chargeRevocations(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) error {
-	var count uint32
+// chargeCredit debits the caller's rate limit for the revocations among the operations if that needs no wait. Otherwise it
+// returns their count, for chargeWithoutCredit.
+func (l *revocationLimiter) chargeCredit(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) (count uint32) {
 	for _, operation := range operations {
 		if registry.IsRevocation(operation) {
 			count++
 		}
 	}
-	// The leader rejects each revocation of a caller without the permission.
-	if access := registry.NewAccess(principal); count == 0 || principal.GetOperator() || !access.AllowsAny(registry.PermissionRevoke) {
-		return nil
+	if count == 0 || principal.GetOperator() {
+		return 0
 	}
-	if reservationSize := principal.GetRevocationsPerMinute() / reservationDivisor; reservationSize > 0 {
-		// Waiting for a reservation takes no longer than a call. One call per revocation would overload a slow leader.
-		if l.takeCredit(ctx, principal, count, reservationSize) ||
-			count <= reservationSize && l.credits.waitForRefill(ctx, principal.GetName()) && l.takeCredit(ctx, principal, count, reservationSize) {
-			return nil
-		}
+	// The leader rejects each revocation of a caller without the permission.
+	access, reservationSize := registry.NewAccess(principal), principal.GetRevocationsPerMinute()/reservationDivisor
+	if !access.AllowsAny(registry.PermissionRevoke) || reservationSize > 0 && l.takeCredit(ctx, principal, count, reservationSize) {
+		return 0
+	}
+	return count
+}
+
+// chargeWithoutCredit prefers a reservation in progress, which takes no longer than a call. One call per revocation would
+// overload a slow leader.
+func (l *revocationLimiter) chargeWithoutCredit(ctx context.Context, principal *nodepb.Principal, count uint32) error {
+	reservationSize := principal.GetRevocationsPerMinute() / reservationDivisor
+	if count <= reservationSize && l.credits.waitForRefill(ctx, principal.GetName()) && l.takeCredit(ctx, principal, count, reservationSize) {
+		return nil
 	}
 	return l.chargeLeader(ctx, principal, count)
 }

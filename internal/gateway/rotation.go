@@ -17,15 +17,19 @@ import (
 // maxConcurrentLifetimeReads bounds the reads of one batch of rotations.
 const maxConcurrentLifetimeReads = 16
 
-// fillRotationLifetimes gives each rotation without a ttl or a new ID the lifetime of its old token. The shard cannot do
-// that, because the new ID contains the expiry. A token's times are immutable, so the write needs no condition.
-func (g *Gateway) fillRotationLifetimes(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) error {
-	var rotations []*tessalyv1.RotateTokenRequest
+// listRotationsWithoutLifetime returns the rotations that have neither a ttl nor a new ID.
+func listRotationsWithoutLifetime(operations []*tessalyv1.Operation) (rotations []*tessalyv1.RotateTokenRequest) {
 	for _, operation := range operations {
 		if rotation := operation.GetRotateToken(); rotation != nil && rotation.GetTtl() == nil && rotation.GetNewTokenId() == "" {
 			rotations = append(rotations, rotation)
 		}
 	}
+	return rotations
+}
+
+// fillRotationLifetimes gives each rotation the lifetime of its old token. The shard cannot do that, because the new ID
+// contains the expiry. A token's times are immutable, so the write needs no condition.
+func (g *Gateway) fillRotationLifetimes(ctx context.Context, principal *nodepb.Principal, rotations []*tessalyv1.RotateTokenRequest) error {
 	if len(rotations) == 0 {
 		return nil
 	}

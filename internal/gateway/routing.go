@@ -83,46 +83,89 @@ func (r *router) callLeader(ctx context.Context, target *shard, call func(contex
 	})
 }
 
-// callLeaderConnection is callLeaderRoute for a unary call.
+// callLeaderConnection is leaderCall.run for a unary call.
 func (r *router) callLeaderConnection(ctx context.Context, target *shard, call func(context.Context, grpc.ClientConnInterface) error) error {
-	return r.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) error { return leader.call(ctx, call) })
+	attempts := r.newLeaderCall(ctx, target)
+	defer attempts.cancel()
+	return attempts.run(func(ctx context.Context, leader *route) error { return leader.call(ctx, call) })
 }
 
-// callLeaderRoute runs call against the shard's leader, and again after each UNAVAILABLE or change
-// of leader, so call must be safe to repeat. It fails with reason OVERLOADED only if no attempt can have
-// had an effect; every other failure has reason UNAVAILABLE.
-func (r *router) callLeaderRoute(ctx context.Context, target *shard, call func(context.Context, *route) error) error {
+// leaderCall is the attempts of one call to a shard's leader. They must not overlap.
+type leaderCall struct {
+	router *router
+	target *shard
+	// ctx ends within leaderTimeout. cancel must follow the last attempt.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// leaderFound is closed once the result of findRoute is outdated.
+	leaderFound <-chan struct{}
+	// lastErr is nil until an attempt has failed.
+	lastErr error
+}
+
+func (r *router) newLeaderCall(ctx context.Context, target *shard) leaderCall {
+	call := leaderCall{router: r, target: target, ctx: ctx, cancel: func() {}}
 	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || time.Until(deadline) > leaderTimeout {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, leaderTimeout)
-		defer cancel()
+		call.ctx, call.cancel = context.WithTimeout(ctx, leaderTimeout)
 	}
-	var lastErr error
-	for {
-		leader, leaderFound, isCutOff := target.findLeader(r.readClocks())
-		if isCutOff {
-			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "shard %d has no leader that this gateway can reach", target.number)
+	return call
+}
+
+// run calls attempt with the shard's leader, and again after each UNAVAILABLE or change of leader, so attempt must be
+// safe to repeat. It fails with reason OVERLOADED only if no attempt can have had an effect; every other failure has
+// reason UNAVAILABLE.
+func (c *leaderCall) run(attempt func(context.Context, *route) error) error {
+	for mustWait := c.lastErr != nil; ; mustWait = true {
+		if mustWait {
+			if err := c.waitForRetry(); err != nil {
+				return err
+			}
+		}
+		leader, err := c.findRoute()
+		if err != nil {
+			return err
 		}
 		if leader != nil {
-			err := call(ctx, leader)
-			switch code := status.Code(err); {
-			case code == codes.OK:
-				return nil
-			case code == codes.ResourceExhausted && lastErr == nil:
-				return apierror.NewShardOverloaded(target.number, status.Convert(err).Message())
-			case code != codes.Unavailable && code != codes.Canceled:
-				return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "call to the leader of shard %d failed: %v", target.number, err)
+			if isFinal, err := c.recordAttempt(attempt(c.ctx, leader)); isFinal {
+				return err
 			}
-			lastErr = err
 		}
-		select {
-		case <-leaderFound:
-		case <-time.After(leaderRetryInterval):
-		case <-r.stopped:
-			return errStopping
-		case <-ctx.Done():
-			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "no leader of shard %d answered in time: %v", target.number, cmp.Or(lastErr, ctx.Err()))
-		}
+	}
+}
+
+// findRoute returns neither a route nor an error while a leader may still be found.
+func (c *leaderCall) findRoute() (leader *route, err error) {
+	var isCutOff bool
+	if leader, c.leaderFound, isCutOff = c.target.findLeader(c.router.readClocks()); isCutOff {
+		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "shard %d has no leader that this gateway can reach", c.target.number)
+	}
+	return leader, nil
+}
+
+// recordAttempt returns the call's result if no attempt may follow.
+func (c *leaderCall) recordAttempt(err error) (isFinal bool, result error) {
+	switch code := status.Code(err); {
+	case code == codes.OK:
+		return true, nil
+	case code == codes.ResourceExhausted && c.lastErr == nil:
+		return true, apierror.NewShardOverloaded(c.target.number, status.Convert(err).Message())
+	case code != codes.Unavailable && code != codes.Canceled:
+		return true, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "call to the leader of shard %d failed: %v", c.target.number, err)
+	}
+	c.lastErr = err
+	return false, nil
+}
+
+func (c *leaderCall) waitForRetry() error {
+	select {
+	case <-c.leaderFound:
+		return nil
+	case <-time.After(leaderRetryInterval):
+		return nil
+	case <-c.router.stopped:
+		return errStopping
+	case <-c.ctx.Done():
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "no leader of shard %d answered in time: %v", c.target.number, cmp.Or(c.lastErr, c.ctx.Err()))
 	}
 }
 

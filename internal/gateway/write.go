@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -15,7 +17,10 @@ import (
 
 // writeOne runs one operation and turns its rejection into an error.
 func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, arrival writeArrival, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
-	results, err := g.write(ctx, principal, arrival, registry.GetRequestID(operation), []*tessalyv1.Operation{operation})
+	return selectOnlyResult(g.write(ctx, principal, arrival, registry.GetRequestID(operation), []*tessalyv1.Operation{operation}))
+}
+
+func selectOnlyResult(results []*tessalyv1.WriteResult, err error) (*tessalyv1.WriteResult, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -29,64 +34,147 @@ func (g *Gateway) writeOne(ctx context.Context, principal *nodepb.Principal, arr
 // An error means that nothing was sent, except perhaps the tombstones of secrets.
 func (g *Gateway) write(
 	ctx context.Context, principal *nodepb.Principal, arrival writeArrival, requestID string, operations []*tessalyv1.Operation,
-) ([]*tessalyv1.WriteResult, error) {
-	if err := registry.ValidateRequestID(requestID); err != nil {
-		return nil, err
+) (results []*tessalyv1.WriteResult, err error) {
+	finished := make(chan struct{})
+	started := &writeCall{
+		writeSender: writeSender{gateway: g, principal: principal, arrival: arrival}, ctx: ctx, requestID: requestID, operations: operations, mayWait: true,
+		done: func(received []*tessalyv1.WriteResult, failure error) {
+			results, err = received, failure
+			close(finished)
+		},
 	}
-	if err := g.checkConnectionAge(ctx, arrival); err != nil {
-		return nil, err
-	}
-	class, size, err := g.admission.classifyWrite(principal, operations)
-	if err != nil {
-		g.metrics.denials.recordDenials(principal.GetName(), len(operations), err.Error())
-		return nil, err
-	}
-	reserved, err := g.admission.admit(ctx, class, principal, size)
-	if err != nil {
-		return nil, err
-	}
-	defer reserved.release()
+	started.run()
+	<-finished
+	return results, err
+}
 
+// errMustWait is the result of a step that has done nothing, because it would have had to wait.
+var errMustWait = errors.New("the step must wait")
+
+// writeCall takes one request through writeSteps and sends it. It needs a goroutine of its own only from the first step
+// that waits, and none while its shards commit it. See journal/write-callbacks.md.
+type writeCall struct {
+	writeSender
+	ctx        context.Context
+	requestID  string
+	operations []*tessalyv1.Operation
+	// mayWait is false while the call runs on a goroutine that serves others.
+	mayWait bool
+	// done receives what Gateway.write returns, soon after the end of ctx at the latest. It must not block.
+	done func([]*tessalyv1.WriteResult, error)
+
+	// The steps before nextStep have set the remaining fields.
+	nextStep    int
+	reserved    *reservation
+	fingerprint uint64
+	prepared    []registry.Prepared
+	parts       []*writePart
+	// isCharged is set once the revocations have been charged, except for unchargedCount of them.
+	isCharged      bool
+	unchargedCount uint32
+}
+
+var writeSteps = [...]func(*writeCall) error{
+	(*writeCall).classify, (*writeCall).admit, (*writeCall).resolveReferences, (*writeCall).prepare, (*writeCall).chargeRevocations,
+}
+
+func (c *writeCall) run() {
+	for ; c.nextStep < len(writeSteps); c.nextStep++ {
+		if err := writeSteps[c.nextStep](c); errors.Is(err, errMustWait) {
+			c.mayWait = true
+			c.gateway.writeWorkers.start(c.run)
+			return
+		} else if err != nil {
+			c.finish(nil, err)
+			return
+		}
+	}
+	c.send(c.ctx, c.requestID, c.fingerprint, c.parts, len(c.operations), func(results []*tessalyv1.WriteResult) {
+		for index, operation := range c.operations {
+			c.gateway.metrics.countOperation(operation, results[index])
+			attachSecret(results[index], c.prepared[index])
+		}
+		c.gateway.metrics.denials.recordResults(c.principal.GetName(), results)
+		c.finish(results, nil)
+	})
+}
+
+func (c *writeCall) finish(results []*tessalyv1.WriteResult, err error) {
+	if c.reserved != nil {
+		c.reserved.release()
+	}
+	c.done(results, err)
+}
+
+func (c *writeCall) classify() (err error) {
+	if err := registry.ValidateRequestID(c.requestID); err != nil {
+		return err
+	}
+	if err := c.gateway.checkConnectionAge(c.ctx, c.arrival); err != nil {
+		return err
+	}
 	// The gateway repeats a write after a change of leader, so every write needs a request ID.
-	if requestID == "" {
-		requestID = requestid.Generate()
+	if c.requestID == "" {
+		c.requestID = requestid.Generate()
 	}
-	sender := &writeSender{gateway: g, principal: principal, arrival: arrival, class: class, size: size}
-	secrets, err := g.resolveSecrets(ctx, operations)
+	if c.class, c.size, err = c.gateway.admission.classifyWrite(c.principal, c.operations); err != nil {
+		c.gateway.metrics.denials.recordDenials(c.principal.GetName(), len(c.operations), err.Error())
+	}
+	return err
+}
+
+func (c *writeCall) admit() (err error) {
+	if c.mayWait {
+		c.reserved, err = c.gateway.admission.admit(c.ctx, c.class, c.principal, c.size)
+	} else {
+		c.reserved, err = c.gateway.admission.tryAdmit(c.ctx, c.class, c.principal, c.size)
+	}
+	return err
+}
+
+// resolveReferences completes the operations that name a secret or omit a lifetime.
+func (c *writeCall) resolveReferences() error {
+	g, revocations, rotations := c.gateway, listSecretRevocations(c.operations), listRotationsWithoutLifetime(c.operations)
+	if !c.mayWait && len(revocations)+len(rotations) > 0 {
+		return errMustWait
+	}
+	unresolved, err := g.resolveSecrets(c.ctx, revocations)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if len(secrets) > 0 {
+	if len(unresolved) > 0 {
 		// A tombstone is a revocation, so it must follow the charge.
-		if err := g.revocations.chargeRevocations(ctx, principal, operations); err != nil {
-			return nil, err
+		if err := c.chargeRevocations(); err != nil {
+			return err
 		}
-		if err := g.settleSecrets(ctx, sender, secrets); err != nil {
-			return nil, err
+		if err := g.settleSecrets(c.ctx, &c.writeSender, unresolved); err != nil {
+			return err
 		}
 	}
-	fingerprint := registry.ComputeFingerprint(operations)
-	if err := g.fillRotationLifetimes(ctx, principal, operations); err != nil {
-		return nil, err
+	c.fingerprint = registry.ComputeFingerprint(c.operations)
+	return g.fillRotationLifetimes(c.ctx, c.principal, rotations)
+}
+
+func (c *writeCall) prepare() (err error) {
+	if c.prepared, err = prepareOperations(c.operations, c.gateway.readWriteTime()); err == nil {
+		c.parts, err = c.split(c.operations, c.prepared)
 	}
-	prepared, err := prepareOperations(operations, g.readWriteTime())
-	if err != nil {
-		return nil, err
+	return err
+}
+
+// chargeRevocations charges nothing twice.
+func (c *writeCall) chargeRevocations() error {
+	if !c.isCharged {
+		c.isCharged, c.unchargedCount = true, c.gateway.revocations.chargeCredit(c.ctx, c.principal, c.operations)
 	}
-	parts, err := sender.split(operations, prepared)
-	if err == nil && len(secrets) == 0 {
-		err = g.revocations.chargeRevocations(ctx, principal, operations)
+	count := c.unchargedCount
+	if count == 0 {
+		return nil
+	} else if !c.mayWait {
+		return errMustWait
 	}
-	if err != nil {
-		return nil, err
-	}
-	results := sender.send(ctx, requestID, fingerprint, parts, len(operations))
-	for index, operation := range operations {
-		g.metrics.countOperation(operation, results[index])
-		attachSecret(results[index], prepared[index])
-	}
-	g.metrics.denials.recordResults(principal.GetName(), results)
-	return results, nil
+	c.unchargedCount = 0
+	return c.gateway.revocations.chargeWithoutCredit(c.ctx, c.principal, count)
 }
 
 // writeSender sends the operations of one admitted request to their shards.
@@ -107,33 +195,39 @@ func (s *writeSender) split(operations []*tessalyv1.Operation, prepared []regist
 	return parts, s.arrival.checkAttemptTime(parts)
 }
 
-// send returns one result for each of the operations that were split into parts.
-func (s *writeSender) send(ctx context.Context, requestID string, fingerprint uint64, parts []*writePart, operationCount int) []*tessalyv1.WriteResult {
-	g := s.gateway
-	runInParallel(parts, func(part *writePart) {
-		var share backlogShare
-		if s.class == g.admission.writes {
-			share = backlogShare{byteCount: int64(s.size+requestOverhead) * int64(len(part.operations)) / int64(operationCount), isSingle: operationCount == 1}
-		}
-		part.results = g.forwardWrite(ctx, part.shard, share, &nodepb.WriteRequest{
-			Shard:        part.shard.number,
-			Principal:    s.principal,
-			RequestId:    requestID,
-			Fingerprint:  fingerprint,
-			Operations:   part.operations,
-			ArrivalTime:  s.arrival.computeTime(part.shard.number),
-			FirstAttempt: true,
-			IndexUsage:   part.shard.measureIndexUsage(),
-		})
-	})
-
-	results := make([]*tessalyv1.WriteResult, operationCount)
+// send passes to done one result for each of the operations that were split into parts. It does not wait.
+func (s *writeSender) send(ctx context.Context, requestID string, fingerprint uint64, parts []*writePart, operationCount int, done func([]*tessalyv1.WriteResult)) {
+	sent := &sentWrite{sender: s, requestID: requestID, fingerprint: fingerprint, parts: parts, operationCount: operationCount, done: done}
+	sent.runningCount.Store(int32(len(parts)) + 1)
 	for _, part := range parts {
+		sent.forwardPart(ctx, part)
+	}
+	sent.finishPart()
+}
+
+// sentWrite collects the results of a request's parts.
+type sentWrite struct {
+	sender         *writeSender
+	requestID      string
+	fingerprint    uint64
+	parts          []*writePart
+	operationCount int
+	done           func([]*tessalyv1.WriteResult)
+	// runningCount counts the parts without results, and the call of send.
+	runningCount atomic.Int32
+}
+
+func (w *sentWrite) finishPart() {
+	if w.runningCount.Add(-1) > 0 {
+		return
+	}
+	results := make([]*tessalyv1.WriteResult, w.operationCount)
+	for _, part := range w.parts {
 		for partIndex, index := range part.indexes {
 			results[index] = mergeResults(results[index], part.results[partIndex])
 		}
 	}
-	return results
+	w.done(results)
 }
 
 // sendIdempotent sends operations whose repeat changes nothing, so that no shard has to remember the request.
@@ -142,7 +236,9 @@ func (s *writeSender) sendIdempotent(ctx context.Context, operations []*tessalyv
 	if err != nil {
 		return nil, err
 	}
-	return s.send(ctx, "", 0, parts, len(operations)), nil
+	results := make(chan []*tessalyv1.WriteResult, 1)
+	s.send(ctx, "", 0, parts, len(operations), func(received []*tessalyv1.WriteResult) { results <- received })
+	return <-results, nil
 }
 
 // classifyWrite returns the arguments of admit. It denies a caller that can write nothing without asking a shard.
@@ -210,45 +306,6 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 		}
 	}
 	return parts, nil
-}
-
-// forwardWrite returns one result for each operation, also if the call fails.
-func (g *Gateway) forwardWrite(ctx context.Context, target *shard, share backlogShare, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
-	if err := g.admission.enterBacklog(target, share); err != nil {
-		g.metrics.refusedByBacklog.Inc()
-		return buildFailedResults(err, len(request.GetOperations()))
-	}
-	start := time.Now()
-	var results []*tessalyv1.WriteResult
-	err := g.callLeaderRoute(ctx, target, func(ctx context.Context, leader *route) (err error) {
-		request.ObservedCommitTime = g.observedCommitTime.Load()
-		results, err = leader.write(ctx, request)
-		request.FirstAttempt = false
-		return err
-	})
-	latency := time.Since(start)
-	g.admission.leaveBacklog(target, share, err == nil, latency)
-	g.metrics.writeDuration.Observe(latency.Seconds())
-	if err == nil && len(results) != len(request.GetOperations()) {
-		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-			"shard %d returned %d results, expected %d", target.number, len(results), len(request.GetOperations()))
-	}
-	if err != nil {
-		return buildFailedResults(err, len(request.GetOperations()))
-	}
-	now := g.readWriteTime().UnixNano()
-	for _, result := range results {
-		g.observeCommitTime(target.number, result.GetCommitTime().AsTime().UnixNano(), now)
-	}
-	return results
-}
-
-func buildFailedResults(err error, count int) []*tessalyv1.WriteResult {
-	results, failure := make([]*tessalyv1.WriteResult, count), apierror.ToProto(err)
-	for index := range results {
-		results[index] = &tessalyv1.WriteResult{Error: failure}
-	}
-	return results
 }
 
 // mergeResults combines two shards' results of one operation. It is committed at the later time if both

@@ -13,9 +13,11 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/connlimit"
+	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
 const (
@@ -24,6 +26,10 @@ const (
 	maxStreamWrites = transport.MaxPublicStreams
 	// writeReplyInterval is the shortest average time between two messages with replies on one stream.
 	writeReplyInterval = 500 * time.Microsecond
+	// The connection's reader starts the writes of a message of up to maxInlineWriteBytes, in which each counts for
+	// inlineWriteOverheadBytes more. That takes about 0.4 ms. The writes of a larger one start in parallel.
+	maxInlineWriteBytes      = 64 << 10
+	inlineWriteOverheadBytes = 1 << 10
 )
 
 func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStreamServer) error {
@@ -36,7 +42,15 @@ func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStrea
 	served := &writeStream{
 		caller: caller, ctx: ctx, charge: connlimit.GetCharge(ctx), replies: callstream.NewOutbox(writeReplyInterval), slots: semaphore.NewWeighted(maxStreamWrites),
 	}
-	go func() { cancel(served.receiveCalls(stream)) }()
+	served.replies.SendFromTasks(s.gateway.options.Multiplexer.Schedule, func(byteCount int) bool { return grpcserver.IsWritable(ctx, byteCount) })
+	grpcserver.MarkBulk(ctx)
+	grpcserver.StartReceiving(ctx, func() bool {
+		err := served.receiveCalls(stream)
+		if err != nil {
+			cancel(err)
+		}
+		return err == nil
+	})
 	go func() {
 		select {
 		case <-s.gateway.stopped:
@@ -61,56 +75,119 @@ type writeStream struct {
 	running sync.WaitGroup
 }
 
-// receiveCalls returns io.EOF once the caller has closed its side and every reply is sent.
+// receiveCalls starts the calls of one message. It returns io.EOF once the caller has closed its side and every reply is sent.
 func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamServer) error {
-	for s.replies.WaitForSpace(s.ctx, nil) {
-		message, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			s.running.Wait()
-			s.replies.WaitUntilSent(s.ctx)
+	if !s.replies.HasSpace() {
+		if grpcserver.ReleaseReader(s.ctx); !s.replies.WaitForSpace(s.ctx, nil) {
+			return cmp.Or(s.ctx.Err(), context.Canceled)
 		}
-		if err != nil {
-			return err
-		}
-		for _, call := range message.GetCalls() {
+	}
+	message, err := stream.Recv()
+	if errors.Is(err, io.EOF) {
+		grpcserver.ReleaseReader(s.ctx)
+		s.running.Wait()
+		s.replies.WaitUntilSent(s.ctx)
+	}
+	if err != nil {
+		return err
+	}
+	isInline := message.SizeVT()+len(message.GetCalls())*inlineWriteOverheadBytes <= maxInlineWriteBytes
+	for _, call := range message.GetCalls() {
+		if !s.slots.TryAcquire(1) {
+			grpcserver.ReleaseReader(s.ctx)
 			if err := s.slots.Acquire(s.ctx, 1); err != nil {
 				return err
 			}
-			byteCount := connlimit.CallOverheadBytes + call.SizeVT()
-			if err := s.charge.Add(byteCount); err != nil {
-				s.slots.Release(1)
-				s.replies.Add(&tessalyv1.WriteReply{CallId: call.GetCallId(), Result: &tessalyv1.WriteResult{Error: apierror.ToProto(err)}})
-				continue
-			}
-			s.running.Add(1)
-			s.caller.gateway.writeWorkers.start(func() { s.serveCall(call, byteCount) })
+		}
+		byteCount := connlimit.CallOverheadBytes + call.SizeVT()
+		if err := s.charge.Add(byteCount); err != nil {
+			s.slots.Release(1)
+			s.replies.Add(&tessalyv1.WriteReply{CallId: call.GetCallId(), Result: &tessalyv1.WriteResult{Error: apierror.ToProto(err)}})
+			continue
+		}
+		s.running.Add(1)
+		g := s.caller.gateway
+		received := &streamedWrite{stream: s, call: call, chargedBytes: byteCount, arrival: g.stampWrite(call.GetAttemptTimeUnixNanos())}
+		received.ctx, received.cancel = context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, leaderTimeout))
+		if !isInline || !received.tryStart() {
+			g.writeWorkers.start(received.start)
 		}
 	}
-	return s.ctx.Err()
+	return nil
 }
 
-// serveCall authenticates the caller again, since its credential may have been revoked. It removes
-// chargedBytes from the stream's charge once admission takes over.
-func (s *writeStream) serveCall(call *tessalyv1.WriteCall, chargedBytes int) {
-	defer s.running.Done()
-	ctx, cancel := context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, leaderTimeout))
-	defer cancel()
-	var result *tessalyv1.WriteResult
-	arrival := s.caller.gateway.stampWrite(call.GetAttemptTimeUnixNanos())
-	principal, err := s.caller.authenticate(ctx, s.caller.filterSendTime(call.GetSendTimeUnixNanos()))
-	s.charge.Remove(chargedBytes)
-	if registry.IsRevocation(call.GetOperation()) {
-		// A stream that sends too many revocations is slowed down instead of refused.
-		defer s.slots.Release(1)
-	} else {
-		// Admission bounds the write from here on. Those that wait for a slow shard must not stop the stream.
+// streamedWrite is one call of a writeStream. It authenticates the caller again, since its credential may have been revoked.
+type streamedWrite struct {
+	stream  *writeStream
+	call    *tessalyv1.WriteCall
+	ctx     context.Context
+	cancel  context.CancelFunc
+	arrival writeArrival
+	// chargedBytes is removed from the stream's charge once admission takes over.
+	chargedBytes int
+}
+
+// tryStart is start that returns false instead of waiting for the authentication.
+func (w *streamedWrite) tryStart() bool {
+	caller := w.stream.caller
+	principal, err := caller.tryAuthenticate(w.ctx, caller.filterSendTime(w.call.GetSendTimeUnixNanos()))
+	if errors.Is(err, errMustWait) {
+		return false
+	}
+	w.startAuthenticated(principal, err, false)
+	return true
+}
+
+func (w *streamedWrite) start() {
+	caller := w.stream.caller
+	principal, err := caller.authenticate(w.ctx, caller.filterSendTime(w.call.GetSendTimeUnixNanos()))
+	w.startAuthenticated(principal, err, true)
+}
+
+func (w *streamedWrite) startAuthenticated(principal *nodepb.Principal, err error, mayWait bool) {
+	s, operation := w.stream, w.call.GetOperation()
+	s.charge.Remove(w.chargedBytes)
+	// A stream that sends too many revocations is slowed down instead of refused. Admission bounds the other writes from
+	// here on, and those that wait for a slow shard must not stop the stream.
+	keepsSlot := registry.IsRevocation(operation)
+	if !keepsSlot {
 		s.slots.Release(1)
 	}
-	if err == nil {
-		result, err = s.caller.gateway.writeOne(ctx, principal, arrival, call.GetOperation())
+	done := func(results []*tessalyv1.WriteResult, err error) {
+		w.cancel()
+		result, err := selectOnlyResult(results, err)
+		if err != nil {
+			result = &tessalyv1.WriteResult{Error: apierror.ToProto(err)}
+		}
+		s.replies.Add(&tessalyv1.WriteReply{CallId: w.call.GetCallId(), Result: result})
+		if keepsSlot {
+			s.slots.Release(1)
+		}
+		s.running.Done()
 	}
 	if err != nil {
-		result = &tessalyv1.WriteResult{Error: apierror.ToProto(err)}
+		done(nil, err)
+		return
 	}
-	s.replies.Add(&tessalyv1.WriteReply{CallId: call.GetCallId(), Result: result})
+	started := &writeCall{
+		writeSender: writeSender{gateway: s.caller.gateway, principal: principal, arrival: w.arrival},
+		ctx:         w.ctx, requestID: registry.GetRequestID(operation), operations: []*tessalyv1.Operation{operation}, mayWait: mayWait, done: done,
+	}
+	started.run()
+}
+
+// tryAuthenticate is authenticate that fails with errMustWait instead of waiting.
+func (c *caller) tryAuthenticate(ctx context.Context, sendTime int64) (*nodepb.Principal, error) {
+	if c.adminToken == "" {
+		return c.authenticate(ctx, sendTime)
+	}
+	attempt := allocateCheck()
+	attempt.begin(c.gateway, nil, c.gateway.readClocks(), sendTime)
+	if !attempt.tryNow(c.adminToken, attempt.response) {
+		return nil, errMustWait
+	}
+	if err := requireValidToken(attempt); err != nil {
+		return nil, err
+	}
+	return buildTokenPrincipal(attempt), nil
 }

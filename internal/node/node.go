@@ -187,6 +187,7 @@ func (n *node) createGateway() error {
 	options := gateway.Options{
 		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
 		MajorityTime:         n.monitor.GetMajority(),
+		Multiplexer:          n.pool.Multiplexer(),
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,
 		DisableLeases:        n.config.Gateway.DisableLeases,

@@ -5,6 +5,8 @@ import "time"
 // A frame's consequences, such as applying, releasing and proposing, cost less than waking a thread for each. So the
 // link's reader runs them as tasks before it reads on, which makes it the node's event loop for that frame.
 
+const maxScheduledTasks = 32
+
 // task is queued until a runner takes it.
 type task struct {
 	run      func()
@@ -24,6 +26,20 @@ func (m *Multiplexer) Post(run func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.queueTask(task{run: run, cork: cork, postTime: time.Now()})
+}
+
+// Schedule is Post that corks nothing. Behind maxScheduledTasks others, run gets a goroutine instead, so that many small
+// tasks use all processors and delay no Raft message.
+func (m *Multiplexer) Schedule(run func()) {
+	if m != nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+	}
+	if m == nil || len(m.tasks) >= maxScheduledTasks {
+		go run()
+	} else {
+		m.queueTask(task{run: run, postTime: time.Now()})
+	}
 }
 
 // queueTask requires m.mutex.

@@ -160,6 +160,17 @@ func (l *Limiter) Acquire(ctx context.Context, priority Priority, weight int) er
 	}
 }
 
+// TryAcquire is Acquire for a request that runs at once or not at all.
+func (l *Limiter) TryAcquire(priority Priority, weight int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isAdmitted := l.hasCapacity(priority)
+	if isAdmitted {
+		l.runningWeight += weight
+	}
+	return isAdmitted
+}
+
 // admitOrEnqueue returns neither an element nor an error if the request may run.
 func (l *Limiter) admitOrEnqueue(priority Priority, weight int) (*list.Element, error) {
 	l.mutex.Lock()

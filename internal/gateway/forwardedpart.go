@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+var errAttemptAbandoned = status.Error(codes.Unavailable, "the call to the leader was abandoned")
+
+// forwardedPart is the call of one shard's leader with its part of a write. The first attempt has no goroutine if it can
+// start at once. Every other attempt runs on a worker.
+type forwardedPart struct {
+	*writePart
+	write     *sentWrite
+	call      leaderCall
+	share     backlogShare
+	startTime time.Time
+
+	// mutex guards the state of the attempt without a goroutine, which its reply, ctx or the route ends, whichever is first.
+	mutex                                  sync.Mutex
+	isAttemptEnded                         bool
+	stopWatchingContext, stopWatchingRoute func() bool
+	// cancelCall is nil for the local store.
+	cancelCall func()
+}
+
+// forwardPart sets one result for each operation of part, also if the call fails, and then calls finishPart.
+func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
+	s, g := w.sender, w.sender.gateway
+	var share backlogShare
+	if s.class == g.admission.writes {
+		share = backlogShare{byteCount: int64(s.size+requestOverhead) * int64(len(part.operations)) / int64(w.operationCount), isSingle: w.operationCount == 1}
+	}
+	if err := g.admission.enterBacklog(part.shard, share); err != nil {
+		g.metrics.refusedByBacklog.Inc()
+		part.results = buildFailedResults(err, len(part.operations))
+		w.finishPart()
+		return
+	}
+	p := &forwardedPart{writePart: part, write: w, call: g.newLeaderCall(ctx, part.shard), share: share, startTime: time.Now()}
+	if leader, err := p.call.findRoute(); err != nil {
+		p.finish(nil, err)
+	} else if leader == nil || !p.tryStartAttempt(leader) {
+		g.writeWorkers.start(p.runAttempts)
+	}
+}
+
+func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
+	s := p.write.sender
+	return &nodepb.WriteRequest{
+		Shard:              p.shard.number,
+		Principal:          s.principal,
+		RequestId:          p.write.requestID,
+		Fingerprint:        p.write.fingerprint,
+		Operations:         p.operations,
+		ArrivalTime:        s.arrival.computeTime(p.shard.number),
+		ObservedCommitTime: s.gateway.observedCommitTime.Load(),
+		FirstAttempt:       p.call.lastErr == nil,
+		IndexUsage:         p.shard.measureIndexUsage(),
+	}
+}
+
+// tryStartAttempt returns false if it has sent nothing.
+func (p *forwardedPart) tryStartAttempt(leader *route) bool {
+	ctx, request, cancelCall := p.call.ctx, p.buildRequest(), (func())(nil)
+	if ctx.Err() != nil {
+		return false
+	}
+	if local := leader.findLocalStore(); local != nil {
+		local.StartWrite(ctx, request, func(results []*tessalyv1.WriteResult, err error) {
+			// The store may hold a lock.
+			p.call.router.options.Multiplexer.Schedule(func() { p.endAttempt(results, err) })
+		})
+	} else if request.SizeVT() > callstream.MaxItemBytes {
+		return false
+	} else if cancelCall = leader.session.writes.TryStart(buildWriteCall(request), func(reply *nodepb.WriteReply, err error) {
+		p.endAttempt(convertWriteReply(reply, err))
+	}); cancelCall == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isAttemptEnded {
+		p.cancelCall = cancelCall
+		p.stopWatchingContext = context.AfterFunc(ctx, func() { p.endAttempt(nil, status.FromContextError(ctx.Err()).Err()) })
+		p.stopWatchingRoute = context.AfterFunc(leader.abandoned, func() { p.endAttempt(nil, errAttemptAbandoned) })
+	}
+	return true
+}
+
+// endAttempt ignores every call but the first.
+func (p *forwardedPart) endAttempt(results []*tessalyv1.WriteResult, err error) {
+	p.mutex.Lock()
+	wasEnded := p.isAttemptEnded
+	p.isAttemptEnded = true
+	p.mutex.Unlock()
+	if wasEnded {
+		return
+	}
+	if p.stopWatchingContext != nil {
+		p.stopWatchingContext()
+		p.stopWatchingRoute()
+	}
+	if err != nil && p.cancelCall != nil {
+		p.cancelCall()
+	}
+	if isFinal, err := p.call.recordAttempt(err); isFinal {
+		p.finish(results, err)
+	} else {
+		p.write.sender.gateway.writeWorkers.start(p.runAttempts)
+	}
+}
+
+func (p *forwardedPart) runAttempts() {
+	var results []*tessalyv1.WriteResult
+	err := p.call.run(func(ctx context.Context, leader *route) (err error) {
+		results, err = leader.write(ctx, p.buildRequest())
+		return err
+	})
+	p.finish(results, err)
+}
+
+func (p *forwardedPart) finish(results []*tessalyv1.WriteResult, err error) {
+	p.call.cancel()
+	g, latency := p.write.sender.gateway, time.Since(p.startTime)
+	g.admission.leaveBacklog(p.shard, p.share, err == nil, latency)
+	g.metrics.writeDuration.Observe(latency.Seconds())
+	if err == nil && len(results) != len(p.operations) {
+		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "shard %d returned %d results, expected %d", p.shard.number, len(results), len(p.operations))
+	}
+	if err != nil {
+		p.results = buildFailedResults(err, len(p.operations))
+	} else {
+		now := g.readWriteTime().UnixNano()
+		for _, result := range results {
+			g.observeCommitTime(p.shard.number, result.GetCommitTime().AsTime().UnixNano(), now)
+		}
+		p.results = results
+	}
+	p.write.finishPart()
+}
+
+func buildFailedResults(err error, count int) []*tessalyv1.WriteResult {
+	results, failure := make([]*tessalyv1.WriteResult, count), apierror.ToProto(err)
+	for index := range results {
+		results[index] = &tessalyv1.WriteResult{Error: failure}
+	}
+	return results
+}
+
+// findLocalStore returns nil if the route leads to another process.
+func (r *route) findLocalStore() LocalStore {
+	if local := r.session.gateway.options.LocalStore; local != nil && local.ID() == r.session.storeID {
+		return local
+	}
+	return nil
+}
+
+func buildWriteCall(request *nodepb.WriteRequest) func(callID uint64) callstream.Item {
+	return func(callID uint64) callstream.Item { return &nodepb.WriteCall{CallId: callID, Request: request} }
+}
+
+func convertWriteReply(reply *nodepb.WriteReply, err error) ([]*tessalyv1.WriteResult, error) {
+	if err == nil && reply.GetStatusCode() != 0 {
+		err = status.Error(codes.Code(reply.GetStatusCode()), reply.GetStatusMessage())
+	}
+	return reply.GetResults(), err
+}
