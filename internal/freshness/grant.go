@@ -17,7 +17,6 @@ const (
 // grantState is what a holder has asked of its leaders, and what they have granted.
 type grantState struct {
 	isDue           bool
-	hasTicked       bool // since the last request
 	last            sentRequest
 	outstanding     []sentRequest
 	unansweredSince time.Duration
@@ -44,7 +43,7 @@ type lease struct {
 // NeedsRequest reports whether CreateRequest is due, for a waiting query or as a renewal.
 func (h *Holder[Change]) NeedsRequest() bool {
 	g := &h.grants
-	return !h.isClosed && g.isDue && (len(g.outstanding) < maxRequestsInFlight || g.hasTicked)
+	return !h.isClosed && g.isDue && (len(g.outstanding) == 0 || h.isSpaced(g.outstanding[0], g.last))
 }
 
 // RenewEarly makes the renewal due that Tick would make due within lookahead. The caller has a message for the leader anyway.
@@ -56,7 +55,7 @@ func (h *Holder[Change]) RenewEarly(now Instant, lookahead time.Duration) {
 // CreateRequest returns the next grant request, for the leader of Term. The caller reads now before it sends the request.
 func (h *Holder[Change]) CreateRequest(now Instant, leaseRequested bool) GrantRequest {
 	g := &h.grants
-	g.last, g.isDue, g.hasTicked = h.createSentRequest(now), false, false
+	g.last, g.isDue = h.createSentRequest(now), false
 	request := GrantRequest{Holder: h.id, Number: g.last.number, LeaseRequested: leaseRequested}
 	if h.witness != nil {
 		// The term vouches only for the queries that arrived before it was read.

@@ -11,8 +11,10 @@ const (
 	cutOffTimeout = 850 * time.Millisecond
 	// maxOutstandingRequests bounds the grant requests, and the probes, that can still be matched with a reply.
 	maxOutstandingRequests = 1024
-	// maxRequestsInFlight unanswered grant requests, or probes, delay the next one. Each reply costs a pass over the waiters.
-	maxRequestsInFlight = 8
+	// A grant request or probe follows the last one after a spacingDivisor-th of the oldest unanswered one's age, or after
+	// maxSpacing. Their rate then falls as their latency rises, which grows by that part at most. See journal/quorum-barrier.md.
+	spacingDivisor = 8
+	maxSpacing     = 15 * time.Millisecond
 
 	// noFloor is the floor of a query that nothing covers yet.
 	noFloor = math.MaxUint64
@@ -34,7 +36,7 @@ type Instant struct {
 // that were requested after the arrival. The query is answered from the table once no unreleased change
 // at or below its floor could alter its result.
 //
-// A Holder is not safe for concurrent use, but TryLease and the getters only read it.
+// A Holder is not safe for concurrent use, but TryAnswer and the getters only read it.
 type Holder[Change any] struct {
 	id HolderID
 	// witness is nil if the process has no store.
@@ -42,12 +44,15 @@ type Holder[Change any] struct {
 	// base is the position of the table. It is at least released, which may be below the snapshot's sequence.
 	base                       Position
 	released, snapshotSequence uint64
-	// changes holds the log of term's leader in (base, received].
-	changes        pendingChanges[Change]
-	term, received uint64
+	// changes holds the log of term's leader in (base, known]. Its stream has delivered the part through received, and voters
+	// have reported the rest.
+	changes               pendingChanges[Change]
+	term, received, known uint64
 
 	// lastNumber is that of the last grant request or probe.
 	lastNumber uint64
+	// latestTime is the latest monotonic time of a query, request or tick.
+	latestTime time.Duration
 	grants     grantState
 	probes     probeState[Change]
 
@@ -73,6 +78,7 @@ func NewHolder[Change any](id HolderID, table Table[Change], snapshot Position, 
 		snapshotSequence: snapshot.Sequence,
 		changes:          newPendingChanges(table),
 		received:         snapshot.Sequence,
+		known:            snapshot.Sequence,
 		grants:           grantState{unansweredSince: Never, isDue: true, renewalInterval: maxRenewalInterval},
 	}
 }
@@ -102,10 +108,11 @@ func (h *Holder[Change]) Subscribe(term uint64) bool {
 		h.grants.acknowledged = max(h.grants.acknowledged, h.received)
 	}
 	// Rule 12: the pending changes may never commit. Everything that relies on having them ends with them.
-	h.term, h.received, h.changes = term, h.base.Sequence, newPendingChanges(h.changes.table)
+	h.term, h.received, h.known, h.changes = term, h.base.Sequence, h.base.Sequence, newPendingChanges(h.changes.table)
 	h.grants.lease, h.grants.nextLease = lease{}, lease{}
 	h.grants.outstanding, h.grants.isDue = nil, true
 	h.probes.outstanding, h.probes.completed = nil, nil
+	h.probes.leaderNumber = 0
 	for index := range h.waiters {
 		if candidate := &h.waiters[index]; candidate.kind != awaitsRelease {
 			// A floor stays right, since what it covers is committed. The next grant lowers one that is too high.
@@ -124,11 +131,7 @@ func (h *Holder[Change]) Receive(update Update[Change]) bool {
 	}
 	h.released = max(h.released, update.Released.Sequence)
 	h.changes.release(h.released)
-	for _, change := range update.Changes {
-		if change.Sequence > h.received {
-			h.changes.add(change, h.released)
-		}
-	}
+	h.extendLog(update.Changes, update.Through)
 	h.received = max(h.received, update.Through)
 	if update.Released.Sequence > h.base.Sequence {
 		h.base = update.Released
@@ -137,8 +140,26 @@ func (h *Holder[Change]) Receive(update Update[Change]) bool {
 	return true
 }
 
+// extendLog takes changes of the log of Term's leader. They start at or before the known sequence, and end at through.
+func (h *Holder[Change]) extendLog(changes []SequencedChange[Change], through uint64) {
+	for _, change := range changes {
+		if change.Sequence > h.known {
+			h.changes.add(change, h.released)
+		}
+	}
+	h.known = max(h.known, through)
+}
+
+// isSpaced reports whether another request may follow the unanswered ones from oldest to newest.
+func (h *Holder[Change]) isSpaced(oldest, newest sentRequest) bool {
+	return h.latestTime-newest.sendTime.Monotonic >= min((h.latestTime-oldest.sendTime.Monotonic)/spacingDivisor, maxSpacing)
+}
+
+func (h *Holder[Change]) observeTime(now Instant) { h.latestTime = max(h.latestTime, now.Monotonic) }
+
 // createSentRequest numbers a request that is sent after now was read.
 func (h *Holder[Change]) createSentRequest(now Instant) sentRequest {
+	h.observeTime(now)
 	h.lastNumber++
 	return sentRequest{number: h.lastNumber, sendTime: now}
 }
@@ -154,8 +175,8 @@ func (h *Holder[Change]) Tick(now Instant) {
 	h.refuseWaiters(func(candidate waiter[Change]) bool {
 		return candidate.deadline <= now.Monotonic || h.isUnreachable(now, candidate.kind)
 	})
+	h.observeTime(now)
 	g := &h.grants
-	g.hasTicked = true
 	g.isDue = g.isDue || now.Monotonic-g.last.sendTime.Monotonic >= g.renewalInterval
 	for _, candidate := range h.waiters {
 		g.isDue = g.isDue || candidate.kind != awaitsRelease && candidate.firstRequest > g.last.number

@@ -153,11 +153,16 @@ func (l *Leader) Release(now time.Duration) (released uint64, deadline time.Dura
 	return l.released, deadline
 }
 
+// GetReleasedFloor returns a committed sequence that covers everything released in this term or an earlier one.
+func (l *Leader) GetReleasedFloor() uint64 {
+	// Rule 4: an earlier leader may have released any part of the inherited log.
+	return max(l.inherited, l.released)
+}
+
 // Grant answers a request that arrived at arrivalTime. The caller has confirmed its leadership with a
 // quorum round that started after that time.
 func (l *Leader) Grant(now, arrivalTime time.Duration, request GrantRequest) Grant {
-	// Rule 4: an earlier leader may have released any part of the inherited log.
-	grant := Grant{Holder: request.Holder, Number: request.Number, Sequence: max(l.inherited, l.released)}
+	grant := Grant{Holder: request.Holder, Number: request.Number, Sequence: l.GetReleasedFloor()}
 	if !request.LeaseRequested || l.config.LeaseDuration == 0 {
 		return grant
 	}

@@ -9,10 +9,6 @@ import (
 // majority of the voters has answered a later probe, the query is current unless a change that they report, or that is
 // pending here, could alter it. That needs no leader and no clock.
 
-// A reply grows with the holder's lag, and its cost adds to that lag. So the rate of probes falls when their latency rises: with
-// maxRequestsInFlight unanswered ones, or a late one, the next waits for a quorum or for probeRetryTicks. See journal/quorum-barrier.md.
-const probeRetryTicks = 5
-
 // probeState is what a holder has asked of the voters.
 type probeState[Change any] struct {
 	isDue       bool
@@ -25,69 +21,85 @@ type probeState[Change any] struct {
 	isFailing bool
 	// tickNumber is lastNumber at the last tick.
 	tickNumber uint64
-	// idleTickCount is the number of ticks since the last probe.
-	idleTickCount int
-	// lateNumber is lastNumber at the tick before the last. Probes up to it are late.
-	lateNumber uint64
+	// leaderFloor is the ReleasedFloor of Term's leader after the probe with leaderNumber, which is zero if there is none.
+	leaderNumber, leaderFloor uint64
 }
 
 // probeRound is one probe and its replies.
 type probeRound[Change any] struct {
 	sentRequest
-	received uint64
-	replies  []ProbeReply[Change]
+	replies []ProbeReply[Change]
 
 	// The remaining fields describe the replies of a quorum. floor is noFloor if one of them has a later term.
-	floor   uint64
+	floor uint64
+	// The logs that end in the holder's term end at or before through. changes has what the others have reported.
+	through uint64
 	changes changesByKey[Change]
 }
 
 func (p *probeState[Change]) tick() {
 	p.isFailing = p.isFailing || len(p.outstanding) > 0 && p.outstanding[0].number <= p.tickNumber
-	p.lateNumber, p.tickNumber = p.tickNumber, p.lastNumber
-	p.idleTickCount++
+	p.tickNumber = p.lastNumber
 }
 
 // NeedsProbe reports whether CreateProbe is due.
 func (h *Holder[Change]) NeedsProbe() bool {
-	p := &h.probes
-	isCongested := len(p.outstanding) >= maxRequestsInFlight || len(p.outstanding) > 0 && p.outstanding[0].number <= p.lateNumber
-	return !h.isClosed && p.isDue && (!isCongested || p.idleTickCount >= probeRetryTicks)
+	p, count := &h.probes, len(h.probes.outstanding)
+	return !h.isClosed && p.isDue && (count == 0 || h.isSpaced(p.outstanding[0].sentRequest, p.outstanding[count-1].sentRequest))
 }
 
 // CreateProbe returns the next probe, for all voters. The caller reads now before it sends the probe.
 func (h *Holder[Change]) CreateProbe(now Instant) Probe {
-	p, round := &h.probes, &probeRound[Change]{sentRequest: h.createSentRequest(now), received: h.received}
+	p, round := &h.probes, &probeRound[Change]{sentRequest: h.createSentRequest(now)}
 	p.outstanding, p.lastNumber, p.isDue = appendOutstanding(p.outstanding, round), round.number, false
-	p.idleTickCount = 0
-	return Probe{Holder: h.id, Number: round.number, Base: h.base, Term: h.term, Received: h.received}
+	return Probe{Holder: h.id, Number: round.number, Base: h.base, Term: h.term, Received: h.known}
 }
 
 // ReceiveProbeReply consumes a voter's reply.
 func (h *Holder[Change]) ReceiveProbeReply(reply ProbeReply[Change]) {
+	if reply.Holder != h.id {
+		return
+	}
+	p, known, hasProgress := &h.probes, h.known, false
+	if !reply.IsRefused && reply.LastTerm == h.term {
+		// Rule 13: a log that ends in the holder's term is a prefix of its leader's. The voter reports no part of it twice,
+		// so a reply counts here even if its round has ended.
+		if reply.After <= h.known {
+			h.extendLog(reply.Changes, reply.LastSequence)
+		}
+		if hasProgress = reply.ReleasedFloor != 0 && reply.Number > p.leaderNumber; hasProgress {
+			p.leaderNumber, p.leaderFloor = reply.Number, reply.ReleasedFloor
+		}
+	}
+	if !h.countReply(reply) && !hasProgress && h.known == known {
+		return
+	}
+	h.answerWaiters(h.tryAnyProof)
+	for index := range h.waiters {
+		h.requestLowerFloor(&h.waiters[index])
+	}
+}
+
+// countReply reports whether the reply has completed its round.
+func (h *Holder[Change]) countReply(reply ProbeReply[Change]) bool {
 	p := &h.probes
 	index := slices.IndexFunc(p.outstanding, func(round *probeRound[Change]) bool { return round.number == reply.Number })
-	if reply.Holder != h.id || index < 0 {
-		return
+	if index < 0 {
+		return false
 	}
 	if reply.IsRefused {
 		p.isFailing, h.grants.isDue = true, h.grants.isDue || len(h.waiters) > 0
-		return
+		return false
 	}
 	round := p.outstanding[index]
 	round.replies = append(round.replies, reply)
 	if !round.hasMajority(reply, reply.Voters) || len(reply.OutgoingVoters) > 0 && !round.hasMajority(reply, reply.OutgoingVoters) {
-		return
+		return false
 	}
 	h.summarizeReplies(round)
 	clear(p.outstanding[:index+1])
 	p.outstanding, p.completed, p.completedSendTime, p.isFailing = p.outstanding[index+1:], round, round.sendTime.Monotonic, false
-	h.answerWaiters(func(candidate *waiter[Change]) bool {
-		return candidate.firstRequest <= round.number && h.tryReadAfterProbe(candidate, round)
-	})
-	for index := range h.waiters {
-		h.requestLowerFloor(&h.waiters[index])
-	}
+	return true
 }
 
 // hasMajority counts the replies that name the same configuration as reference (rule 14).
@@ -110,6 +122,10 @@ func (h *Holder[Change]) summarizeReplies(round *probeRound[Change]) {
 		if reply.LastTerm > h.term {
 			round.floor = noFloor
 		}
+		if reply.LastTerm == h.term {
+			round.through = max(round.through, reply.LastSequence)
+			continue
+		}
 		for _, change := range reply.Changes {
 			if round.changes == nil {
 				round.changes = make(changesByKey[Change])
@@ -121,17 +137,18 @@ func (h *Holder[Change]) summarizeReplies(round *probeRound[Change]) {
 	round.replies = nil
 }
 
-// tryReadAfterProbe is tryRead for a query that arrived before the completed round was sent.
-func (h *Holder[Change]) tryReadAfterProbe(candidate *waiter[Change], round *probeRound[Change]) bool {
-	if candidate.kind != awaitsAnyProof {
-		return false
+// tryAnyProof is tryRead that also uses the completed round, if that was sent after the query's arrival.
+func (h *Holder[Change]) tryAnyProof(candidate *waiter[Change]) bool {
+	round := h.probes.completed
+	if round == nil || round.number < candidate.firstRequest || candidate.kind != awaitsAnyProof {
+		return h.tryRead(candidate)
 	}
 	candidate.lowerFloor(round.floor)
-	if !h.isSnapshotReleased() {
-		return false
+	if isCurrent := h.tryRead(candidate); isCurrent || round.floor == round.through || !h.isSnapshotReleased() {
+		return isCurrent
 	}
-	// Rule 13: the voters have omitted what was pending here when the probe was sent.
+	// Rule 13: the stream may never reach the end of another term's log, but its voter has reported the changes.
 	keys := candidate.query.Read()
-	return h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.received) == 0 &&
-		round.changes.findBlockingSequence(candidate.query, keys, h.base.Sequence, noFloor) == 0 || h.tryRead(candidate)
+	return round.through <= h.known && h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) == 0 &&
+		round.changes.findBlockingSequence(candidate.query, keys, h.base.Sequence, noFloor) == 0
 }

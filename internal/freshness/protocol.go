@@ -35,11 +35,14 @@ type GrantRequest struct {
 	WitnessTerm uint64
 }
 
-// Witness is the shard's replica in the holder's process. Its methods return its Raft term, or zero if it cannot vouch for one.
+// Witness is the shard's replica in the holder's process.
 type Witness interface {
+	// ReadTerm returns the replica's Raft term, or zero if it cannot vouch for one.
 	ReadTerm() uint64
-	// ConfirmTerm also counts as a confirmation of the leader, for rule 16.
+	// ConfirmTerm is ReadTerm that also counts as a confirmation of the leader, for rule 16.
 	ConfirmTerm() uint64
+	// ReadReleasedFloor returns Leader.GetReleasedFloor if the replica leads term, and otherwise zero. It must not block.
+	ReadReleasedFloor(term uint64) uint64
 }
 
 // Grant states that no entry after Sequence had been released when the request was sent.
@@ -81,6 +84,10 @@ type ProbeReply[Change any] struct {
 	// Voters and OutgoingVoters are sorted. They are the configuration at the base, which the log does not change.
 	Voters, OutgoingVoters []uint64
 	LastTerm, LastSequence uint64
-	// Changes has those after Probe.SelectStart, in sequence order.
+	// Changes has those in (After, LastSequence], in sequence order. After is Probe.SelectStart, or may be higher if the log
+	// ends in the probe's term.
+	After   uint64
 	Changes []SequencedChange[Change]
+	// ReleasedFloor is Leader.GetReleasedFloor if the voter leads LastTerm, and otherwise zero.
+	ReleasedFloor uint64
 }

@@ -55,11 +55,16 @@ func (w *waiter[Change]) lowerFloor(floor uint64) {
 	}
 }
 
-// TryLease reads the query and reports whether the lease proves the result current. It calls neither
-// Answer nor Refuse. now is read after the query's arrival; sendTime is the caller's, or zero.
-func (h *Holder[Change]) TryLease(now Instant, sendTime int64, query Query[Change]) bool {
-	attempt := waiter[Change]{query: query, floor: h.computeLeaseFloor(now, sendTime)}
-	return h.tryRead(&attempt)
+// TryAnswer reads the query and reports whether the lease, or a proof that has come since its arrival, shows that the result
+// is current. It calls neither Answer nor Refuse. arrival is any reading taken after the query arrived; sendTime is the
+// caller's, or zero.
+func (h *Holder[Change]) TryAnswer(arrival Instant, sendTime int64, query Query[Change]) bool {
+	attempt := waiter[Change]{query: query, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: noFloor}
+	if attempt.floor != noFloor {
+		return h.tryRead(&attempt)
+	}
+	attempt = h.newWaiter(arrival, sendTime, query, awaitsAnyProof)
+	return h.tryAnyProof(&attempt)
 }
 
 // Submit calls the query's Answer or Refuse exactly once, now or from a later call. arrival is any reading
@@ -75,6 +80,7 @@ func (h *Holder[Change]) Submit(arrival Instant, sendTime int64, query Query[Cha
 
 // PrefetchProof makes the requests due that a query which has arrived, but will be submitted later, is going to need.
 func (h *Holder[Change]) PrefetchProof(arrival Instant, sendTime int64) {
+	h.observeTime(arrival)
 	candidate := h.newWaiter(arrival, sendTime, nil, awaitsAnyProof)
 	h.requestProof(&candidate)
 }
@@ -138,9 +144,9 @@ func (h *Holder[Change]) requestLowerFloor(candidate *waiter[Change]) {
 
 // enqueue answers, refuses or queues a query, and reports whether it was queued.
 func (h *Holder[Change]) enqueue(now Instant, candidate *waiter[Change]) bool {
-	round := h.probes.completed
+	h.observeTime(now)
 	switch {
-	case !h.isClosed && (h.tryRead(candidate) || round != nil && round.number >= candidate.firstRequest && h.tryReadAfterProbe(candidate, round)):
+	case !h.isClosed && h.tryAnyProof(candidate):
 		candidate.query.Answer(candidate.floor)
 		return false
 	case h.isClosed || h.isUnreachable(now, candidate.kind) || len(h.waiters) >= maxWaiters:
@@ -157,12 +163,23 @@ func (h *Holder[Change]) isSnapshotReleased() bool { return h.released >= h.snap
 
 // tryRead reads the query if its floor allows an answer, and reports whether the result is current.
 func (h *Holder[Change]) tryRead(candidate *waiter[Change]) bool {
+	// Rule 17: a floor shows that no later leader had released anything at the query's arrival.
+	if candidate.floor != noFloor && candidate.firstRequest <= h.probes.leaderNumber {
+		candidate.lowerFloor(h.probes.leaderFloor)
+	}
 	// Rule 1: the floor is fixed before the table is read.
-	if candidate.floor > h.received || h.released < candidate.blockedOn || !h.isSnapshotReleased() {
+	if candidate.floor > h.known || h.released < candidate.blockedOn || !h.isSnapshotReleased() {
 		return false
 	}
 	// Rule 2: the result is that at the floor only if no change between the two could alter it.
-	candidate.blockedOn = h.changes.byKey.findBlockingSequence(candidate.query, candidate.query.Read(), 0, candidate.floor)
+	keys := candidate.query.Read()
+	candidate.blockedOn = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, candidate.floor)
+	if candidate.blockedOn != 0 && h.witness != nil {
+		// Rule 17, with the leader in this process.
+		if floor := h.witness.ReadReleasedFloor(h.term); floor != 0 && floor < candidate.blockedOn {
+			candidate.floor, candidate.blockedOn = floor, h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, floor)
+		}
+	}
 	return candidate.blockedOn == 0
 }
 

@@ -46,7 +46,7 @@ func (g *simulatedGateway) start() {
 	g.table, _ = g.world.history.buildState(sequence)
 	g.incarnation++
 	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table,
-		freshness.Position{Sequence: sequence, Hash: g.world.history.entries[sequence].hash}, pickOne[freshness.Witness](g.world, nil, g.world))
+		freshness.Position{Sequence: sequence, Hash: g.world.history.entries[sequence].hash}, pickOne[freshness.Witness](g.world, nil, witness{g.world, g.number}))
 	g.leader = nil
 }
 
@@ -194,6 +194,19 @@ func (g *simulatedGateway) receiveUpdate(from *simulatedLeader, update freshness
 	}
 }
 
+// witness is the store in a gateway's process. It leads every gatewayCount-th term.
+type witness struct {
+	*world
+	gatewayNumber int
+}
+
+func (w witness) ReadReleasedFloor(term uint64) uint64 {
+	if int(term)%gatewayCount != w.gatewayNumber {
+		return 0
+	}
+	return w.readReleasedFloor(term)
+}
+
 // query adapts functions to freshness.Query.
 type query struct {
 	world  *world
@@ -237,7 +250,7 @@ func (g *simulatedGateway) startCheck() {
 			w.finishOperation(name, revealedAtStart, first, last)
 		}
 		check := query{w, read, func(uint64) { finish("check that waited", &w.barrierAnswers) }}
-		if g.holder.TryLease(g.readClocks(), sendTime, check) {
+		if g.holder.TryAnswer(g.readClocks(), sendTime, check) {
 			finish("check under a lease", &w.leaseAnswers)
 			return
 		}
@@ -248,6 +261,10 @@ func (g *simulatedGateway) startCheck() {
 		w.schedule(pickOne(w, 0, w.drawDelay()), func() {
 			g.execute(func() {
 				state = g.table
+				if w.random.IntN(2) == 0 && g.holder.TryAnswer(arrival, sendTime, check) {
+					finish("check after a prefetch", &w.barrierAnswers)
+					return
+				}
 				g.holder.Submit(arrival, sendTime, check)
 				g.sendRequests()
 			})

@@ -31,7 +31,7 @@ type pendingWrite struct{ sequence, revealedAtStart uint64 }
 
 func (w *world) currentLeader() *simulatedLeader { return w.leaders[len(w.leaders)-1] }
 
-// ReadTerm and ConfirmTerm make the world every gateway's freshness.Witness.
+// ReadTerm and ConfirmTerm are those of every gateway's freshness.Witness.
 func (w *world) ReadTerm() uint64 { return w.currentLeader().term }
 
 func (w *world) ConfirmTerm() uint64 {

@@ -8,10 +8,15 @@ var voterIDs = []uint64{0, 1, 2}
 type simulatedVoter struct {
 	term uint64
 	log  []logEntry
+	// reported is the end of the last reply to each holder that followed term.
+	reported map[freshness.HolderID]uint64
 }
 
 // replicate gives the voter the first entryCount entries of the leader's log, unless it follows a later leader.
 func (v *simulatedVoter) replicate(leader *simulatedLeader, entryCount int) {
+	if leader.term > v.term {
+		v.reported = make(map[freshness.HolderID]uint64)
+	}
 	if leader.term > v.term || leader.term == v.term && entryCount > len(v.log) {
 		v.term, v.log = leader.term, leader.log[:entryCount]
 	}
@@ -31,7 +36,24 @@ func (w *world) answerProbe(voterID uint64, probe freshness.Probe) freshness.Pro
 	reply := freshness.ProbeReply[change]{Holder: probe.Holder, Number: probe.Number, Voter: voterID}
 	if reply.IsRefused = probe.Base.Sequence >= uint64(len(voter.log)) || voter.log[probe.Base.Sequence].hash != probe.Base.Hash; !reply.IsRefused {
 		reply.Voters, reply.LastTerm, reply.LastSequence = voterIDs, voter.term, uint64(len(voter.log)-1)
-		reply.Changes = listChanges(voter.log, probe.SelectStart(voter.term))
+		if voter.term == probe.Term && voter.term != 0 {
+			probe.Received, voter.reported[probe.Holder] = max(probe.Received, voter.reported[probe.Holder]), reply.LastSequence
+			// The changes may be too large to report.
+			probe.Received = pickOne(w, probe.Received, max(probe.Received, reply.LastSequence))
+		}
+		reply.After = probe.SelectStart(voter.term)
+		reply.Changes = listChanges(voter.log, reply.After)
+		if voter.term%uint64(len(w.voters)) == voterID {
+			reply.ReleasedFloor = w.readReleasedFloor(voter.term)
+		}
 	}
 	return reply
+}
+
+// readReleasedFloor returns zero unless the leader of term is running, deposed or not.
+func (w *world) readReleasedFloor(term uint64) uint64 {
+	if term == 0 || w.leaders[term-1].protocol == nil {
+		return 0
+	}
+	return w.leaders[term-1].protocol.GetReleasedFloor()
 }

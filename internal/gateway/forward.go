@@ -30,6 +30,8 @@ type LocalStore interface {
 	ReadConfirmableTerm(shard uint32) uint64
 	// ConfirmTerm is ReadConfirmableTerm that the next leader counts as a confirmation of its predecessor.
 	ConfirmTerm(shard uint32) uint64
+	// ReadReleasedFloor is the method of freshness.Witness.
+	ReadReleasedFloor(shard uint32, term uint64) uint64
 	// StartWrite is ShardService.Write. It does not wait, and calls done once.
 	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
 }
@@ -43,6 +45,10 @@ type shardWitness struct {
 func (w shardWitness) ReadTerm() uint64 { return w.store.ReadConfirmableTerm(w.shard) }
 
 func (w shardWitness) ConfirmTerm() uint64 { return w.store.ConfirmTerm(w.shard) }
+
+func (w shardWitness) ReadReleasedFloor(term uint64) uint64 {
+	return w.store.ReadReleasedFloor(w.shard, term)
+}
 
 // newWriteClient returns the client of the stream that carries the small writes to the session's store.
 func (s *session) newWriteClient() *callstream.Client[*nodepb.WriteReply] {

@@ -79,7 +79,8 @@ func (s *shard) receiveProbeReply(source *session, message *nodepb.ProbeReply, m
 		s.holder.ReceiveProbeReply(freshness.ProbeReply[*index.Change]{
 			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(), Voter: source.storeID,
 			IsRefused: err != nil || len(message.GetVoters()) == 0, Voters: message.GetVoters(), OutgoingVoters: message.GetOutgoingVoters(),
-			LastTerm: message.GetLastTerm(), LastSequence: message.GetLastSequence(), Changes: changes,
+			LastTerm: message.GetLastTerm(), LastSequence: message.GetLastSequence(), After: message.GetAfterSequence(), Changes: changes,
+			ReleasedFloor: message.GetReleasedFloor(),
 		})
 	})
 }

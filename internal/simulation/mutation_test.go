@@ -74,6 +74,10 @@ var mutants = []mutant{
 		replace("multiraft/confirmationtime.go", "		r.confirmations.recordConfirmation(0)\n	}\n	return", "		_ = r\n	}\n	return"),
 	},
 	{
+		"rule 17, a leader reports less than it has released", "stall,delay", checker.Revocation,
+		replace("store/follow/publisher.go", "Store(p.leader.GetReleasedFloor())", "Store(1)"),
+	},
+	{
 		"log frame not synced", "power-cycle", checker.Linearizability,
 		replace("raftlog/blockwriter.go", "return w.file.SyncData()", "return nil"),
 	},

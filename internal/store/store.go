@@ -183,6 +183,11 @@ func (s *Store) ID() uint64 { return s.id }
 // ConfirmTerm is ReadConfirmableTerm for a gateway that accepts a lease, which the next leader must then assume.
 func (s *Store) ConfirmTerm(shard uint32) uint64 { return s.host.ConfirmTerm(GetGroup(shard)) }
 
+// ReadReleasedFloor is follow.Hub.ReadReleasedFloor.
+func (s *Store) ReadReleasedFloor(shard uint32, term uint64) uint64 {
+	return s.hub.ReadReleasedFloor(shard, term)
+}
+
 // ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica.
 func (s *Store) ReadConfirmableTerm(shard uint32) uint64 {
 	return s.host.ReadConfirmableTerm(GetGroup(shard))

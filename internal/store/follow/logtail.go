@@ -13,7 +13,8 @@ import (
 const (
 	// maxCommittedTailBytes holds about ten seconds of one shard's validity changes at the standard load.
 	maxCommittedTailBytes = 512 << 10
-	// A voter refuses a probe for which it would decode over maxUncommittedBytes, or report over maxReplyBytes.
+	// A voter refuses a probe for which it would decode over maxUncommittedBytes. It omits changes of over maxReplyBytes if the
+	// gateway's stream is going to deliver them, and otherwise refuses.
 	maxUncommittedBytes = 1 << 20
 	maxReplyBytes       = 64 << 10
 )
@@ -92,6 +93,9 @@ func (t *LogTail) AnswerProbe(probe freshness.Probe, log multiraft.UnappliedLog,
 			hash, hasBase = entry.changes.getHash(base.Sequence), true
 		}
 		reply.LastSequence, reply.Changes = entry.position.GetSequence(), entry.changes.appendChanges(reply.Changes, start, maxReplyBytes)
+	}
+	if reply.AfterSequence = start; len(reply.Changes) > maxReplyBytes && log.LastTerm == probe.Term {
+		reply.AfterSequence, reply.Changes = reply.GetLastSequence(), nil
 	}
 	reply.LastTerm, reply.Voters, reply.OutgoingVoters = log.LastTerm, log.Configuration.Voters, log.Configuration.OutgoingVoters
 	// Rule 14: a log without the base may be another history, or have another configuration.

@@ -30,6 +30,10 @@ func probeNames(t *testing.T, logTail *LogTail, probe freshness.Probe, log multi
 	if !logTail.AnswerProbe(probe, log, reply) {
 		return nil
 	}
+	return listNames(t, reply)
+}
+
+func listNames(t *testing.T, reply *nodepb.ProbeReply) []string {
 	var changes nodepb.ValidityChanges
 	require.NoError(t, changes.UnmarshalVT(reply.GetChanges()))
 	names := []string{}

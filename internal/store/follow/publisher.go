@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessaly/registry/internal/freshness"
@@ -38,6 +39,8 @@ type LogReader func() (entries []*logentry.Entry, lastHash []byte, err error)
 type Publisher struct {
 	hub  *Hub
 	term Term
+	// releasedFloor is stored before any reply reveals the release.
+	releasedFloor atomic.Uint64
 
 	mutex     sync.Mutex
 	leader    *freshness.Leader
@@ -146,6 +149,7 @@ func (p *Publisher) notifySubscribers() {
 // release follows every other call of the freshness.Leader, under the same lock.
 func (p *Publisher) release(now time.Duration) {
 	released, deadline := p.leader.Release(now)
+	p.releasedFloor.Store(p.leader.GetReleasedFloor())
 	if deadline < p.releaseDeadline {
 		// A timer that has become too early is left to fire, which is cheaper than moving it on each call.
 		p.releaseDeadline = deadline

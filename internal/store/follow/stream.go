@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxQueuedReplies bounds the probe replies that wait for a slow gateway. It repeats a dropped probe.
-	maxQueuedReplies = 1024
 	// maxResponseBytes bounds the validity changes of one response, apart from its last entry.
 	maxResponseBytes = 1 << 20
 )
@@ -56,6 +54,8 @@ type stream struct {
 	pingNumber uint64
 	// subscriptions is written by the receiver only, which may therefore read it without the mutex.
 	subscriptions map[uint32]*subscription
+	// reports belongs to the receiver. It has the end of each shard's last probe reply.
+	reports map[uint32]reportEnd
 }
 
 // Serve handles one Follow call until it fails, the gateway ends it or stop is closed.
@@ -67,6 +67,7 @@ func (h *Hub) Serve(stop <-chan struct{}, gatewayName string, call nodepb.ShardS
 		gatewayName:   gatewayName,
 		leaderships:   make(map[uint32]*nodepb.Leadership),
 		subscriptions: make(map[uint32]*subscription),
+		reports:       make(map[uint32]reportEnd),
 	}
 	defer stream.close()
 	h.addStream(stream)
@@ -110,27 +111,6 @@ func (s *stream) queuePing(number uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pingNumber = number
-	s.scheduleResponse()
-}
-
-// answerProbes reads each log after the probes have arrived (rule 13).
-func (s *stream) answerProbes(probes []*nodepb.LogProbe) {
-	replies := make([]nodepb.ProbeReply, len(probes))
-	for index, probe := range probes {
-		reply := &replies[index]
-		reply.Shard, reply.HolderId, reply.Number = probe.GetShard(), probe.GetHolderId(), probe.GetNumber()
-		log, logTail := s.hub.options.ReadLog(probe.GetShard())
-		if logTail == nil || !logTail.AnswerProbe(freshness.Probe{
-			Base: freshness.Position{Sequence: probe.GetBaseSequence(), Hash: probe.GetBaseHash()}, Term: probe.GetTerm(), Received: probe.GetReceivedSequence(),
-		}, log, reply) {
-			reply.Voters, reply.Changes = nil, nil
-		}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index := 0; index < len(replies) && len(s.probeReplies) < maxQueuedReplies && s.replyBytes < maxResponseBytes; index++ {
-		s.probeReplies, s.replyBytes = append(s.probeReplies, &replies[index]), s.replyBytes+len(replies[index].GetChanges())
-	}
 	s.scheduleResponse()
 }
 
