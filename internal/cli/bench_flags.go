@@ -66,6 +66,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&options.Fault), "fault", "", fmt.Sprintf("own cluster: inject one of %v", benchmark.Faults))
 	flags.DurationVar(&options.FaultOffset, "fault-at", options.FaultOffset, "offset of the fault in the measured period")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "length of isolate-vault; the measured period includes the catch-up")
+	flags.IntVar(&options.StormCallerCount, "storm-callers", 0, "callers of reconnect-storm (default 10000)")
 	flags.BoolVar(&options.ColdStart, "cold-start", false, "own cluster: restart a gateway afterwards and measure its start; sets the default of --gateways-per-zone to 1")
 
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU profiles of the servers and the generator to this `directory`")

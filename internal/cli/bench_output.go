@@ -85,6 +85,9 @@ func buildBenchFields(report *benchmark.Report) []field {
 		add("of these", "%d checks and %d writes timed out; %d were revocations", report.TimedOutCheckCount, report.TimedOutWriteCount, report.FailedRevocationCount)
 	}
 	add("server CPU", "%.1f cores, %.1f µs per check, %.0f µs per write", report.ServerCores, report.ServerPerCheck, report.ServerPerWrite)
+	if report.AgentPerCheck > 0 {
+		add("agent CPU", "%.1f µs per check", report.AgentPerCheck)
+	}
 	add("gateway memory", "%s", formatMemory(report.MemoryFigures))
 	add("generator", "%.1f cores, %.1f µs per check, scheduling lag %s", report.GeneratorCores, report.GeneratorPerCheck,
 		formatPercentiles(report.SchedulingLagP50, report.SchedulingLagP99, report.SchedulingLagP999))
@@ -103,6 +106,9 @@ func buildBenchFields(report *benchmark.Report) []field {
 			others.CheckP99, before.CheckP99, others.RevokeP99, before.RevokeP99, others.FailedCount)
 		add("surviving checks", "%d failed, %s", surviving.FailedCheckCount, formatPercentiles(surviving.CheckP50, surviving.CheckP99, surviving.CheckP999))
 		add("surviving writes", "%d failed, longest stall %.0f ms, revoke p99 %.2f ms", surviving.FailedWriteCount, fault.LongestWriteStall, surviving.RevokeP99)
+		if storm := fault.Storm; storm != nil {
+			add("new callers", "%d of %d failed, first answer p50 %.0f ms, p99 %.0f ms", storm.FailedCount, storm.CallerCount, storm.ConnectP50, storm.ConnectP99)
+		}
 		if fault.MinorityLastAnswer != nil {
 			add("minority's last answer", "after %.0f ms", *fault.MinorityLastAnswer)
 		}

@@ -84,11 +84,20 @@ func (c *Cluster) startProcess(command *exec.Cmd, directory string) (int, error)
 		command.Stdout = log
 	}
 	command.ExtraFiles = append(command.ExtraFiles, lock)
+	if _, err := StartChild(command, c.isDetached); err != nil {
+		return 0, err
+	}
+	return command.Process.Pid, nil
+}
+
+// StartChild starts command in its own session. On Linux it is killed when the current process exits, unless
+// isDetached. exited receives the result of command.Wait.
+func StartChild(command *exec.Cmd, isDetached bool) (exited <-chan error, err error) {
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if !c.isDetached {
+	if !isDetached {
 		setKillOnParentExit(command.SysProcAttr)
 	}
-	started := make(chan error)
+	started, result := make(chan error), make(chan error, 1)
 	go func() {
 		// The kernel sends the parent-death signal when the forking thread exits, so that thread is
 		// reserved for as long as the child runs.
@@ -97,13 +106,13 @@ func (c *Cluster) startProcess(command *exec.Cmd, directory string) (int, error)
 		err := command.Start()
 		started <- err
 		if err == nil {
-			_ = command.Wait() // The cause of an exit is in the log file.
+			result <- command.Wait()
 		}
 	}()
 	if err := <-started; err != nil {
-		return 0, fmt.Errorf("start %s: %w", command, err)
+		return nil, fmt.Errorf("start %s: %w", command, err)
 	}
-	return command.Process.Pid, nil
+	return result, nil
 }
 
 // signalProcess does nothing if the process has exited.

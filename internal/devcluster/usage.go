@@ -24,7 +24,7 @@ func (c *Cluster) ReadUsage() (map[string]Usage, error) {
 		if node.PID == 0 {
 			continue
 		}
-		usage, err := readProcessUsage(node.PID)
+		usage, err := ReadProcessUsage(node.PID)
 		if err != nil {
 			return nil, err
 		}
@@ -34,9 +34,10 @@ func (c *Cluster) ReadUsage() (map[string]Usage, error) {
 }
 
 // ReadProxyUsage returns the usage of the link proxy, which is not part of the servers' cost.
-func (c *Cluster) ReadProxyUsage() (Usage, error) { return readProcessUsage(c.Manifest().ProxyPID) }
+func (c *Cluster) ReadProxyUsage() (Usage, error) { return ReadProcessUsage(c.Manifest().ProxyPID) }
 
-func readProcessUsage(pid int) (Usage, error) {
+// ReadProcessUsage returns the usage of any process. It requires Linux.
+func ReadProcessUsage(pid int) (Usage, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return Usage{}, fmt.Errorf("read usage: pid=%d: %w", pid, err)

@@ -28,12 +28,16 @@ func OpenFleetChecker(ctx context.Context, options UnaryOptions) (Pool, error) {
 		ConnectionCount: options.ConnectionCount, Concurrency: options.ConnectionCount, BatchSize: 1, CheckRate: options.CheckRate,
 		ReplacementPeriod: FleetReplacementPeriod,
 		Dial: func(ctx context.Context, index int) (net.Conn, Session, error) {
-			if index%2 == 0 {
-				return dialGRPC(ctx, &options, headers)
-			}
-			return dialCheckStream(ctx, &options)
+			return dialFleet(ctx, &options, headers, index)
 		},
 	})
+}
+
+func dialFleet(ctx context.Context, options *UnaryOptions, headers *grpcHeaders, index int) (net.Conn, Session, error) {
+	if index%2 == 0 {
+		return dialGRPC(ctx, options, headers)
+	}
+	return dialCheckStream(ctx, options)
 }
 
 // streamSession makes one CheckService.CheckStream call. Check ID 0 is the handshake's, and 1 is request 0.

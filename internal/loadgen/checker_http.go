@@ -25,15 +25,20 @@ const httpBufferBytes = 512
 func OpenHTTPChecker(ctx context.Context, options UnaryOptions) (Pool, error) {
 	return OpenPool(ctx, PoolOptions{
 		ConnectionCount: options.ConnectionCount, Concurrency: options.ConnectionCount, BatchSize: 1, CheckRate: options.CheckRate,
-		Dial: func(ctx context.Context, _ int) (socket net.Conn, _ Session, err error) {
-			if options.TLS == nil {
-				socket, err = new(net.Dialer).DialContext(ctx, "unix", options.Address)
-			} else {
-				socket, err = options.DialTLS(ctx, "http/1.1")
-			}
-			return socket, &httpSession{options: &options, reader: bufio.NewReaderSize(socket, httpBufferBytes)}, err
-		},
+		Dial: func(ctx context.Context, _ int) (net.Conn, Session, error) { return dialHTTP(ctx, &options) },
 	})
+}
+
+func dialHTTP(ctx context.Context, options *UnaryOptions) (socket net.Conn, _ Session, err error) {
+	if options.TLS != nil {
+		socket, err = options.DialTLS(ctx, "http/1.1")
+	} else if socket, err = new(net.Dialer).DialContext(ctx, "unix", options.Address); err == nil {
+		socket, err = newLoopSocket(ctx, socket, nil)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return socket, &httpSession{options: options, reader: bufio.NewReaderSize(socket, httpBufferBytes)}, nil
 }
 
 type httpSession struct {

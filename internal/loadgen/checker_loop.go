@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxRatePerLoop keeps a loop's thread 75% busy at 50 µs per check.
-	maxRatePerLoop = 15_000
+	// maxRatePerLoop keeps a loop's thread 75% busy at 25 µs per check.
+	maxRatePerLoop = 30_000
 	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
 	maxSendsBetweenPolls = 8
 	// redialDelay follows a failed dial.
@@ -63,7 +63,7 @@ type eventLoop struct {
 // loopConnection is one socket. Its replacement is a new value with the same index.
 type loopConnection struct {
 	index   int
-	socket  *secureSocket
+	socket  *loopSocket
 	session Session
 	// check is nil if none is in flight.
 	check        *Check
@@ -132,11 +132,11 @@ func (l *eventLoop) dial(ctx context.Context, index int, timeout time.Duration) 
 	if err != nil {
 		return err
 	}
-	secure, isSecure := socket.(*secureSocket)
-	if !isSecure {
+	detachable, isDetachable := socket.(*loopSocket)
+	if !isDetachable {
 		err = fmt.Errorf("socket=%T, expected one from UnaryOptions.DialTLS: %w", socket, errors.ErrUnsupported)
-	} else if err = secure.transport.detach(); err == nil {
-		l.dialed <- &loopConnection{index: index, socket: secure, session: session}
+	} else if err = detachable.transport.detach(); err == nil {
+		l.dialed <- &loopConnection{index: index, socket: detachable, session: session}
 		return nil
 	}
 	return errors.Join(err, socket.Close())
@@ -294,7 +294,7 @@ func (l *eventLoop) readAnswer(connection *loopConnection) {
 	}
 }
 
-// stopReaders ends the coroutines, which only the thread that has created them can do. No check may be in flight.
+// stopReaders ends the coroutines. No check may be in flight.
 func (l *eventLoop) stopReaders() {
 	for _, connection := range l.connections {
 		if connection != nil && connection.reader != nil {

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -11,26 +12,36 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tessaly/registry/internal/nonblocking"
 )
 
 // socketBufferBytes holds a frame's header. It is small because there may be 10,000 connections.
 const socketBufferBytes = 256
 
-// secureSocket is a TLS connection that an eventLoop can take over after the dial.
-type secureSocket struct {
-	*tls.Conn
+// loopSocket is a connection that an eventLoop can take over after the dial.
+type loopSocket struct {
+	// Conn is transport, or TLS over it.
+	net.Conn
 	transport detachableSocket
 	input     *bufio.Reader
 }
 
-func newSecureSocket(socket net.Conn, config *tls.Config) *secureSocket {
-	s := &secureSocket{transport: detachableSocket{Conn: socket}}
-	s.Conn = tls.Client(&s.transport, config)
+// newLoopSocket uses TLS unless config is nil.
+func newLoopSocket(ctx context.Context, socket net.Conn, config *tls.Config) (*loopSocket, error) {
+	s := &loopSocket{transport: detachableSocket{Conn: socket}}
+	if s.Conn = &s.transport; config != nil {
+		secure := tls.Client(&s.transport, config)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			return nil, errors.Join(fmt.Errorf("address=%s: %w", socket.RemoteAddr(), err), socket.Close())
+		}
+		s.Conn = secure
+	}
 	s.input = bufio.NewReaderSize(s.Conn, socketBufferBytes)
-	return s
+	return s, nil
 }
 
-func (s *secureSocket) Read(buffer []byte) (int, error) { return s.input.Read(buffer) }
+func (s *loopSocket) Read(buffer []byte) (int, error) { return s.input.Read(buffer) }
 
 // detachableSocket is an ordinary connection until detach. From then on only one thread uses it.
 type detachableSocket struct {
@@ -68,13 +79,13 @@ func (s *detachableSocket) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	for s.isReadable || s.waitForInput() {
-		count, err := unix.Read(s.descriptor, buffer)
+		count, err := nonblocking.Read(uintptr(s.descriptor), buffer)
 		switch s.isReadable = count == len(buffer); {
 		case count > 0:
 			return count, nil
 		case err == nil:
 			return 0, io.EOF
-		case !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR):
+		case !errors.Is(err, unix.EAGAIN):
 			return 0, os.NewSyscallError("read", err)
 		}
 	}
@@ -86,14 +97,14 @@ func (s *detachableSocket) Write(data []byte) (int, error) {
 	if !s.isDetached {
 		return s.Conn.Write(data)
 	}
-	count, err := unix.Write(s.descriptor, data)
+	count, err := nonblocking.Write(uintptr(s.descriptor), data)
 	if err == nil && count < len(data) {
 		err = io.ErrShortWrite
 	}
-	return max(count, 0), os.NewSyscallError("write", err)
+	return count, os.NewSyscallError("write", err)
 }
 
-// Close must be called only once after detach, which tls.Conn ensures.
+// Close must be called only once after detach.
 func (s *detachableSocket) Close() error {
 	if !s.isDetached {
 		return s.Conn.Close()

@@ -23,7 +23,7 @@ const (
 	// would cost about as much as the write.
 	checksPerWriter = 8
 	// minLoopConnections is the size from which a pool with one request in flight per connection uses event loops.
-	minLoopConnections = 1024
+	minLoopConnections = 256
 	// maxQueueTime leaves a check that is sent the rest of RequestTimeout. Without it, overload would fill the
 	// queue until every check is sent just before its deadline, and none would succeed.
 	maxQueueTime = RequestTimeout / 2
@@ -68,11 +68,7 @@ func (o *UnaryOptions) DialTLS(ctx context.Context, protocol string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	secure := newSecureSocket(socket, config)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("address=%s: %w", o.Address, err), socket.Close())
-	}
-	return secure, nil
+	return newLoopSocket(ctx, socket, config)
 }
 
 // Session is the protocol state of one connection. AppendRequests and ReadAnswer run concurrently with each

@@ -122,6 +122,9 @@ func (s *checkSender) run() {
 		sleep = s.loop.poll
 		s.loop.adoptDialed()
 		defer s.loop.stopReaders()
+	} else if load.workload.CheckRate != Peak {
+		// An event loop stays unbound: each preemption of a bound goroutine waits for two other threads.
+		dedicateThread()
 	}
 	if load.workload.CheckRate == Peak {
 		s.runClosedLoop()

@@ -27,10 +27,8 @@ func (s *stopTime) isBefore(offset time.Duration) bool {
 
 // runSchedule calls send for every arrival of a Poisson process up to stop, with offsets from origin.
 // After a delay it passes the overdue arrivals at once, also if stop has been set meanwhile, so that a
-// slow generator cannot omit requests. It takes over the thread of the calling goroutine, which must
-// exit afterwards. sleep may return early.
+// slow generator cannot omit requests. sleep may return early.
 func runSchedule(origin time.Time, ratePerSecond float64, random *rand.Rand, stop *stopTime, sleep func(time.Duration), send func(scheduled, now time.Duration)) {
-	dedicateThread()
 	meanGap := float64(time.Second) / ratePerSecond
 	for next := random.ExpFloat64() * meanGap; !stop.isBefore(time.Duration(next)); {
 		scheduled, now := time.Duration(next), time.Since(origin)

@@ -60,6 +60,7 @@ func (s *writeSender) run() {
 			}
 		}
 	default:
+		dedicateThread()
 		runSchedule(load.origin, float64(rate), s.planner.random, &load.writeStop, sleepPrecisely, func(scheduled, now time.Duration) {
 			s.sendScheduled(ctx, scheduled, now)
 		})

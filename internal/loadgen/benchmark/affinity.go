@@ -96,32 +96,38 @@ func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, g
 			names = append(names, node.Name)
 		}
 	}
-	if o.Callers.Protocol == ProtocolFleet {
-		// The fleet's callers cost more than its servers, which therefore divide half of the cores.
-		coreCount = coreCount * 5 / 6
+	if o.Callers.Protocol == ProtocolAgent {
+		// The agents stand for other hosts, and divide three quarters of the cores with the nodes.
+		return names, coreCount * 3 / 4 / (len(names) + len(gateways))
 	}
 	return names, computeLiveNodeCoreCount(coreCount, o.Cluster)
 }
 
 // confineProcesses sets t.coreSets as options select, and applies it. restore gives the current process
 // its cores back.
-func (t *Target) confineProcesses(options *Options, gateways []*tessalyv1.Endpoint) (restore func() error, err error) {
+func (t *Target) confineProcesses(options *Options, callers *CallerSet) (restore func() error, err error) {
 	cores := listAvailableCores()
 	if !options.usesCoreSets(len(cores)) {
 		return func() error { return nil }, nil
 	}
 	nodes := t.cluster.Manifest().Nodes
-	dedicatedNames, coresPerNode := options.selectDedicatedNodes(len(cores), nodes, gateways)
+	dedicatedNames, coresPerNode := options.selectDedicatedNodes(len(cores), nodes, callers.Gateways)
+	for _, agent := range callers.agents {
+		dedicatedNames = append(dedicatedNames, agent.name)
+	}
 	if t.coreSets, err = assignCores(cores, nodes, dedicatedNames, coresPerNode); err != nil {
 		return nil, err
 	}
-	if options.CoresPerGateway == 0 && options.Callers.Protocol != ProtocolFleet {
+	if options.CoresPerGateway == 0 {
 		t.coreSets.separateGenerator(options.Restore != nil || options.Fault == FaultIsolateVault)
 	}
 	restore = func() error { return setOwnAffinity(cores) }
 	err = errors.Join(setOwnAffinity(t.coreSets[generatorName]), setProcessAffinity(t.cluster.Manifest().ProxyPID, t.coreSets[proxyName]))
 	for _, node := range nodes {
 		err = errors.Join(err, t.confineNode(node.Name))
+	}
+	for _, agent := range callers.agents {
+		err = errors.Join(err, setProcessAffinity(agent.command.Process.Pid, t.coreSets[agent.name]))
 	}
 	if err != nil {
 		return nil, errors.Join(err, restore())

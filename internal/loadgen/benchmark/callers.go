@@ -39,6 +39,10 @@ type CallerSet struct {
 	// checkToken is a token of adminAccount that can only check, or empty.
 	checkToken string
 	closers    []io.Closer
+	// agents is empty unless the protocol is ProtocolAgent.
+	agents []*agentProcess
+	// identity is that of the checks over gRPC.
+	identity client.Options
 }
 
 // OpenCallers connects the callers for a dataset. Unless options say otherwise, they authenticate with
@@ -53,14 +57,14 @@ func (t *Target) OpenCallers(ctx context.Context, dataset loadgen.Dataset, optio
 		connectionCount = divideRoundingUp(options.ConnectionCount, len(gateways))
 	}
 	set := &CallerSet{Gateways: gateways, ConnectionCount: connectionCount * len(gateways), target: t}
-	identity := t.profile
+	set.identity = t.profile
 	if !options.UseProfileIdentity {
-		if identity, err = set.createAdminIdentity(ctx, dataset.Prefix); err != nil {
+		if set.identity, err = set.createAdminIdentity(ctx, dataset.Prefix); err != nil {
 			return nil, errors.Join(fmt.Errorf("create the callers' admin token (--profile-identity needs none): %w", err), set.Close())
 		}
 	}
 	for _, gateway := range gateways {
-		if err := set.addCaller(ctx, gateway, identity, options, connectionCount); err != nil {
+		if err := set.addCaller(ctx, gateway, options, connectionCount); err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to gateway=%s: %w", gateway.Name, err), set.Close())
 		}
 	}
@@ -93,17 +97,17 @@ func (s *CallerSet) createAdminIdentity(ctx context.Context, prefix string) (cli
 
 // addCaller gives writes their own connections, so that documents do not delay checks. Writes always
 // fail over, which resolves those that were in flight through a failed gateway.
-func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, identity client.Options, options CallerOptions, connectionCount int) error {
+func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, options CallerOptions, connectionCount int) error {
 	writeGateways := s.Gateways
 	if options.Failover {
 		writeGateways = s.target.endpoints
 	}
-	writer, err := client.New(buildClientOptions(identity, gateway.Zone, writeGateways...))
+	writer, err := client.New(buildClientOptions(s.identity, gateway.Zone, writeGateways...))
 	if err != nil {
 		return err
 	}
 	s.closers = append(s.closers, writer)
-	checker, err := s.openChecker(ctx, gateway, identity, options, connectionCount)
+	checker, err := s.openChecker(ctx, gateway, options, connectionCount)
 	if err != nil {
 		return err
 	}
@@ -118,13 +122,11 @@ func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, 
 	return nil
 }
 
-func (s *CallerSet) openChecker(
-	ctx context.Context, gateway *tessalyv1.Endpoint, identity client.Options, options CallerOptions, connectionCount int,
-) (loadgen.Pool, error) {
-	unary := loadgen.UnaryOptions{ConnectionCount: connectionCount, CheckRate: options.computeCheckRate(len(s.Gateways)), OmitSendTime: options.Path == PathBarrier}
+func (s *CallerSet) openChecker(ctx context.Context, gateway *tessalyv1.Endpoint, options CallerOptions, connectionCount int) (loadgen.Pool, error) {
+	unary := s.buildUnaryOptions(gateway, options)
+	unary.ConnectionCount, unary.CheckRate = connectionCount, options.computeCheckRate(len(s.Gateways))
 	switch options.Protocol {
 	case ProtocolGRPC, ProtocolFleet:
-		unary.Address, unary.TLS, unary.AdminToken = gateway.GrpcAddress, identity.TLS, identity.AdminToken
 		if options.OpenChecker != nil {
 			return options.OpenChecker(ctx, unary, s.target.cluster.Manifest().CAFile)
 		} else if options.Protocol == ProtocolFleet {
@@ -132,21 +134,34 @@ func (s *CallerSet) openChecker(
 		}
 		return loadgen.OpenGRPCChecker(ctx, unary)
 	case ProtocolHTTP:
-		// The Authorization header carries the checked token, so the caller needs the profile's certificate.
-		unary.Address, unary.TLS = gateway.HttpAddress, s.target.profile.TLS
 		return loadgen.OpenHTTPChecker(ctx, unary)
 	}
-	clientOptions := buildClientOptions(identity, gateway.Zone, gateway)
+	clientOptions := buildClientOptions(s.identity, gateway.Zone, gateway)
 	if options.Failover {
-		clientOptions = buildClientOptions(identity, gateway.Zone, s.target.endpoints...)
+		clientOptions = buildClientOptions(s.identity, gateway.Zone, s.target.endpoints...)
 	}
 	clientOptions.CheckTimeout, clientOptions.OmitSendTime = loadgen.RequestTimeout, unary.OmitSendTime
 	if options.Protocol == ProtocolAgent {
 		clientOptions.AdminToken = cmp.Or(s.checkToken, clientOptions.AdminToken)
-		return openAgentChecker(ctx, clientOptions, unary)
+		agent, err := startAgent("agent-"+gateway.Name, s.target.profileFile, clientOptions)
+		if err != nil {
+			return nil, err
+		}
+		s.agents = append(s.agents, agent)
+		return agent.openChecker(ctx, unary)
 	}
 	checker, err := client.New(clientOptions)
 	return loadgen.ClientChecker{Client: checker}, err
+}
+
+// buildUnaryOptions returns the address and the identity for the gateway's HTTP listener if that is the protocol, and
+// otherwise for its gRPC listener.
+func (s *CallerSet) buildUnaryOptions(gateway *tessalyv1.Endpoint, options CallerOptions) loadgen.UnaryOptions {
+	if options.Protocol == ProtocolHTTP {
+		// The Authorization header carries the checked token, so the caller needs the profile's certificate.
+		return loadgen.UnaryOptions{Address: gateway.HttpAddress, TLS: s.target.profile.TLS, OmitSendTime: options.Path == PathBarrier}
+	}
+	return loadgen.UnaryOptions{Address: gateway.GrpcAddress, TLS: s.identity.TLS, AdminToken: s.identity.AdminToken, OmitSendTime: options.Path == PathBarrier}
 }
 
 func (o CallerOptions) computeCheckRate(gatewayCount int) int {
@@ -160,6 +175,9 @@ func (o CallerOptions) computeCheckRate(gatewayCount int) int {
 func (s *CallerSet) Close() error {
 	for _, closer := range s.closers {
 		_ = closer.Close() // A connection to a failed gateway may report its failure again.
+	}
+	for _, agent := range s.agents {
+		_ = agent.Close() // Only a temporary directory can remain.
 	}
 	if s.adminAccount == "" {
 		return nil

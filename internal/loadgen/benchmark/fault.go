@@ -14,7 +14,7 @@ import (
 )
 
 // Fault names a failure that the benchmark injects into its own cluster. It affects the last gateway
-// that receives traffic, that gateway's zone, the first store of that zone, or the whole vault.
+// that receives traffic, that gateway's zone, the first store of that zone, or the whole vault. A reconnect storm affects every gateway that receives traffic.
 type Fault string
 
 // The faults.
@@ -29,12 +29,13 @@ const (
 	FaultDelayApply     Fault = "delay-apply"
 	FaultSlowDisk       Fault = "slow-disk"
 	FaultIsolateVault   Fault = "isolate-vault"
+	FaultReconnectStorm Fault = "reconnect-storm"
 )
 
 // Faults lists every fault.
 var Faults = []Fault{
 	FaultKillZone, FaultIsolateZone, FaultKillGateway, FaultPauseGateway, FaultIsolateGateway, FaultFlapGateway,
-	FaultDelayNode, FaultDelayApply, FaultSlowDisk, FaultIsolateVault,
+	FaultDelayNode, FaultDelayApply, FaultSlowDisk, FaultIsolateVault, FaultReconnectStorm,
 }
 
 const (
@@ -72,6 +73,8 @@ type FaultFigures struct {
 	// are null if there was none.
 	MinorityLastAnswer   *float64 `json:"minority_last_answer_ms"`
 	MinorityFirstRefusal *float64 `json:"minority_first_refusal_ms"`
+	// Storm is set for FaultReconnectStorm.
+	Storm *StormFigures `json:"storm,omitempty"`
 }
 
 // injectFault returns the names of the nodes that the fault stops or cuts off.
@@ -146,6 +149,7 @@ func (m *measurement) computeFaultFigures(result *loadgen.Result) *FaultFigures 
 			otherZones.Merge(result.SeriesByCaller[index])
 		}
 	}
+	figures.Storm = computeStormFigures(m.storm)
 	figures.All = ComputeTrafficFigures(all)
 	figures.OtherZones = ComputeTrafficFigures(otherZones.Slice(faultOffset+detectionDuration, m.measured.end))
 	figures.OtherZonesBefore = ComputeTrafficFigures(otherZones.Slice(m.measured.start, faultOffset))

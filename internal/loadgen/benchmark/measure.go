@@ -42,6 +42,7 @@ type measurement struct {
 	isFaultInjected bool
 	failedNodes     []string
 	outage          *vaultOutage
+	storm           *loadgen.StormResult
 	lagSamples      []lagSample
 }
 
@@ -128,7 +129,9 @@ func (m *measurement) measurePeriod(ctx context.Context, interval *period, proce
 		if err := m.sleepUntilOffset(ctx, offset); err != nil {
 			return cpuReading{}, err
 		}
-		return m.target.readCPU(ctx)
+		reading, err := m.target.readCPU(ctx)
+		reading.agents = m.callers.readAgentCPU()
+		return reading, err
 	}
 	first, err := readCPUAt(interval.start)
 	if err != nil {
@@ -152,6 +155,10 @@ func (m *measurement) getFaultOffset() time.Duration {
 func (m *measurement) injectFault(ctx context.Context) (err error) {
 	if err := m.sleepUntilOffset(ctx, m.getFaultOffset()); err != nil {
 		return err
+	}
+	if m.options.Fault == FaultReconnectStorm {
+		m.runStorm(ctx)
+		return nil
 	}
 	if m.failedNodes, err = m.target.injectFault(ctx, m.options.Fault, m.callers); err != nil {
 		return fmt.Errorf("inject fault=%s: %w", m.options.Fault, err)

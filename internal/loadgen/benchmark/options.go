@@ -117,6 +117,8 @@ type Options struct {
 	Fault         Fault
 	FaultOffset   time.Duration
 	FaultDuration time.Duration
+	// StormCallerCount is the size of FaultReconnectStorm. Zero selects the size of the fleet.
+	StormCallerCount int
 	// Restore, unless nil, starts after the warm-up, and extends the measured period until it has finished.
 	Restore *RestoreOptions
 	// ImportTokenCount, unless zero, is the size of an import that starts after the warm-up, and extends the measured
@@ -200,6 +202,8 @@ func (o *Options) validateCluster() error {
 		return errors.New("fault, cold_start and gateway_cores need the benchmark's own cluster; omit --config")
 	case o.Profile == nil && (o.StateFile != "" || o.WorkerCount > 1):
 		return errors.New("state_file and worker_count need an existing cluster; pass --config")
+	case o.StormCallerCount < 0 || o.StormCallerCount > MaxConnectionCount || o.StormCallerCount > 0 && o.Fault != FaultReconnectStorm:
+		return fmt.Errorf("storm_callers=%d fault=%q, expected at most %d, with fault=%s", o.StormCallerCount, o.Fault, MaxConnectionCount, FaultReconnectStorm)
 	case o.Fault == "":
 		return nil
 	case !slices.Contains(Faults, o.Fault):

@@ -155,6 +155,7 @@ type CPUTime struct {
 	GatewayAndStore float64 `json:"gateway_and_store"`
 	Vault           float64 `json:"vault"`
 	Generator       float64 `json:"generator"`
+	Agents          float64 `json:"agents,omitempty"`
 }
 
 // Samples holds the measurements from which a report's traffic and CPU figures are computed.
@@ -181,6 +182,8 @@ type CPUFigures struct {
 	GeneratorCores          float64 `json:"generator_cpu_cores"`
 	// GeneratorPerCheck is the cost of the clients, with scheduling and verification, in the check-only period.
 	GeneratorPerCheck float64 `json:"generator_cpu_us_per_check"`
+	// AgentPerCheck is set for ProtocolAgent.
+	AgentPerCheck float64 `json:"agent_cpu_us_per_check,omitempty"`
 }
 
 func computeCPUFigures(samples *Samples, traffic TrafficFigures) CPUFigures {
@@ -193,6 +196,7 @@ func computeCPUFigures(samples *Samples, traffic TrafficFigures) CPUFigures {
 	return CPUFigures{
 		ServerPerCheck:          divide((checkOnly.GatewayAndStore+checkOnly.Vault)*microsecondsPerSecond, float64(samples.CheckOnlyCount)),
 		GeneratorPerCheck:       divide(checkOnly.Generator*microsecondsPerSecond, float64(samples.CheckOnlyCount)),
+		AgentPerCheck:           divide(checkOnly.Agents*microsecondsPerSecond, float64(samples.CheckOnlyCount)),
 		ServerPerWrite:          computePerWrite(measured.GatewayAndStore+measured.Vault, checkOnly.GatewayAndStore+checkOnly.Vault),
 		GatewayAndStorePerWrite: computePerWrite(measured.GatewayAndStore, checkOnly.GatewayAndStore),
 		ServerCores:             divide(measured.GatewayAndStore+measured.Vault, float64(len(samples.Series))),
@@ -295,4 +299,5 @@ func (t *CPUTime) addWorker(other CPUTime, workerCount int) {
 	t.GatewayAndStore += other.GatewayAndStore / float64(workerCount)
 	t.Vault += other.Vault / float64(workerCount)
 	t.Generator += other.Generator
+	t.Agents += other.Agents
 }

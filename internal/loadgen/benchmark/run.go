@@ -99,6 +99,7 @@ func openSelectedTarget(ctx context.Context, options *Options) (target *Target, 
 		if target, err = OpenTarget(ctx, *options.Profile); err != nil {
 			return nil, nil, err
 		}
+		target.profileFile = options.ProfileFile
 		return target, target.Close, nil
 	}
 	clusterOptions := options.Cluster
@@ -144,7 +145,7 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, callers.Close()) }()
-	restoreAffinity, err := target.confineProcesses(options, callers.Gateways)
+	restoreAffinity, err := target.confineProcesses(options, callers)
 	if err != nil {
 		return nil, err
 	}

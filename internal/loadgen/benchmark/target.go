@@ -18,6 +18,8 @@ const writeTimeout = 2 * time.Minute
 // Target is the cluster under load.
 type Target struct {
 	profile client.Options
+	// profileFile is the source of profile, or empty.
+	profileFile string
 	// cluster is nil unless the cluster is local and under the benchmark's control.
 	cluster *devcluster.Cluster
 	// coreSets is nil unless the processes of cluster are confined.
@@ -53,7 +55,7 @@ func OpenLocalTarget(ctx context.Context, cluster *devcluster.Cluster) (*Target,
 	if err != nil {
 		return nil, err
 	}
-	target.cluster = cluster
+	target.cluster, target.profileFile = cluster, cluster.ClientConfigFile()
 	return target, nil
 }
 

@@ -17,7 +17,7 @@ const generatorHeadroomBytes = 512 << 20
 type cpuReading struct {
 	gatewaysAndStores map[string]float64
 	vaults            map[string]float64
-	generator         float64
+	generator, agents float64
 }
 
 // readCPU omits the vault of an existing cluster, which no live node can ask.
@@ -51,6 +51,16 @@ func (t *Target) readCPU(ctx context.Context) (cpuReading, error) {
 	return reading, err
 }
 
+// readAgentCPU returns the CPU seconds of all agents. It is zero on a system other than Linux.
+func (s *CallerSet) readAgentCPU() (seconds float64) {
+	for _, agent := range s.agents {
+		// The checks of an agent that has exited fail, which the report shows.
+		usage, _ := devcluster.ReadProcessUsage(agent.command.Process.Pid)
+		seconds += usage.CPUTime.Seconds()
+	}
+	return seconds
+}
+
 // subtract returns the CPU time since an earlier reading, of the processes that are in both.
 func (r cpuReading) subtract(earlier cpuReading) CPUTime {
 	sumIncreases := func(before, after map[string]float64) (sum float64) {
@@ -65,6 +75,7 @@ func (r cpuReading) subtract(earlier cpuReading) CPUTime {
 		GatewayAndStore: sumIncreases(earlier.gatewaysAndStores, r.gatewaysAndStores),
 		Vault:           sumIncreases(earlier.vaults, r.vaults),
 		Generator:       r.generator - earlier.generator,
+		Agents:          r.agents - earlier.agents,
 	}
 }
 
