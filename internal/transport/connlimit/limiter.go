@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tessaly/registry/internal/budget"
 )
 
@@ -26,6 +28,8 @@ type Limiter struct {
 	maxConnections    int
 	maxAnonymousBytes int64
 	calls             *budget.Budget
+	// handshakeSlots has a size of handshakeCapacity.
+	handshakeSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// anonymous holds *Ticket values, the oldest first.
@@ -45,7 +49,10 @@ type Statistics struct {
 
 // NewLimiter returns a limiter without connections.
 func NewLimiter(maxConnections int, maxAnonymousBytes int64) *Limiter {
-	return &Limiter{maxConnections: maxConnections, maxAnonymousBytes: maxAnonymousBytes, calls: budget.New("calls", callBudgetBytes)}
+	return &Limiter{
+		maxConnections: maxConnections, maxAnonymousBytes: maxAnonymousBytes, calls: budget.New("calls", callBudgetBytes),
+		handshakeSlots: semaphore.NewWeighted(handshakeCapacity),
+	}
 }
 
 // GetStatistics returns the current state.

@@ -5,7 +5,7 @@ import (
 	"net"
 )
 
-// Listener applies a Limiter to a server that has no support for one. The server must close each connection.
+// Listener applies a Limiter to a TLS server that has no support for one. The server must close each connection.
 type Listener struct {
 	net.Listener
 	Limiter *Limiter
@@ -18,10 +18,13 @@ func (l Listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if ticket, isAdmitted := l.Limiter.Admit(func() { _ = accepted.Close() }); isAdmitted {
-			return &chargedConnection{Conn: accepted, ticket: ticket}, nil
+		charged := &chargedConnection{Conn: accepted}
+		charged.handshake.Begin(l.Limiter)
+		var isAdmitted bool
+		if charged.ticket, isAdmitted = l.Limiter.Admit(func() { _ = charged.closeSocket() }); isAdmitted {
+			return charged, nil
 		}
-		_ = accepted.Close()
+		_ = charged.closeSocket()
 	}
 }
 
@@ -38,16 +41,27 @@ func GetTicket(connection net.Conn) *Ticket {
 
 type chargedConnection struct {
 	net.Conn
-	ticket *Ticket
+	ticket    *Ticket
+	handshake Handshake
 }
 
 func (c *chargedConnection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
+	byteCount, err := c.handshake.Read(c.Conn, buffer)
 	c.ticket.AddInput(byteCount)
 	return byteCount, err
 }
 
+func (c *chargedConnection) Write(data []byte) (int, error) {
+	c.handshake.Finish()
+	return c.Conn.Write(data)
+}
+
 func (c *chargedConnection) Close() error {
 	c.ticket.Release()
+	return c.closeSocket()
+}
+
+func (c *chargedConnection) closeSocket() error {
+	c.handshake.Finish()
 	return c.Conn.Close()
 }

@@ -85,34 +85,26 @@ type connection struct {
 type socket struct {
 	*poller.Connection
 	// owner is nil during the handshake.
-	owner  *connection
-	ticket *connlimit.Ticket
-	// isHandshaking is true during the TLS handshake, when only one goroutine reads and writes.
-	isHandshaking atomic.Bool
-	handshake     handshakeSlot
+	owner     *connection
+	ticket    *connlimit.Ticket
+	handshake connlimit.Handshake
 }
 
 // Close may be called more than once.
 func (s *socket) Close() error {
-	s.handshake.cancel()
+	s.handshake.Finish()
 	return s.Connection.Close()
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	if s.isHandshaking.Load() {
-		s.handshake.release()
-	}
+	s.handshake.Finish()
 	return s.Connection.Write(data)
 }
 
 func (s *socket) Read(buffer []byte) (size int, err error) {
 	defer func() { s.ticket.AddInput(size) }()
 	if s.owner == nil {
-		s.handshake.release()
-		if size, err = s.Connection.Read(buffer); err == nil && s.isHandshaking.Load() {
-			err = s.handshake.acquire()
-		}
-		return size, err
+		return s.handshake.Read(s.Connection, buffer)
 	}
 	s.owner.prepareToBlock()
 	if thread := s.owner.thread; thread != nil {
@@ -129,7 +121,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 		sendWindow: initialWindow, streamSendWindow: initialWindow,
 	}
 	c.output.shrunk.L = &c.mutex
-	c.socket.handshake.initialize(server.handshakeSlots, server.options.HandshakeTimeout)
+	c.socket.handshake.Begin(server.options.Limiter)
 	c.socket.SetPoller(server.poller, c.readFrames)
 	return c
 }
@@ -148,11 +140,8 @@ func (c *connection) performHandshake() error {
 	if err := c.socket.SetDeadline(time.Now().Add(options.HandshakeTimeout)); err != nil {
 		return err
 	}
-	c.socket.isHandshaking.Store(true)
 	secure, authInfo, err := options.Credentials.ServerHandshake(&c.socket)
-	c.socket.isHandshaking.Store(false)
-	c.socket.handshake.release()
-	c.socket.handshake.cancel()
+	c.socket.handshake.Finish()
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // computingCredentials stands for a handshake that computes, after a first byte of 'c', until release is closed.
@@ -31,11 +33,11 @@ func (c computingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentia
 
 func TestHandshakesComputeInTurnAndSilentClientsHoldNoSlot(t *testing.T) {
 	const slotCount, clientCount = 2, 10
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(slotCount * processorsPerHandshake))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(slotCount * connlimit.ProcessorsPerHandshake))
 	computing := computingCredentials{computingCount: new(atomic.Int32), release: make(chan struct{})}
 	server := startServer(t, nil, func(options *Options) {
 		computing.TransportCredentials = options.Credentials
-		options.Credentials = computing
+		options.Credentials, options.Limiter = computing, connlimit.NewLimiter(2*clientCount, 1<<30)
 	})
 	var sockets []net.Conn
 	for range clientCount {
@@ -53,12 +55,12 @@ func TestHandshakesComputeInTurnAndSilentClientsHoldNoSlot(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool {
-		return computing.computingCount.Load() == slotCount && countGoroutinesIn("(*handshakeSlot).acquire") == clientCount-slotCount
+		return computing.computingCount.Load() == slotCount && countGoroutinesIn("(*Handshake).acquireSlot") == clientCount-slotCount
 	}, testTimeout, pollInterval)
 	require.NoError(t, callEcho(t.Context(), established, nil))
 
 	// Closing a connection ends its wait.
 	server.Stop()
-	require.Eventually(t, func() bool { return countGoroutinesIn("(*handshakeSlot).acquire") == 0 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return countGoroutinesIn("(*Handshake).acquireSlot") == 0 }, testTimeout, pollInterval)
 	close(computing.release)
 }

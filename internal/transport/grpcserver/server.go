@@ -21,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -42,7 +41,7 @@ type Options struct {
 	// move to the poller. Fewer connections are served sooner by their own goroutines.
 	MinPolledConnections int
 
-	// Limiter admits the connections and is told of their input and calls. A handler's context has the connection's ticket.
+	// Limiter admits the connections and their handshakes, and is told of their input and calls. A handler's context has the connection's ticket.
 	Limiter *connlimit.Limiter
 	// MaxStreams bounds the calls of one connection. A cancelled call counts until its handler returns.
 	MaxStreams int
@@ -74,8 +73,6 @@ type Server struct {
 	methods  map[string]*method
 	services map[string]grpc.ServiceInfo
 	workers  workerPool
-	// handshakeSlots has a size of handshakeCapacity.
-	handshakeSlots *semaphore.Weighted
 	// poller is set by Serve, and may be nil.
 	poller *poller.Poller
 	// connectionCount is len(connections).
@@ -98,7 +95,7 @@ func New(options Options) *Server {
 	return &Server{
 		options: options, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{},
 		workers:     workerPool{tasks: make(chan func()), stopped: make(chan struct{})},
-		connections: map[*connection]struct{}{}, handshakeSlots: semaphore.NewWeighted(handshakeCapacity),
+		connections: map[*connection]struct{}{},
 	}
 }
 
