@@ -4,7 +4,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/internal/agent"
+	"github.com/tessaly/registry/internal/memory"
 )
+
+// agentHeapHeadroomBytes lasts about 20,000 checks. With the runtime's default, a busy agent collects often enough
+// for that to be its p99.
+const agentHeapHeadroomBytes = 64 << 20
 
 func newAgentCommand(app *application) *cobra.Command {
 	var options agent.Options
@@ -37,6 +42,7 @@ profile whose credential can do nothing but check (exit code 4). /readyz reports
 			if command.Flags().Changed("timeout") {
 				options.Client.CheckTimeout = app.timeout
 			}
+			defer memory.TuneHeap(agentHeapHeadroomBytes)()
 			if err := agent.Run(command.Context(), options); err != nil || !app.jsonOutput {
 				return err
 			}
