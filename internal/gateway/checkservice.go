@@ -137,9 +137,10 @@ type checkBatch struct {
 
 // batchBuffers is the memory that batches reuse. It is pooled, so that an idle stream holds none.
 type batchBuffers struct {
-	check     check
-	responses []tessalyv1.CheckResponse
-	message   tessalyv1.CheckStreamResponse
+	check      check
+	prefetcher batchPrefetcher
+	responses  []tessalyv1.CheckResponse
+	message    tessalyv1.CheckStreamResponse
 }
 
 var batchBuffersPool = sync.Pool{New: func() any { return new(batchBuffers) }}
@@ -288,12 +289,13 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 	buffers.responses = slices.Grow(buffers.responses[:0], len(tokens))[:len(tokens)]
 	message.CheckIds, message.Results = message.GetCheckIds()[:0], message.GetResults()[:0]
 	buffers.check.begin(s.gateway, access, batch.arrival, request.GetSendTimeUnixNanos())
+	buffers.prefetcher.begin(s.gateway.getShards(), tokens)
 	for position, tokenString := range tokens {
 		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]
 		requirement := getRequirement(request, position)
 		if accessErr != nil {
 			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
-		} else if !buffers.check.tryNow(tokenString, response) {
+		} else if !buffers.prefetcher.tryNow(&buffers.check, position, tokenString, response) {
 			if needsCharge {
 				var err error
 				if charged, err = s.chargeMessage(request); err != nil {

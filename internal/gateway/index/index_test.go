@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
@@ -137,6 +138,7 @@ func TestIndexMatchesModel(t *testing.T) {
 			for number := range modelTokenCount {
 				var actual Record
 				id, expected := buildID(number), rows.lookUp(number)
+				index.Prefetch(slices.Repeat([]token.ID{id}, MaxPrefetchCount))
 				index.Lookup(&id, &actual, new(Storage))
 				if wasRevoked[number] = expected.Facts.Exists && (wasRevoked[number] || expected.Facts.IsRevoked()); wasRevoked[number] {
 					actual.AccountScopes, actual.TokenScopes = expected.AccountScopes, expected.TokenScopes
