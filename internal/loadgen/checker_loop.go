@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxRatePerLoop keeps a loop's thread 75% busy at 25 µs per check.
-	maxRatePerLoop = 30_000
+	// maxRatePerLoop keeps a loop's thread two thirds busy at 33 µs per check.
+	maxRatePerLoop = 20_000
 	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
 	maxSendsBetweenPolls = 8
 	// redialDelay follows a failed dial.
