@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math"
+	"unsafe"
 
 	"github.com/tessaly/registry/internal/registry"
 )
@@ -72,7 +73,7 @@ type accountTable struct {
 func (t *accountTable) hashName(name []byte) uint64 { return maphash.Bytes(t.seed, name) }
 
 func (t *accountTable) getEntry(reference accountReference) *accountEntry {
-	return &t.blocks[reference/accountBlockLength][reference%accountBlockLength]
+	return getElement((*accountEntry)(unsafe.Pointer(t.blocks[reference/accountBlockLength])), uint(reference%accountBlockLength))
 }
 
 func (t *accountTable) readName(entry *accountEntry, storage *Storage) []byte {

@@ -55,6 +55,12 @@ func (p *blockPool[Block]) release(blocks []*Block) {
 	p.free = append(p.free, blocks...)
 }
 
+// getElement indexes the array that begins at first. Indexing through an array pointer would test it for nil by loading
+// the array's first byte, which is a second cache miss, and in the same cache set for every block.
+func getElement[Element any](first *Element, index uint) *Element {
+	return (*Element)(unsafe.Add(unsafe.Pointer(first), uintptr(index)*unsafe.Sizeof(*first)))
+}
+
 // footprint is an amount of memory, and what it counts toward gateway.index_memory_limit.
 type footprint struct{ byteCount, chargedBytes int }
 

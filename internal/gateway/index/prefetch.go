@@ -14,9 +14,11 @@ func (x *Index) Prefetch(ids []token.ID) (sum uint32) {
 	entries := make([]*tokenEntry, 0, 2*MaxPrefetchCount)
 	for index := range ids {
 		keys[index], hashes[index] = x.tokens.encodeID(&ids[index])
-		if partition := x.tokens.selectPartition(hashes[index]); partition.count > 0 {
+	}
+	for _, hash := range hashes[:len(ids)] {
+		if partition := x.tokens.selectPartition(hash); partition.count > 0 {
 			// Most probes end within the cache line after their first.
-			first := partition.computeHomeIndex(hashes[index])
+			first := partition.computeHomeIndex(hash)
 			entries = append(entries, partition.getEntry(first), partition.getEntry(partition.nextIndex(partition.nextIndex(first))))
 		}
 	}

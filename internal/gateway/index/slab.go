@@ -22,7 +22,7 @@ type slab[Value any] struct {
 }
 
 func (s *slab[Value]) get(reference uint32) *Value {
-	return &s.pages[reference/pageLength][reference%pageLength]
+	return getElement((*Value)(unsafe.Pointer(s.pages[reference/pageLength])), uint(reference%pageLength))
 }
 
 // allocate returns a zero value and its reference.

@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/tessaly/registry/internal/token"
 )
@@ -74,7 +75,7 @@ type tokenPartition struct {
 func (p *tokenPartition) capacity() int { return len(p.blocks) * blockLength }
 
 func (p *tokenPartition) getEntry(index int) *tokenEntry {
-	return &p.blocks[uint(index)/blockLength][uint(index)%blockLength]
+	return getElement((*tokenEntry)(unsafe.Pointer(p.blocks[uint(index)/blockLength])), uint(index)%blockLength)
 }
 
 func (t *tokenTable) computePartitionIndex(hash uint64) uint64 {
