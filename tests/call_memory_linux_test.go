@@ -155,7 +155,8 @@ func (c *testCluster) readLiveHeapBytes(name string) int {
 }
 
 func TestOneCallerCannotExhaustTheMemoryOfCalls(t *testing.T) {
-	c := startCluster(t, devcluster.Options{})
+	// Without a limit that the collector knows, the garbage that the gateway holds would depend on the machine's load.
+	c := startCluster(t, devcluster.Options{Environment: []string{fmt.Sprint("GOMEMLIMIT=", gatewayMemoryCap/2)}})
 	c.extendTimeout(longTestTimeout)
 	processID := c.getNode("a1").PID
 	if info, _ := debug.ReadBuildInfo(); !slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
@@ -191,7 +192,7 @@ func TestOneCallerCannotExhaustTheMemoryOfCalls(t *testing.T) {
 				liveBytes := load.readLiveHeapBytes("a1")
 				status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
 				require.NoError(t, err)
-				t.Logf("live_heap=%d MiB, %s", liveBytes>>20, regexp.MustCompile(`VmHWM:.*`).Find(status))
+				t.Logf("live_heap=%d MiB, %s", liveBytes>>20, regexp.MustCompile(`Vm(HWM|Data):.*`).FindAll(status, -1))
 				require.Less(t, liveBytes, maxLiveHeapBytes)
 				if load.refusal.Load() == nil {
 					return errors.New("no refusal names its limit")

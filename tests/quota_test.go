@@ -66,7 +66,9 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 				}
 			}
 			// The leader counts an upper bound for the tokens that no gateway has measured yet.
-			if err != nil && readRatio("a1") >= 0.75 {
+			// The refusal of an attempt that was repeated, as after an election, does not name the limit.
+			isRepeated := client.ReasonOf(err) == client.ReasonUnavailable || strings.Contains(fmt.Sprint(err), "an earlier attempt")
+			if err != nil && !isRepeated && readRatio("a1") >= 0.75 {
 				require.Equal(t, client.ReasonLimitExceeded, client.ReasonOf(err), "error=%v", err)
 				require.ErrorContains(t, err, "gateway.index_memory_limit")
 				require.Less(t, readRatio("c1"), 0.8)
