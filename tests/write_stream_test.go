@@ -120,18 +120,21 @@ func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccoun
 	stream, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).WriteStream(ctx)
 	require.NoError(c.t, err)
 	require.NoError(c.t, stream.Send(request))
-	for {
+	for refusedCount := 0; ; {
 		message, err := stream.Recv()
 		require.NoError(c.t, err)
 		for _, reply := range message.GetReplies() {
 			switch failure, isHealthy := reply.GetResult().GetError(), reply.GetCallId() == healthyCallID; {
 			case failure.GetReason() == client.ReasonUnavailable:
 				return fmt.Errorf("reply={%v}, expected that the healthy shard's write commits first", reply)
+			case isHealthy && refusedCount == stalledCount:
+				return errors.New("every write to the stalled shard was refused, expected that some wait")
 			case isHealthy:
 				require.Nil(c.t, failure)
 				return nil
 			default:
 				require.Equal(c.t, client.ReasonOverloaded, failure.GetReason(), "the healthy shard's write waited for reply=%v", reply)
+				refusedCount++
 			}
 		}
 	}
