@@ -144,11 +144,11 @@ func (h *Holder[Change]) tryAnyProof(candidate *waiter[Change]) bool {
 		return h.tryRead(candidate)
 	}
 	candidate.lowerFloor(round.floor)
-	if isCurrent := h.tryRead(candidate); isCurrent || round.floor == round.through || !h.isSnapshotReleased() {
+	if isCurrent := h.tryRead(candidate); isCurrent || !h.isSnapshotReleased() || round.through == round.floor || round.through > h.known {
 		return isCurrent
 	}
 	// Rule 13: the stream may never reach the end of another term's log, but its voter has reported the changes.
 	keys := candidate.query.Read()
-	return round.through <= h.known && h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) == 0 &&
+	return h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) == 0 &&
 		round.changes.findBlockingSequence(candidate.query, keys, h.base.Sequence, noFloor) == 0
 }

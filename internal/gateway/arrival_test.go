@@ -24,6 +24,10 @@ type refusingStore struct {
 
 func (refusingStore) ID() uint64 { return 1 }
 
+func (refusingStore) NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse {
+	return nil
+}
+
 func (s refusingStore) StartWrite(_ context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error)) {
 	done(nil, s.refuse(request))
 }

@@ -32,6 +32,8 @@ type LocalStore interface {
 	ConfirmTerm(shard uint32) uint64
 	// ReadReleasedFloor is the method of freshness.Witness.
 	ReadReleasedFloor(shard uint32, term uint64) uint64
+	// NewProbeResponder returns the handler of one ShardService.ProbeLogs call, which does not wait.
+	NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse
 	// StartWrite is ShardService.Write. It does not wait, and calls done once.
 	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
 }

@@ -5,12 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessaly/registry/internal/fanout"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/nonblocking"
 )
 
 // prober sends the probes of all shards in rounds, with one message per store. Rounds overlap, so a check on the barrier
-// path waits for one round trip and at most requestSpacing.
+// path waits for one round trip and at most requestSpacing, or longer in a large cluster.
 type prober struct {
 	// signal has a value after a shard was scheduled.
 	signal chan struct{}
@@ -60,15 +61,26 @@ func (p *prober) run(ctx context.Context, routes *router) {
 				}
 			}
 		}
-		for storeID, probes := range probesByStore {
-			if target := routes.getSessions()[storeID]; target != nil {
-				target.sendProbes(probes)
-			}
-		}
 		if len(probesByStore) > 0 {
+			spacing := sendProbes(routes.getSessions(), probesByStore)
 			clear(probesByStore)
-			spacingTimer.Reset(requestSpacing - time.Since(startTime))
+			spacingTimer.Reset(spacing - time.Since(startTime))
 			<-spacingEnded
 		}
 	}
+}
+
+// sendProbes sends one round, and returns the time from its start to the next. The local store answers while the others'
+// requests are under way.
+func sendProbes(sessions map[uint64]*session, probesByStore map[uint64][]*nodepb.LogProbe) (spacing time.Duration) {
+	spacing = requestSpacing
+	for _, isLocal := range []bool{false, true} {
+		for storeID, probes := range probesByStore {
+			if target := sessions[storeID]; target != nil && target.probes.isLocal() == isLocal {
+				target.probes.send(&nodepb.LogProbeRequest{Probes: probes})
+				spacing = max(spacing, fanout.ComputeMaxDelay(time.Duration(target.fanOutInterval.Load())))
+			}
+		}
+	}
+	return spacing
 }

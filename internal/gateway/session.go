@@ -26,8 +26,6 @@ const (
 	reconnectInterval = 50 * time.Millisecond
 	// renewalLookahead is the store's interval between pings.
 	renewalLookahead = 40 * time.Millisecond
-	// maxUnsentProbes bounds the probes that wait for a store that does not read.
-	maxUnsentProbes = 1024
 )
 
 // session is the gateway's Follow stream to one store. It carries the messages of all the shards that
@@ -46,12 +44,12 @@ type session struct {
 	frames         fanout.Limiter
 	writes         *callstream.Client[*nodepb.WriteReply]
 
-	// sender is that of the current stream, or nil.
-	sender     atomic.Pointer[sessionSender]
+	probes *probeStream
+
 	sendSignal chan struct{}
 	mutex      sync.Mutex
 	scheduled  map[*shard]struct{}
-	// unsent has the lease returns, probes and ping number of the next message.
+	// unsent has the lease returns and ping number of the next message.
 	unsent *nodepb.FollowRequest
 	// isReceiving is true while a message is handled. The receiver then sends for the scheduled shards.
 	isReceiving bool
@@ -60,10 +58,11 @@ type session struct {
 func newSession(gateway *Gateway, storeID uint64, zone string) *session {
 	created := &session{gateway: gateway, storeID: storeID, zone: zone, sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{}), unsent: new(nodepb.FollowRequest)}
 	created.writes = created.newWriteClient()
+	created.probes = newProbeStream(created)
 	return created
 }
 
-// computeRequestDelay returns how long a write, probe or grant request may wait for another frame to the store.
+// computeRequestDelay returns how long a write or grant request may wait for another frame to the store.
 func (s *session) computeRequestDelay() time.Duration {
 	interval := time.Duration(s.fanOutInterval.Load())
 	if interval == 0 {
@@ -106,20 +105,6 @@ func (s *session) returnLease(leaseReturn *nodepb.LeaseReturn) {
 	sendSignal(s.sendSignal)
 }
 
-// sendProbes never blocks. It drops the probes if the store cannot be reached.
-func (s *session) sendProbes(probes []*nodepb.LogProbe) {
-	sender := s.sender.Load()
-	if sender == nil {
-		return
-	}
-	s.mutex.Lock()
-	if len(s.unsent.GetProbes()) < maxUnsentProbes {
-		s.unsent.Probes = append(s.unsent.Probes, probes...)
-	}
-	s.mutex.Unlock()
-	_ = sender.sendWithoutBlocking() // A failed send ends the stream, which the receiver reports.
-}
-
 // isResponsive reports whether the store has sent a message recently.
 func (s *session) isResponsive() bool { return s.hasMessageWithin(silenceTimeout) }
 
@@ -139,6 +124,11 @@ func (s *session) dial(lane transport.Lane) (nodepb.ShardServiceClient, error) {
 // run keeps a stream open until ctx ends, or until the gateway has stopped and returned its leases.
 func (s *session) run(ctx context.Context) {
 	defer s.writes.Close()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	probes.Go(func() { s.probes.run(ctx) })
 	for {
 		err := s.follow(ctx)
 		if s.lastMessageTime.Swap(0) != 0 {
@@ -170,9 +160,7 @@ func (s *session) follow(ctx context.Context) error {
 	}
 	sender, sendResult := newSessionSender(s, stream), make(chan error, 1)
 	go func() { sendResult <- sender.run(ctx) }()
-	s.sender.Store(sender)
 	err = s.receiveMessages(stream, sender)
-	s.sender.Store(nil)
 	cancel()
 	return errors.Join(err, <-sendResult)
 }
@@ -194,12 +182,7 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 	if message.GetPingNumber() != 0 {
 		s.answerPing(message, now)
 	}
-	messageTime, _ := s.gateway.correctTime(now)
-	// After a pause that stopped this node's clocks, its time is early until the next probes.
-	if message.GetWallTime() > messageTime.Latest+2*int64(clock.MaxSkew) {
-		messageTime.Latest = message.GetWallTime()
-	}
-
+	messageTime := s.boundMessageTime(now, message.GetWallTime())
 	return errors.Join(
 		dispatchByShard(s.gateway, message.GetLeaderships(), func(target *shard, announcement *nodepb.Leadership) error {
 			target.observeLeadership(s, announcement)
@@ -214,11 +197,17 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 			target.receiveGrant(grant, messageTime)
 			return nil
 		}),
-		dispatchByShard(s.gateway, message.GetProbeReplies(), func(target *shard, reply *nodepb.ProbeReply) error {
-			target.receiveProbeReply(s, reply, messageTime)
-			return nil
-		}),
 	)
+}
+
+// boundMessageTime returns the time of a message that the store sent at wallTime.
+func (s *session) boundMessageTime(now freshness.Instant, wallTime int64) clock.Interval {
+	messageTime, _ := s.gateway.correctTime(now)
+	// After a pause that stopped this node's clocks, its time is early until the next probes.
+	if wallTime > messageTime.Latest+2*int64(clock.MaxSkew) {
+		messageTime.Latest = wallTime
+	}
+	return messageTime
 }
 
 // answerPing also renews the leases from the store, in the same message. All gateways then renew at once, in one quorum round.

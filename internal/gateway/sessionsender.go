@@ -103,7 +103,7 @@ func (s *sessionSender) computeMaxDelay(message *nodepb.FollowRequest) time.Dura
 		return 0
 	case len(message.GetAcknowledgements()) == 0:
 		return s.session.computeRequestDelay()
-	case s.session.gateway.options.LocalStore != nil && len(message.GetGrantRequests())+len(message.GetProbes()) == 0:
+	case s.session.gateway.options.LocalStore != nil && len(message.GetGrantRequests()) == 0:
 		return maxAcknowledgementDelay
 	}
 	return 0

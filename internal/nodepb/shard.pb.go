@@ -1141,8 +1141,7 @@ type FollowRequest struct {
 	GrantRequests    []*GrantRequest        `protobuf:"bytes,4,rep,name=grant_requests,json=grantRequests,proto3" json:"grant_requests,omitempty"`
 	// The witness is the store in the gateway's process, if there is one. Its term counts like its reply
 	// in the leader's quorum round, which the leader omits if the two of them are a quorum.
-	WitnessStoreId uint64      `protobuf:"fixed64,5,opt,name=witness_store_id,json=witnessStoreId,proto3" json:"witness_store_id,omitempty"`
-	Probes         []*LogProbe `protobuf:"bytes,6,rep,name=probes,proto3" json:"probes,omitempty"`
+	WitnessStoreId uint64 `protobuf:"fixed64,5,opt,name=witness_store_id,json=witnessStoreId,proto3" json:"witness_store_id,omitempty"`
 	// The last FollowResponse.ping_number, sent at once.
 	PingNumber uint64 `protobuf:"varint,7,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
 	// Set with ping_number: the gateway's fanout.ComputeInterval, in nanoseconds.
@@ -1214,13 +1213,6 @@ func (x *FollowRequest) GetWitnessStoreId() uint64 {
 		return x.WitnessStoreId
 	}
 	return 0
-}
-
-func (x *FollowRequest) GetProbes() []*LogProbe {
-	if x != nil {
-		return x.Probes
-	}
-	return nil
 }
 
 func (x *FollowRequest) GetPingNumber() uint64 {
@@ -1330,6 +1322,104 @@ func (x *LogProbe) GetReceivedSequence() uint64 {
 	return 0
 }
 
+type LogProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Probes        []*LogProbe            `protobuf:"bytes,1,rep,name=probes,proto3" json:"probes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogProbeRequest) Reset() {
+	*x = LogProbeRequest{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogProbeRequest) ProtoMessage() {}
+
+func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
+func (*LogProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LogProbeRequest) GetProbes() []*LogProbe {
+	if x != nil {
+		return x.Probes
+	}
+	return nil
+}
+
+// LogProbeResponse may lack the replies to the last probes if it is large.
+type LogProbeResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replies []*ProbeReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	// As in FollowResponse.
+	WallTime      int64 `protobuf:"varint,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogProbeResponse) Reset() {
+	*x = LogProbeResponse{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogProbeResponse) ProtoMessage() {}
+
+func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
+func (*LogProbeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LogProbeResponse) GetReplies() []*ProbeReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+func (x *LogProbeResponse) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
 // ProbeReply is a freshness.ProbeReply. One without voters is a refusal.
 type ProbeReply struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1351,7 +1441,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1453,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1466,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -1467,7 +1557,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1569,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1582,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -1541,7 +1631,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1643,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1656,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -1604,7 +1694,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1706,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1719,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -1678,7 +1768,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1780,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1793,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -1727,8 +1817,7 @@ type FollowResponse struct {
 	Updates     []*ShardUpdate         `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
 	Grants      []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The earliest time that the zones' clocks allow, in Unix nanoseconds.
-	WallTime     int64         `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	ProbeReplies []*ProbeReply `protobuf:"bytes,5,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
+	WallTime int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Unless it is zero, the gateway returns it. The store compares the gateways' delays.
 	PingNumber uint64 `protobuf:"varint,6,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
 	// Set with a ping if the store gives the gateway no lease.
@@ -1741,7 +1830,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1842,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1855,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -1795,13 +1884,6 @@ func (x *FollowResponse) GetWallTime() int64 {
 		return x.WallTime
 	}
 	return 0
-}
-
-func (x *FollowResponse) GetProbeReplies() []*ProbeReply {
-	if x != nil {
-		return x.ProbeReplies
-	}
-	return nil
 }
 
 func (x *FollowResponse) GetPingNumber() uint64 {
@@ -1838,7 +1920,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1932,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1945,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -1914,7 +1996,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2008,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2021,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -2022,7 +2104,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2116,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2129,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -2067,7 +2149,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2161,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2174,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -2125,7 +2207,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2219,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2232,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -2286,17 +2368,16 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
-	"packedRows\"\xd3\x03\n" +
+	"packedRows\"\xa6\x03\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
 	"\x10acknowledgements\x18\x03 \x03(\v2 .tessaly.node.v1.AcknowledgementR\x10acknowledgements\x12D\n" +
 	"\x0egrant_requests\x18\x04 \x03(\v2\x1d.tessaly.node.v1.GrantRequestR\rgrantRequests\x12(\n" +
-	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\x121\n" +
-	"\x06probes\x18\x06 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\x12\x1f\n" +
+	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\x12\x1f\n" +
 	"\vping_number\x18\a \x01(\x04R\n" +
 	"pingNumber\x12(\n" +
-	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutInterval\"\xd8\x01\n" +
+	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutIntervalJ\x04\b\x06\x10\a\"\xd8\x01\n" +
 	"\bLogProbe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12\x16\n" +
@@ -2304,7 +2385,12 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\x12\x1b\n" +
 	"\tbase_hash\x18\x05 \x01(\x06R\bbaseHash\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
-	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"\xc2\x02\n" +
+	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"D\n" +
+	"\x0fLogProbeRequest\x121\n" +
+	"\x06probes\x18\x01 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\"f\n" +
+	"\x10LogProbeResponse\x125\n" +
+	"\areplies\x18\x01 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\areplies\x12\x1b\n" +
+	"\twall_time\x18\x02 \x01(\x03R\bwallTime\"\xc2\x02\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
@@ -2336,17 +2422,16 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\fwitness_term\x18\x05 \x01(\x04R\vwitnessTerm\"@\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\x84\x03\n" +
+	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xc8\x02\n" +
 	"\x0eFollowResponse\x12=\n" +
 	"\vleaderships\x18\x01 \x03(\v2\x1b.tessaly.node.v1.LeadershipR\vleaderships\x126\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1c.tessaly.node.v1.ShardUpdateR\aupdates\x12.\n" +
 	"\x06grants\x18\x03 \x03(\v2\x16.tessaly.node.v1.GrantR\x06grants\x12\x1b\n" +
-	"\twall_time\x18\x04 \x01(\x03R\bwallTime\x12@\n" +
-	"\rprobe_replies\x18\x05 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\fprobeReplies\x12\x1f\n" +
+	"\twall_time\x18\x04 \x01(\x03R\bwallTime\x12\x1f\n" +
 	"\vping_number\x18\x06 \x01(\x04R\n" +
 	"pingNumber\x12!\n" +
 	"\fon_probation\x18\a \x01(\bR\vonProbation\x12(\n" +
-	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutInterval\"P\n" +
+	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutIntervalJ\x04\b\x05\x10\x06\"P\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -2377,14 +2462,15 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12%\n" +
 	"\x0elease_duration\x18\x05 \x01(\x03R\rleaseDuration\x12\x1f\n" +
 	"\vleader_time\x18\x06 \x01(\x03R\n" +
-	"leaderTime2\x81\x04\n" +
+	"leaderTime2\xd7\x04\n" +
 	"\fShardService\x12F\n" +
 	"\x05Write\x12\x1d.tessaly.node.v1.WriteRequest\x1a\x1e.tessaly.node.v1.WriteResponse\x12M\n" +
 	"\vWriteStream\x12\x1b.tessaly.node.v1.WriteCalls\x1a\x1d.tessaly.node.v1.WriteReplies(\x010\x01\x12C\n" +
 	"\x04Read\x12\x1c.tessaly.node.v1.ReadRequest\x1a\x1d.tessaly.node.v1.ReadResponse\x12j\n" +
 	"\x11ChargeRevocations\x12).tessaly.node.v1.ChargeRevocationsRequest\x1a*.tessaly.node.v1.ChargeRevocationsResponse\x12Z\n" +
 	"\x14ReadValiditySnapshot\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12M\n" +
-	"\x06Follow\x12\x1e.tessaly.node.v1.FollowRequest\x1a\x1f.tessaly.node.v1.FollowResponse(\x010\x01B-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\x06Follow\x12\x1e.tessaly.node.v1.FollowRequest\x1a\x1f.tessaly.node.v1.FollowResponse(\x010\x01\x12T\n" +
+	"\tProbeLogs\x12 .tessaly.node.v1.LogProbeRequest\x1a!.tessaly.node.v1.LogProbeResponse(\x010\x01B-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_shard_proto_rawDescOnce sync.Once
@@ -2398,7 +2484,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
@@ -2418,70 +2504,74 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),             // 15: tessaly.node.v1.SnapshotChunk
 	(*FollowRequest)(nil),             // 16: tessaly.node.v1.FollowRequest
 	(*LogProbe)(nil),                  // 17: tessaly.node.v1.LogProbe
-	(*ProbeReply)(nil),                // 18: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),              // 19: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),           // 20: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),              // 21: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),               // 22: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),            // 23: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                // 24: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),               // 25: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),           // 26: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),            // 27: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 28: tessaly.node.v1.Grant
-	(*v1.Operation)(nil),              // 29: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 30: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 31: tessaly.v1.Error
-	(*v1.Account)(nil),                // 32: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 33: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 34: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 35: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 36: tessaly.logentry.v1.Mutation
+	(*LogProbeRequest)(nil),           // 18: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),          // 19: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                // 20: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),              // 21: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),           // 22: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),              // 23: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),               // 24: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),            // 25: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                // 26: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),               // 27: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),           // 28: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),            // 29: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                     // 30: tessaly.node.v1.Grant
+	(*v1.Operation)(nil),              // 31: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 32: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 33: tessaly.v1.Error
+	(*v1.Account)(nil),                // 34: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 35: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 36: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 37: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 38: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	29, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	31, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	30, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	32, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	30, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	32, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	31, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	32, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	33, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	33, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	34, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	35, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	0,  // 14: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	31, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	34, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	35, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	22, // 18: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	19, // 19: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	20, // 20: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	21, // 21: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	17, // 22: tessaly.node.v1.FollowRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	24, // 23: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	25, // 24: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	28, // 25: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	18, // 26: tessaly.node.v1.FollowResponse.probe_replies:type_name -> tessaly.node.v1.ProbeReply
-	27, // 27: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	36, // 28: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	33, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	36, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	37, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	24, // 18: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	21, // 19: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	22, // 20: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	23, // 21: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	17, // 22: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	20, // 23: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	26, // 24: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	27, // 25: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	30, // 26: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	29, // 27: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	38, // 28: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
 	1,  // 29: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
 	4,  // 30: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
 	8,  // 31: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
 	12, // 32: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
 	14, // 33: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
 	16, // 34: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	3,  // 35: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 36: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 37: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	13, // 38: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	15, // 39: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	23, // 40: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	35, // [35:41] is the sub-list for method output_type
-	29, // [29:35] is the sub-list for method input_type
+	18, // 35: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 36: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 37: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 38: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	13, // 39: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	15, // 40: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	25, // 41: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	19, // 42: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -2504,7 +2594,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	ShardService_ChargeRevocations_FullMethodName    = "/tessaly.node.v1.ShardService/ChargeRevocations"
 	ShardService_ReadValiditySnapshot_FullMethodName = "/tessaly.node.v1.ShardService/ReadValiditySnapshot"
 	ShardService_Follow_FullMethodName               = "/tessaly.node.v1.ShardService/Follow"
+	ShardService_ProbeLogs_FullMethodName            = "/tessaly.node.v1.ShardService/ProbeLogs"
 )
 
 // ShardServiceClient is the client API for ShardService service.
@@ -49,9 +50,11 @@ type ShardServiceClient interface {
 	ChargeRevocations(ctx context.Context, in *ChargeRevocationsRequest, opts ...grpc.CallOption) (*ChargeRevocationsResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
-	// Follow carries the validity stream, releases and grants of every shard that the store leads, and
-	// the probes of every shard of which it has a replica.
+	// Follow carries the validity stream, releases and grants of every shard that the store leads.
 	Follow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FollowRequest, FollowResponse], error)
+	// ProbeLogs answers each request, in order, for the shards of which the store has a replica. It uses no shared link, so it
+	// never queues behind writes.
+	ProbeLogs(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LogProbeRequest, LogProbeResponse], error)
 }
 
 type shardServiceClient struct {
@@ -137,6 +140,19 @@ func (c *shardServiceClient) Follow(ctx context.Context, opts ...grpc.CallOption
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_FollowClient = grpc.BidiStreamingClient[FollowRequest, FollowResponse]
 
+func (c *shardServiceClient) ProbeLogs(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LogProbeRequest, LogProbeResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[3], ShardService_ProbeLogs_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[LogProbeRequest, LogProbeResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShardService_ProbeLogsClient = grpc.BidiStreamingClient[LogProbeRequest, LogProbeResponse]
+
 // ShardServiceServer is the server API for ShardService service.
 // All implementations must embed UnimplementedShardServiceServer
 // for forward compatibility.
@@ -159,9 +175,11 @@ type ShardServiceServer interface {
 	ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
-	// Follow carries the validity stream, releases and grants of every shard that the store leads, and
-	// the probes of every shard of which it has a replica.
+	// Follow carries the validity stream, releases and grants of every shard that the store leads.
 	Follow(grpc.BidiStreamingServer[FollowRequest, FollowResponse]) error
+	// ProbeLogs answers each request, in order, for the shards of which the store has a replica. It uses no shared link, so it
+	// never queues behind writes.
+	ProbeLogs(grpc.BidiStreamingServer[LogProbeRequest, LogProbeResponse]) error
 	mustEmbedUnimplementedShardServiceServer()
 }
 
@@ -189,6 +207,9 @@ func (UnimplementedShardServiceServer) ReadValiditySnapshot(*SnapshotRequest, gr
 }
 func (UnimplementedShardServiceServer) Follow(grpc.BidiStreamingServer[FollowRequest, FollowResponse]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
+}
+func (UnimplementedShardServiceServer) ProbeLogs(grpc.BidiStreamingServer[LogProbeRequest, LogProbeResponse]) error {
+	return status.Error(codes.Unimplemented, "method ProbeLogs not implemented")
 }
 func (UnimplementedShardServiceServer) mustEmbedUnimplementedShardServiceServer() {}
 func (UnimplementedShardServiceServer) testEmbeddedByValue()                      {}
@@ -290,6 +311,13 @@ func _ShardService_Follow_Handler(srv interface{}, stream grpc.ServerStream) err
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_FollowServer = grpc.BidiStreamingServer[FollowRequest, FollowResponse]
 
+func _ShardService_ProbeLogs_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ShardServiceServer).ProbeLogs(&grpc.GenericServerStream[LogProbeRequest, LogProbeResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShardService_ProbeLogsServer = grpc.BidiStreamingServer[LogProbeRequest, LogProbeResponse]
+
 // ShardService_ServiceDesc is the grpc.ServiceDesc for ShardService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -325,6 +353,12 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Follow",
 			Handler:       _ShardService_Follow_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "ProbeLogs",
+			Handler:       _ShardService_ProbeLogs_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -106,3 +106,20 @@ func (s *shardService) Follow(stream nodepb.ShardService_FollowServer) error {
 	}
 	return s.store.hub.Serve(s.store.running.Done(), caller.Name, stream)
 }
+
+// NewProbeResponder is ShardService.ProbeLogs for a gateway in this process. See follow.Hub.NewProbeResponder.
+func (s *Store) NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse {
+	return s.hub.NewProbeResponder()
+}
+
+func (s *shardService) ProbeLogs(stream nodepb.ShardService_ProbeLogsServer) error {
+	for answer := s.store.NewProbeResponder(); ; {
+		request, err := stream.Recv()
+		if err == nil {
+			err = stream.Send(answer(request))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -9,7 +9,7 @@ type Lane uint8
 const (
 	// LaneControl carries Raft heartbeats, votes, responses, leadership confirmation and membership.
 	LaneControl Lane = iota
-	// LaneFreshness carries ShardService.Follow.
+	// LaneFreshness carries ShardService.Follow and ShardService.ProbeLogs.
 	LaneFreshness
 	// LaneAppend carries Raft appends.
 	LaneAppend

@@ -5,45 +5,52 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// maxQueuedReplies bounds the probe replies that wait for a slow gateway. It repeats a dropped probe.
-const maxQueuedReplies = 1024
+// probeResponder answers the probes of one stream.
+type probeResponder struct {
+	hub *Hub
+	// reports has the end of each shard's last reply.
+	reports map[uint32]reportEnd
+}
 
-// reportEnd is the sequence through which a stream has reported the log of a term to a holder that followed that term.
+// reportEnd is the sequence through which the log of a term was reported to a holder that followed that term.
 type reportEnd struct{ holderID, term, sequence uint64 }
 
-// answerProbes reads each log after the probes have arrived (rule 13).
-func (s *stream) answerProbes(probes []*nodepb.LogProbe) {
-	replies := make([]nodepb.ProbeReply, len(probes))
-	for index, probe := range probes {
-		s.answerProbe(probe, &replies[index])
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index := 0; index < len(replies) && len(s.probeReplies) < maxQueuedReplies && s.replyBytes < maxResponseBytes; index++ {
+// NewProbeResponder returns a function that answers one gateway's requests, one at a time. The gateway must read the
+// responses in that order. Each log is read after the request has arrived (rule 13).
+func (h *Hub) NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse {
+	return (&probeResponder{hub: h, reports: make(map[uint32]reportEnd)}).answerRequest
+}
+
+func (r *probeResponder) answerRequest(request *nodepb.LogProbeRequest) *nodepb.LogProbeResponse {
+	probes, byteCount := request.GetProbes(), 0
+	replies, response := make([]nodepb.ProbeReply, len(probes)), &nodepb.LogProbeResponse{Replies: make([]*nodepb.ProbeReply, 0, len(probes))}
+	for index := 0; index < len(probes) && byteCount < maxResponseBytes; index++ {
 		reply := &replies[index]
-		s.probeReplies, s.replyBytes = append(s.probeReplies, reply), s.replyBytes+len(reply.GetChanges())
-		if len(reply.GetVoters()) > 0 && reply.GetLastTerm() == probes[index].GetTerm() {
-			s.reports[reply.GetShard()] = reportEnd{reply.GetHolderId(), reply.GetLastTerm(), reply.GetLastSequence()}
-		}
+		r.answerProbe(probes[index], reply)
+		response.Replies, byteCount = append(response.Replies, reply), byteCount+len(reply.GetChanges())
 	}
-	s.scheduleResponse()
+	response.WallTime = r.hub.options.MajorityTime.Read().Earliest
+	return response
 }
 
 // answerProbe omits what an earlier reply has reported, which the gateway reads first. Otherwise each reply would grow with
 // the gateway's lag, and decoding it would add to that lag.
-func (s *stream) answerProbe(message *nodepb.LogProbe, reply *nodepb.ProbeReply) {
+func (r *probeResponder) answerProbe(message *nodepb.LogProbe, reply *nodepb.ProbeReply) {
 	shard := message.GetShard()
 	reply.Shard, reply.HolderId, reply.Number = shard, message.GetHolderId(), message.GetNumber()
 	probe := freshness.Probe{
 		Base: freshness.Position{Sequence: message.GetBaseSequence(), Hash: message.GetBaseHash()}, Term: message.GetTerm(), Received: message.GetReceivedSequence(),
 	}
-	if end := s.reports[shard]; end.holderID == message.GetHolderId() && end.term == probe.Term {
+	if end := r.reports[shard]; end.holderID == message.GetHolderId() && end.term == probe.Term {
 		probe.Received = max(probe.Received, end.sequence)
 	}
-	if log, logTail := s.hub.options.ReadLog(shard); logTail != nil && logTail.AnswerProbe(probe, log, reply) {
-		reply.ReleasedFloor = s.hub.ReadReleasedFloor(shard, log.LastTerm)
-	} else {
+	log, logTail := r.hub.options.ReadLog(shard)
+	if logTail == nil || !logTail.AnswerProbe(probe, log, reply) {
 		reply.Voters, reply.Changes = nil, nil
+		return
+	}
+	if reply.ReleasedFloor = r.hub.ReadReleasedFloor(shard, log.LastTerm); log.LastTerm == probe.Term {
+		r.reports[shard] = reportEnd{message.GetHolderId(), probe.Term, reply.GetLastSequence()}
 	}
 }
 

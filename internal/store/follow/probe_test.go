@@ -12,33 +12,28 @@ import (
 
 // probeVoter is a hub with one replica, whose log has sequence 1 and then one uncommitted entry of term 5 for each name.
 type probeVoter struct {
-	hub  *Hub
-	call *fakeCall
-	log  multiraft.UnappliedLog
+	hub    *Hub
+	answer func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse
+	log    multiraft.UnappliedLog
 }
 
-func newProbeVoter(t *testing.T) *probeVoter {
+func newProbeVoter() *probeVoter {
 	voter, logTail := &probeVoter{hub: newHub()}, NewLogTail(decodeName)
 	logTail.Reset(0, &logentry.Position{Sequence: 1})
 	voter.log = multiraft.UnappliedLog{LastTerm: 5, Configuration: multiraft.Configuration{Voters: []uint64{1}}}
 	voter.hub.options.ReadLog = func(uint32) (multiraft.UnappliedLog, *LogTail) { return voter.log, logTail }
-	voter.call = subscribe(t, voter.hub)
+	voter.answer = voter.hub.NewProbeResponder()
 	return voter
 }
 
 // appendAndProbe probes for a holder that has received only sequence 1.
 func (v *probeVoter) appendAndProbe(name string, holderID, term uint64) *nodepb.ProbeReply {
 	v.log.Entries = append(v.log.Entries, multiraft.Entry{Term: 5, Data: []byte(name)})
-	v.call.requests <- &nodepb.FollowRequest{Probes: []*nodepb.LogProbe{{HolderId: holderID, Term: term, BaseSequence: 1, ReceivedSequence: 1}}}
-	for {
-		if replies := (<-v.call.responses).GetProbeReplies(); len(replies) > 0 {
-			return replies[0]
-		}
-	}
+	return v.answer(&nodepb.LogProbeRequest{Probes: []*nodepb.LogProbe{{HolderId: holderID, Term: term, BaseSequence: 1, ReceivedSequence: 1}}}).GetReplies()[0]
 }
 
 func TestProbeRepliesDoNotGrowWithTheGatewaysLag(t *testing.T) {
-	voter := newProbeVoter(t)
+	voter := newProbeVoter()
 	for _, step := range []struct {
 		name           string
 		holderID, term uint64
@@ -61,7 +56,7 @@ func TestProbeRepliesDoNotGrowWithTheGatewaysLag(t *testing.T) {
 }
 
 func TestOnlyTheLeaderOfTheLogsTermReportsAReleasedFloor(t *testing.T) {
-	voter := newProbeVoter(t)
+	voter := newProbeVoter()
 	require.Zero(t, voter.appendAndProbe("follower", 1, 5).GetReleasedFloor())
 	startPublisher(t, voter.hub, Term{Claim: multiraft.Claim{Term: 4}, Inherited: &logentry.Position{Sequence: 1}})
 	require.Zero(t, voter.appendAndProbe("deposed", 1, 5).GetReleasedFloor())

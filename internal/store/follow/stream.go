@@ -47,15 +47,11 @@ type stream struct {
 
 	mutex sync.Mutex
 	// leaderships holds the newest unsent message of each shard.
-	leaderships  map[uint32]*nodepb.Leadership
-	probeReplies []*nodepb.ProbeReply
-	replyBytes   int
+	leaderships map[uint32]*nodepb.Leadership
 	// pingNumber is the unsent ping, or zero.
 	pingNumber uint64
 	// subscriptions is written by the receiver only, which may therefore read it without the mutex.
 	subscriptions map[uint32]*subscription
-	// reports belongs to the receiver. It has the end of each shard's last probe reply.
-	reports map[uint32]reportEnd
 }
 
 // Serve handles one Follow call until it fails, the gateway ends it or stop is closed.
@@ -67,7 +63,6 @@ func (h *Hub) Serve(stop <-chan struct{}, gatewayName string, call nodepb.ShardS
 		gatewayName:   gatewayName,
 		leaderships:   make(map[uint32]*nodepb.Leadership),
 		subscriptions: make(map[uint32]*subscription),
-		reports:       make(map[uint32]reportEnd),
 	}
 	defer stream.close()
 	h.addStream(stream)
@@ -141,10 +136,10 @@ func (s *stream) sendResponse() error {
 		response.OnProbation = s.hub.probations.isOnProbation(s.gatewayName, s.hub.options.Clock.Monotonic())
 		response.FanOutInterval = int64(interval)
 	case isUrgent || len(response.GetLeaderships()) > 0:
-	case len(response.GetUpdates())+len(response.GetGrants())+len(response.GetProbeReplies()) == 0:
+	case len(response.GetUpdates())+len(response.GetGrants()) == 0:
 		return nil
 	case interval == 0:
-	case hasAwaitedGrant || len(response.GetProbeReplies()) > 0:
+	case hasAwaitedGrant:
 		transport.DelayNextSend(s.call.Context(), s.replyFrames.ComputeDelay(s.hub.options.Clock.Monotonic(), interval))
 	default:
 		transport.DelayNextSend(s.call.Context(), fanout.ComputeMaxDelay(interval))
@@ -168,8 +163,7 @@ func (s *stream) buildResponse() *nodepb.FollowResponse {
 		response.Leaderships = slices.Collect(maps.Values(s.leaderships))
 		clear(s.leaderships)
 	}
-	response.ProbeReplies, response.PingNumber = s.probeReplies, s.pingNumber
-	s.probeReplies, s.replyBytes, s.pingNumber = nil, 0, 0
+	response.PingNumber, s.pingNumber = s.pingNumber, 0
 	for _, subscriber := range s.subscriptions {
 		if subscriber.isDirty.Swap(false) {
 			dirty = append(dirty, subscriber)
@@ -216,9 +210,6 @@ func (s *stream) handleRequest(request *nodepb.FollowRequest) {
 	}
 	if len(request.GetGrantRequests()) > 0 {
 		s.requestGrants(request)
-	}
-	if len(request.GetProbes()) > 0 {
-		s.answerProbes(request.GetProbes())
 	}
 	if request.GetPingNumber() != 0 {
 		s.fanOutInterval.Store(int64(fanout.ClampInterval(time.Duration(request.GetFanOutInterval()))))
