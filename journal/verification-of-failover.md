@@ -9,7 +9,7 @@ paired an answer with the wrong check, or a write that was resent under a new re
 | Caller | Requests | Prefers |
 |---|---|---|
 | A Go client with every gateway | Checks on both paths, with requirements; writes to the hot accounts | The first gateway's zone |
-| A `tessaly agent` process, on Unix sockets | Unary gRPC and the four HTTP protocols, with requirements | The last gateway's zone |
+| A `tessaly agent` process, on Unix sockets | Unary gRPC, Envoy's service and the four HTTP protocols, with requirements | The last gateway's zone |
 
 Both check every token at the end, and both must answer in each wait for availability, so a client that never leaves a failed gateway fails the run.
 A proxy that tells only the agent that revoked tokens are valid shows that its answers are judged.

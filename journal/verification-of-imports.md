@@ -21,5 +21,5 @@ import, and a change to each checker that looks for issuances. Concurrent import
 **Result.** A run of 20 s with six faults had 195 first imports, 20 tombstones, 462 answered repeats (39 in restored ranges) and 4,997
 answered checks of imported secrets on six protocols. An upgrade had 43 refused attempts and then 60 imports. No checker reported a violation.
 
-**Not covered.** Expiries and scopes in an import, batches, imports over HTTP, revocation through OAuth, a first import
+**Not covered.** Expiries and scopes in an import, batches, imports over HTTP, a first import
 after a revocation of the account or a prefix, and a restore to a time before the import.

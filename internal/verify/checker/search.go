@@ -66,9 +66,9 @@ func searchOrder(writes, reads []*history.Event, timeout time.Duration) porcupin
 }
 
 // hasCommitTime excludes a prefix revocation, whose commit time is not that of one shard, a tombstone, which is not in
-// the account's shard, and an import that only a later attempt acknowledged.
+// the account's shard, an OAuth revocation, and an import that only a later attempt acknowledged.
 func hasCommitTime(event *history.Event) bool {
-	if event.Request.IsTombstone || event.Kind == history.IssueToken && event.Result.CommitTime == 0 {
+	if event.Request.IsTombstone || event.Protocol == history.OAuthRevocation || event.Kind == history.IssueToken && event.Result.CommitTime == 0 {
 		return false
 	}
 	return event.Outcome == history.OK && event.Kind.IsWrite() && event.Kind != history.RevokePrefix

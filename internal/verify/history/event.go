@@ -201,6 +201,9 @@ type Result struct {
 // UpgradeFault is the name of the restart of one zone in a rolling upgrade.
 const UpgradeFault = "upgrade"
 
+// OAuthRevocation is the protocol of a revocation whose answer has no commit time.
+const OAuthRevocation = "/oauth2/revoke"
+
 // The callers that fail over among the gateways. Their events have these names as Node.
 const (
 	FailoverClient = "failover_client"

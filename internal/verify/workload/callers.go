@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/grpc/credentials/insecure"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -48,7 +49,8 @@ func (w *Workload) ConnectCallers(agentHTTPPath, agentGRPCPath string) error {
 		return new(net.Dialer).DialContext(ctx, "unix", agentHTTPPath)
 	}}
 	w.callers = []*gateway{failover, {
-		name: history.Agent, checkProtocols: append([]string{protocolGRPC}, httpProtocols...), checks: tessalyv1.NewCheckServiceClient(connection),
+		name: history.Agent, checkProtocols: append([]string{protocolGRPC}, adapterProtocols...),
+		checks: tessalyv1.NewCheckServiceClient(connection), envoy: authv3.NewAuthorizationClient(connection),
 		httpScheme: "http", httpAddress: "localhost", httpClient: &http.Client{Transport: transport},
 	}}
 	return nil

@@ -26,11 +26,11 @@ const (
 	protocolIntrospection = "/oauth2/introspect"
 	protocolTokenReview   = "/v1/tokenreview"
 
-	// httpPercent of the checks use one of httpProtocols.
-	httpPercent = 20
+	// adapterPercent of the checks use one of adapterProtocols.
+	adapterPercent = 20
 )
 
-var httpProtocols = []string{protocolJSON, protocolProxyAuth, protocolIntrospection, protocolTokenReview}
+var adapterProtocols = []string{protocolJSON, protocolProxyAuth, protocolIntrospection, protocolTokenReview, protocolEnvoy}
 
 // DiscoverHTTPAddresses gives each gateway without an HTTP address the one that the cluster lists for its gRPC
 // address, if any. It must return before Run is called.
@@ -73,6 +73,25 @@ func (g *gateway) checkWithHTTP(ctx context.Context, protocol, secret string, re
 	default:
 		return parseHTTPAnswer(protocol, request, response.Header, body)
 	}
+}
+
+// revokeWithOAuth returns nil only if the revocation has committed.
+func (g *gateway) revokeWithOAuth(ctx context.Context, secret string) error {
+	location := url.URL{Scheme: g.httpScheme, Host: g.httpAddress, Path: history.OAuthRevocation}
+	message, err := http.NewRequestWithContext(ctx, http.MethodPost, location.String(), strings.NewReader(url.Values{"token": {secret}}.Encode()))
+	if err != nil {
+		return err
+	}
+	message.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	response, err := g.httpClient.Do(message)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status=%d: %s", response.StatusCode, body)
+	}
+	return nil
 }
 
 func (g *gateway) buildHTTPCheck(ctx context.Context, protocol, secret string, request history.Request) (*http.Request, error) {

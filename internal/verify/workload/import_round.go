@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"hash/fnv"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/client"
@@ -67,13 +68,31 @@ func (p *accountPool) shareAccount(name string) {
 	p.shared = append(p.shared, name)
 }
 
-// writeToken sends a write to the token's account. Half of the revocations of an imported token name its secret.
+// writeToken sends a write to the token's account. Some revocations of the token name its secret.
 func (w *worker) writeToken(ctx context.Context, kind history.Kind, token credential) {
-	if kind == history.RevokeToken && token.isImported() && w.hasChance(50) {
-		w.repeatWriteBySecret(ctx, kind, history.Request{Account: token.account, TokenID: token.id}, token.secret)
-	} else {
+	request := history.Request{Account: token.account, TokenID: token.id}
+	switch {
+	case kind == history.RevokeToken && token.isImported() && w.hasChance(35):
+		w.repeatWriteBySecret(ctx, kind, request, token.secret)
+	case kind == history.RevokeToken && w.primary.httpAddress != "" && w.hasChance(35):
+		w.repeatOAuthRevocation(ctx, request, token.secret)
+	default:
 		w.write(ctx, kind, w.buildRequest(kind, token.account), 0)
 	}
+}
+
+// repeatOAuthRevocation repeats a revocation on random gateways until one acknowledges it. The attempts have one effect, so the
+// history gives them one request ID.
+func (w *worker) repeatOAuthRevocation(ctx context.Context, request history.Request, secret string) {
+	request.ID = w.generateValue()
+	candidates := slices.DeleteFunc(slices.Clone(w.gateways), func(candidate *gateway) bool { return candidate.httpAddress == "" })
+	_ = w.retry(ctx, writeTimeout, func(ctx context.Context) error { // The history has the errors.
+		destination := pick(w, candidates)
+		event := &history.Event{Kind: history.RevokeToken, Node: destination.name, Protocol: history.OAuthRevocation, Request: request, Start: w.recorder.Now()}
+		err := destination.revokeWithOAuth(ctx, secret)
+		w.recorder.AddResult(event, err)
+		return err
+	})
 }
 
 // repeatWriteBySecret repeats writeBySecret on random gateways while its outcome is unknown, and reports whether it committed.

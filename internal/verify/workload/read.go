@@ -39,9 +39,10 @@ func (w *worker) read(ctx context.Context, destination *gateway, q query) *histo
 		event.Protocol, event.Request.HasSendTime = pick(w, []string{protocolGRPC, protocolClient}), w.hasChance(70)
 		if destination.checkProtocols != nil {
 			event.Protocol = pick(w, destination.checkProtocols)
-		} else if destination.httpAddress != "" && w.hasChance(httpPercent) {
-			event.Protocol = pick(w, httpProtocols)
+		} else if destination.httpAddress != "" && w.hasChance(adapterPercent) {
+			event.Protocol = pick(w, adapterProtocols)
 		}
+		event.Request.HasSendTime = event.Request.HasSendTime && event.Protocol != protocolEnvoy
 		w.setRequirement(&event.Request, event.Protocol)
 	}
 	event.Start = w.recorder.Now()
@@ -106,6 +107,8 @@ func (g *gateway) check(ctx context.Context, protocol, secret string, request hi
 		return checkWithClient(ctx, g.barrierClient, secret, request)
 	case protocol == protocolGRPC:
 		return g.checkWithGRPC(ctx, secret, request)
+	case protocol == protocolEnvoy:
+		return g.checkWithEnvoy(ctx, secret, request)
 	default:
 		return g.checkWithHTTP(ctx, protocol, secret, request)
 	}

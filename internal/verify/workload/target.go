@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -120,6 +121,7 @@ type gateway struct {
 	registry                tessalyv1.RegistryServiceClient
 	checks                  tessalyv1.CheckServiceClient
 	restores                tessalyv1.RestoreServiceClient
+	envoy                   authv3.AuthorizationClient
 	// leaseClient sends its time with each check, and barrierClient does not.
 	leaseClient, barrierClient *client.Client
 }
@@ -151,7 +153,7 @@ func (w *Workload) connectGateway(endpoint Endpoint) error {
 		name: endpoint.Name, address: endpoint.Address, httpScheme: "https", httpAddress: endpoint.HTTPAddress,
 		httpClient: &http.Client{Transport: &http.Transport{TLSClientConfig: w.target.TLS.Clone(), MaxIdleConnsPerHost: finalReaderCount}},
 		cluster:    tessalyv1.NewClusterServiceClient(connection), registry: tessalyv1.NewRegistryServiceClient(connection),
-		checks: tessalyv1.NewCheckServiceClient(connection), restores: tessalyv1.NewRestoreServiceClient(connection),
+		checks: tessalyv1.NewCheckServiceClient(connection), restores: tessalyv1.NewRestoreServiceClient(connection), envoy: authv3.NewAuthorizationClient(connection),
 	}
 	w.gateways = append(w.gateways, connected)
 	return w.connectClients(connected, client.Options{Endpoints: []client.Endpoint{{Address: endpoint.Address}}, TLS: w.target.TLS, CheckTimeout: longTimeout})
