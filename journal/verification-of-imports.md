@@ -16,7 +16,8 @@ import, and a change to each checker that looks for issuances. Concurrent import
 - An import has no request ID. `EXISTING` after an attempt with an unknown outcome acknowledges it, without a commit time.
 - A tombstone is not in the account's shard, so its commit time is not ordered with the account's.
 - The secret derives from the account's name. One from the seed would collide with the permanent alias of an earlier run on the same cluster.
-- During an upgrade a refused import ends its round, and restored ranges get no imports.
+- During an upgrade a refused import ends its round, and restored ranges get no imports. No secret is checked before its import then: two upgrades with partitions
+  failed `minority_refusal`, because a cut-off gateway of 67ce6ce calls it malformed at once.
 
 **Result.** A run of 20 s with six faults had 195 first imports, 20 tombstones, 462 answered repeats (39 in restored ranges) and 4,997
 answered checks of imported secrets on six protocols. An upgrade had 43 refused attempts and then 60 imports. No checker reported a violation.

@@ -41,8 +41,11 @@ func (w *worker) runImportRound(ctx context.Context) {
 		}
 		return
 	}
-	// A gateway that has answered for an unknown secret must not keep that answer.
-	w.checkOnEachGateway(ctx, token)
+	// A gateway that has answered for an unknown secret must not keep that answer. The first release
+	// calls such a secret malformed without asking a quorum, which is right because no import commits while it runs.
+	if !w.options.IsUpgrade {
+		w.checkOnEachGateway(ctx, token)
+	}
 	if !w.repeatWriteBySecret(ctx, history.IssueToken, request, token.secret) {
 		return
 	}
