@@ -73,15 +73,13 @@ func (g *blobGuard) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		if err != nil {
 			return nil, g.db.failIfDamaged(inputPath, err)
 		}
-		// A rewrite has no table that could return the error of a blobOutput.
-		return g.FS.Create(path, category)
 	}
 	file, err := g.FS.Create(path, category)
 	switch {
 	case err != nil:
 		return nil, err
 	case strings.HasSuffix(path, blobSuffix):
-		return blobOutput{File: file, guard: g, path: path}, nil
+		return blobOutput{File: file, guard: g, path: path, isRewrite: category == blobRewriteCategory}, nil
 	case strings.HasSuffix(path, tableSuffix):
 		return tableOutput{File: file, guard: g}, nil
 	}

@@ -13,11 +13,16 @@ type blobOutput struct {
 	vfs.File
 	guard *blobGuard
 	path  string
+	// isRewrite means that no table follows. The process then ends as it does after a failed write of the manifest.
+	isRewrite bool
 }
 
 func (f blobOutput) recordError(err error) {
 	if err != nil {
 		err = fmt.Errorf("write state database: file=%s: %w", f.path, err)
+		if f.isRewrite {
+			f.guard.db.pebbleOptions.Logger.Fatalf("%v", err)
+		}
 		f.guard.blobWriteError.CompareAndSwap(nil, &err)
 		f.guard.db.fail(err)
 	}

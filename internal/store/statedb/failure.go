@@ -37,9 +37,15 @@ func (db *DB) watchFailures() {
 			logError(err)
 		}
 		db.failIfCorrupt(err)
-		if slices.ContainsFunc(diskErrors, func(target error) bool { return errors.Is(err, target) }) {
-			db.fail(fmt.Errorf("write state database: %w", err))
-		}
+		db.failIfUnwritable(err)
+	}
+	// Pebble reports a failed rewrite only here, and repeats it at once.
+	listener.BlobFileRewriteEnd = func(info pebble.BlobFileRewriteInfo) { db.failIfUnwritable(info.Err) }
+}
+
+func (db *DB) failIfUnwritable(err error) {
+	if slices.ContainsFunc(diskErrors, func(target error) bool { return errors.Is(err, target) }) {
+		db.fail(fmt.Errorf("write state database: %w", err))
 	}
 }
 
