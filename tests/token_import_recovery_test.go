@@ -13,51 +13,112 @@ import (
 	"github.com/tessaly/registry/internal/token"
 )
 
-// A recovery of the digest's shard loses the alias, and the account's shard keeps the token. The revocation of the secret
-// is then only a tombstone. The two paused nodes resume with the lost alias in their gateways' indexes.
-func TestSecretStaysRevokedAfterARecoveryLostItsAlias(t *testing.T) {
-	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 2})
-	account, secret := "other", ""
-	for c.GetShard(account) == c.GetShard(ledgerAccount) {
-		account += "x"
-	}
-	// The digest has the slot of an account name on the shard to recover.
-	for index, slot := 0, token.SlotOf(ledgerAccount); secret == ""; index++ {
-		if digest, _ := token.ComputeImportedDigest(fmt.Sprint("secret-", index)); digest.Slot() == slot {
-			secret = fmt.Sprint("secret-", index)
+// aliasLoss is a cluster in which a recovery of the shard of ledgerAccount loses aliases, and the other shard keeps the tokens.
+type aliasLoss struct {
+	*restoreCluster
+	// survivor lacks the aliases, which only the paused nodes have.
+	survivor     string
+	paused       []string
+	attemptCount int
+}
+
+func startAliasLoss(t *testing.T) *aliasLoss {
+	c := &aliasLoss{restoreCluster: startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 2})}
+	voters := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
+	c.survivor, c.paused = voters[2], voters[:2]
+	c.pinLeader(ledgerAccount, c.paused[0])
+	require.NoError(t, c.KillNodes(c.survivor))
+	return c
+}
+
+// createAccount creates an account on the shard that is not recovered.
+func (c *aliasLoss) createAccount() string {
+	for ; ; c.attemptCount++ {
+		if account := fmt.Sprint("other-", c.attemptCount); c.GetShard(account) != c.GetShard(ledgerAccount) {
+			c.attemptCount++
+			c.commitWrite(client.CreateAccount{Name: account})
+			return account
 		}
 	}
-	c.commitWrite(client.CreateAccount{Name: account})
-	voters := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
-	survivor, paused := voters[2], voters[:2]
-	c.pinLeader(ledgerAccount, paused[0])
-	require.NoError(t, c.KillNodes(survivor))
-	id := c.requireImport(client.ImportImported, describeImport(account, secret)).TokenID
-	for _, name := range paused {
-		require.True(t, c.checkUntilAnswered(c.openGatewayClient(name), secret).Valid)
+}
+
+// importSecret imports a secret whose digest has the slot of ledgerAccount, and waits until the nodes to pause have it.
+func (c *aliasLoss) importSecret(account string) (secret, id string) {
+	for ; secret == ""; c.attemptCount++ {
+		if digest, _ := token.ComputeImportedDigest(fmt.Sprint("secret-", c.attemptCount)); digest.Slot() == token.SlotOf(ledgerAccount) {
+			secret = fmt.Sprint("secret-", c.attemptCount)
+		}
 	}
-	for _, name := range paused {
-		require.NoError(t, c.PauseNode(name))
+	id = c.requireImport(client.ImportImported, describeImport(account, secret)).TokenID
+	for _, name := range c.paused {
+		require.True(c.t, c.checkUntilAnswered(c.openGatewayClient(name), secret).Valid)
 	}
-	c.startNodes(survivor)
-	c.waitUntilLost(1, paused...)
+	return secret, id
+}
+
+// forceRecovery returns once the recovered shard is quarantined.
+func (c *aliasLoss) forceRecovery() recoveryOutput {
+	for _, name := range c.paused {
+		require.NoError(c.t, c.PauseNode(name))
+	}
+	c.startNodes(c.survivor)
+	c.waitUntilLost(1, c.paused...)
 	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
-	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
-	current := c.openGatewayClient(survivor)
+	return c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+}
+
+func (c *aliasLoss) resumeNodes() {
+	for _, name := range c.paused {
+		require.NoError(c.t, c.ResumeNode(name))
+	}
+}
+
+// The revocation of the secret is only a tombstone. The paused nodes resume with the lost alias in their gateways' indexes.
+func TestSecretStaysRevokedAfterARecoveryLostItsAlias(t *testing.T) {
+	c := startAliasLoss(t)
+	account := c.createAccount()
+	secret, id := c.importSecret(account)
+	status := c.forceRecovery()
+	current := c.openGatewayClient(c.survivor)
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway(c.survivor))
+	_, err := callUntilAnswered(c.testCluster, func() (*tessalyv1.Token, error) {
+		return service.GetToken(c.ctx, &tessalyv1.GetTokenRequest{TokenId: id})
+	})
+	require.NoError(t, err)
+	_, err = service.RotateToken(c.ctx, &tessalyv1.RotateTokenRequest{TokenId: id})
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err), "the recovery may have lost a tombstone")
+
+	c.acceptLoss(status)
 	require.Equal(t, client.InvalidMalformed, c.checkUntilAnswered(current, secret).Reason)
-	_, err := current.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)})
+	_, err = current.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)})
 	require.NoError(t, err)
 
 	record, err := current.GetToken(c.ctx, id)
 	require.NoError(t, err)
 	assert.Equal(t, client.StateRevoked, record.State, "GetToken")
-	page, err := tessalyv1.NewRegistryServiceClient(c.dialGateway(survivor)).ListTokens(c.ctx, &tessalyv1.ListTokensRequest{Account: account})
+	page, err := service.ListTokens(c.ctx, &tessalyv1.ListTokensRequest{Account: account})
 	require.NoError(t, err)
 	assert.Equal(t, client.StateRevoked, page.GetTokens()[0].GetState(), "ListTokens")
+	_, err = current.Write(c.ctx, client.RotateToken{TokenID: id})
+	assert.Equal(t, client.ReasonFailedPrecondition, client.ReasonOf(err), "RotateToken")
 
 	c.watchNeverValid(secret)
-	for _, name := range paused {
-		require.NoError(t, c.ResumeNode(name))
-	}
+	c.resumeNodes()
 	c.requireInvalid(secret, client.InvalidRevoked)
+}
+
+// A gateway that cannot prove an alias has perhaps one that a recovery lost. Revoking its ID would leave the secret
+// without a tombstone.
+func TestRevocationOfASecretNeedsTheShardOfItsAlias(t *testing.T) {
+	c := startAliasLoss(t)
+	secret, id := c.importSecret(c.createAccount())
+	// The gateway has the alias, and the shard of the token keeps its quorum.
+	require.NoError(t, c.KillNodes(c.paused[1]))
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway(c.paused[0]))
+	_, err := callUntilAnswered(c.testCluster, func() (*tessalyv1.WriteResult, error) {
+		return service.UpdateToken(c.ctx, &tessalyv1.UpdateTokenRequest{TokenId: id, Document: []byte("document")})
+	})
+	require.NoError(t, err)
+	_, err = service.RevokeToken(c.ctx, &tessalyv1.RevokeTokenRequest{ImportedSha256: client.ComputeSHA256(secret)})
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
 }

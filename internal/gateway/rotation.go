@@ -42,16 +42,19 @@ func (g *Gateway) fillRotationLifetimes(ctx context.Context, principal *nodepb.P
 				return nil //nolint:nilerr // PrepareOperation reports it.
 			}
 			times, err := g.readTokenTimes(groupContext, principal, id)
-			switch apierror.ReasonOf(err) {
-			case tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND, tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
-				err = nil // The shard rejects this operation alone.
-			default:
-			}
 			rotation.Ttl = durationpb.New(registry.ComputeReplacementLifetime(id, times, time.Now()))
-			return err
+			return ignoreTokenRejection(err)
 		})
 	}
 	return group.Wait()
+}
+
+// ignoreTokenRejection drops an error of readTokenTimes for which the shard rejects that token's operation alone.
+func ignoreTokenRejection(err error) error {
+	if reason := apierror.ReasonOf(err); reason == tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND || reason == tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED {
+		return nil
+	}
+	return err
 }
 
 // readTokenTimes returns a token's ID and times to a principal that may rotate it, even without the permission to read.

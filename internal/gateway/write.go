@@ -31,7 +31,7 @@ func selectOnlyResult(results []*tessalyv1.WriteResult, err error) (*tessalyv1.W
 }
 
 // write validates the operations, sends each shard its part, and returns one result for each operation.
-// An error means that nothing was sent, except perhaps the tombstones of secrets.
+// An error means that nothing was sent, except perhaps the revocations of secrets.
 func (g *Gateway) write(
 	ctx context.Context, principal *nodepb.Principal, arrival writeArrival, requestID string, operations []*tessalyv1.Operation,
 ) (results []*tessalyv1.WriteResult, err error) {
@@ -76,6 +76,7 @@ type writeCall struct {
 
 var writeSteps = [...]func(*writeCall) error{
 	(*writeCall).classify, (*writeCall).admit, (*writeCall).resolveReferences, (*writeCall).prepare, (*writeCall).chargeRevocations,
+	(*writeCall).checkRotatedSecrets,
 }
 
 func (c *writeCall) run() {

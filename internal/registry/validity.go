@@ -76,6 +76,9 @@ func (f *TokenFacts) isExpired(now int64) bool {
 	return f.Expiry <= f.Watermark || int64(f.Expiry)*1e9 <= now
 }
 
+// MayBeImported is false if the token exists and is a native one.
+func (f *TokenFacts) MayBeImported() bool { return !f.Exists || f.CreatedSequence == importedSequence }
+
 // IsRevoked reports whether any revocation covers the existing token, which is then never valid again.
 func (f *TokenFacts) IsRevoked() bool {
 	// A token is newer than its account, so an account revocation that is newer than the token covers it even if

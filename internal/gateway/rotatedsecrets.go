@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/token"
+)
+
+// checkRotatedSecrets keeps a rotation from replacing an imported token whose secret has a tombstone. The token's shard lacks
+// that revocation if a recovery had lost the alias. It gets it here, and then rejects the rotation or repeats its first result.
+func (c *writeCall) checkRotatedSecrets() error {
+	var ids []token.ID
+	var digests []token.Digest
+	for _, operation := range c.operations {
+		if rotation := operation.GetRotateToken(); rotation != nil {
+			if id, err := token.ParseID(rotation.GetTokenId()); err == nil && c.gateway.mayBeImported(id) {
+				ids, digests = append(ids, id), append(digests, id.Digest())
+			}
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	} else if !c.mayWait {
+		return errMustWait
+	}
+	aliases, err := c.gateway.proveAliases(c.ctx, digests)
+	for position := 0; err == nil && position < len(aliases); position++ {
+		switch alias := aliases[position]; {
+		case alias.HasTombstone:
+			err = c.revokeID(ids[position])
+		case !alias.Exists && alias.IsQuarantined:
+			err = c.checkNative(ids[position])
+		}
+	}
+	return err
+}
+
+// mayBeImported reads the index without a proof of freshness, because a native token never becomes an imported one.
+func (g *Gateway) mayBeImported(id token.ID) bool {
+	target, err := g.findShard(id.Slot())
+	if err != nil {
+		return true
+	}
+	target.mutex.RLock()
+	defer target.mutex.RUnlock()
+	var record index.Record
+	if target.index != nil {
+		target.index.Lookup(&id, &record, new(index.Storage))
+	}
+	return record.Facts.MayBeImported()
+}
+
+func (c *writeCall) revokeID(id token.ID) error {
+	revocation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{TokenId: id.String()}}}
+	_, err := selectOnlyResult(c.sendIdempotent(c.ctx, []*tessalyv1.Operation{revocation}, []registry.Prepared{{Slot: id.Slot()}}))
+	return err
+}
+
+// checkNative refuses an imported token, whose tombstone a recovery may have lost.
+func (c *writeCall) checkNative(id token.ID) error {
+	times, err := c.gateway.readTokenTimes(c.ctx, c.principal, id)
+	if times.GetImported() {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the secret of token_id=%s predates a recovery whose loss no operator has accepted", id)
+	}
+	return ignoreTokenRejection(err)
+}
