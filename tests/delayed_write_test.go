@@ -226,3 +226,37 @@ func TestAttemptInTheSocketOfAFrozenGatewayHasNoEffect(t *testing.T) {
 	enable.RequestId = "later"
 	c.waitUntil(func() error { return update(delayed) })
 }
+
+// enableAndDisableLedger returns a function that repeats the enable, which must then return its first result.
+func (c *testCluster) enableAndDisableLedger() (disableTime time.Time, repeatEnable func()) {
+	enable := client.UpdateAccount{Name: ledgerAccount, Disabled: new(false)}
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	first, err := c.operator.Write(c.ctx, enable, client.WithRequestID("enable"))
+	require.NoError(c.t, err)
+	return c.commitWrite(client.UpdateAccount{Name: ledgerAccount, Disabled: new(true)}).CommitTime, func() {
+		repeated, err := c.operator.Write(c.ctx, enable, client.WithRequestID("enable"))
+		require.NoError(c.t, err)
+		require.Equal(c.t, first, repeated)
+		c.requireLedgerDisabled()
+	}
+}
+
+func TestRequestIDOutlastsAForwardClockStep(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	_, repeatEnable := c.enableAndDisableLedger()
+	c.stepClocks(requestExpiryStep)
+	repeatEnable()
+}
+
+func TestRequestIDOutlastsARebuild(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	disableTime, repeatEnable := c.enableAndDisableLedger()
+	c.waitForArchive(disableTime)
+	c.replaceDisks(c.listGateways()...)
+	c.waitUntilListening(c.listGateways()...)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "rebuild", "--shards", "1")
+	c.vaultRunner.runRecoveryCommand(exitSuccess, "approve")
+	c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	repeatEnable()
+}

@@ -65,6 +65,14 @@ const (
 	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion. The
 	// common prefix of an account's token keys holds a FencedIssuanceRow.
 	KindFencedWrite Kind = 0x29
+	// KindRequestBuckets has no further key bytes and lists the time buckets that have KindRequest rows.
+	KindRequestBuckets Kind = 0x2a
+	// KindSecretID has the key and value of a KindAlias row, but is on the shard of the token ID, where it outlasts the
+	// loss of the alias. It is written when the ID is imported, or revoked without an issuance, and is never removed.
+	KindSecretID Kind = 0x2b
+	// KindAliasEpochs has no further key bytes. For each shard number in turn, it holds the 8-byte epoch in which an
+	// import last searched this shard for an alias of that one.
+	KindAliasEpochs Kind = 0x2c
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
 	KindOrigin Kind = 0x40
@@ -164,7 +172,7 @@ func ParseKey(encoded []byte) (Key, error) {
 	switch key.Kind {
 	case KindPrefixRevocation, KindAccountRevocation, KindAccountTokensRevocation, KindAccount:
 		key.Name = rest
-	case KindTokenRevocation, KindTokenMarker, KindAlias:
+	case KindTokenRevocation, KindTokenMarker, KindAlias, KindSecretID:
 		ok = copy(key.TokenID[:], rest) == token.IDSize && len(rest) == token.IDSize
 	case KindAccountDocument:
 		ok = key.parseOwner(rest)

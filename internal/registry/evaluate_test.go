@@ -226,8 +226,7 @@ func TestRepeatedRequestReturnsTheFirstResultsThroughoutTheRetention(t *testing.
 		require.Empty(t, repeated.Mutations)
 		requireEqualResults(t, first, repeated)
 
-		f.advanceTime(2*registry.RequestRetention + time.Millisecond)
-		f.sweep()
+		f.sweepFor(2 * registry.RequestRetention)
 		require.Zero(t, f.Rows.Count(logentry.KindRequest))
 		require.Nil(t, submit().Results[0].GetError())
 	}

@@ -80,7 +80,7 @@ func (f *fixture) prepareRequest(principal *nodepb.Principal, requestID string, 
 	return request
 }
 
-// submit commits a request. It checks that every mutation but the request row belongs to an operation.
+// submit commits a request. It checks that every mutation but those of the request ID belongs to an operation.
 func (f *fixture) submit(principal *nodepb.Principal, requestID string, operations ...*tessalyv1.Operation) registry.Outcome {
 	outcome, err := registry.Evaluate(f, f.GetEnvironment(), f.prepareRequest(principal, requestID, operations...))
 	require.NoError(f.t, err)
@@ -90,7 +90,7 @@ func (f *fixture) submit(principal *nodepb.Principal, requestID string, operatio
 		remaining = remaining[record.GetMutationCount():]
 	}
 	for _, mutation := range remaining {
-		require.Equal(f.t, logentry.KindRequest, logentry.KindOf(mutation.GetKey()))
+		require.Contains(f.t, []logentry.Kind{logentry.KindRequest, logentry.KindRequestBuckets}, logentry.KindOf(mutation.GetKey()))
 	}
 	f.Commit(outcome.Mutations)
 	return outcome
@@ -131,6 +131,14 @@ func (f *fixture) sweep() {
 		if outcome, _ := f.stepSweep(); len(outcome.Mutations) > 0 {
 			idleCount = -1
 		}
+	}
+}
+
+// sweepFor lets time pass, with a sweep every 30 seconds.
+func (f *fixture) sweepFor(duration time.Duration) {
+	for f.sweep(); duration > 0; duration -= 30 * time.Second {
+		f.advanceTime(min(duration, 30*time.Second))
+		f.sweep()
 	}
 }
 

@@ -27,7 +27,7 @@ func computeBucket(commitTime int64, width time.Duration) uint32 {
 	return uint32(max(commitTime, 0) / int64(width))
 }
 
-// computeOldestRequestBucket returns the oldest bucket that an entry at or after commitTime reads.
+// computeOldestRequestBucket returns the oldest bucket that an entry at or after commitTime reads, besides the retained ones.
 func computeOldestRequestBucket(commitTime int64) uint32 {
 	return computeBucket(commitTime-int64(RequestRetention), requestBucketWidth)
 }
@@ -49,7 +49,8 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
 	copy(suffix[:], request.GetRequestId())
 	copy(suffix[requestid.OrderedPrefixLength:], digest[:])
 	var key []byte
-	for bucket := computeOldestRequestBucket(e.CommitTime); bucket <= computeBucket(e.CommitTime, requestBucketWidth); bucket++ {
+	retained := e.getRequestBuckets()
+	for bucket := range retained.listReadBuckets(e.CommitTime) {
 		key = logentry.BucketKey(logentry.KindRequest, bucket, suffix[:])
 		if value, found := e.getValue(key); found {
 			var row logentry.RequestRow
@@ -60,6 +61,7 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
 	outcome := e.evaluateOperations(request.GetOperations())
 	if outcome.NeedsNoEntry = request.GetFirstAttempt() && areAllRefused(outcome.Results); !outcome.NeedsNoEntry {
 		e.putRow(key, buildRequestRow(request, outcome.Results, e.CommitTime))
+		e.retainRequestBucket(retained, computeBucket(e.CommitTime, requestBucketWidth))
 	}
 	return outcome
 }

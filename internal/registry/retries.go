@@ -12,8 +12,11 @@ const (
 	RetryWindow = 10 * time.Minute
 	// MaxWriteDelay bounds an attempt's time from the caller to a gateway, and again from there to its evaluation.
 	MaxWriteDelay = time.Minute
+	// MaxConnectionDelay bounds the first of those times for an attempt without an attempt time. A gateway's timeouts close
+	// a connection before a network path or a TCP proxy has held its input for that long.
+	MaxConnectionDelay = 5 * time.Minute
 	// RequestRetention is the least time for which a request ID is remembered.
-	RequestRetention = RetryWindow + 2*MaxWriteDelay
+	RequestRetention = RetryWindow + MaxConnectionDelay + MaxWriteDelay
 )
 
 // CheckWriteDelay returns an error if a write took more than MaxWriteDelay from startTime to endTime, both in

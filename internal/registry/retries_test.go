@@ -1,12 +1,14 @@
 package registry_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/registry"
 )
 
@@ -25,8 +27,32 @@ func TestLatestAcceptedAttemptReturnsTheFirstResults(t *testing.T) {
 		f := newFixture(t)
 		f.advanceTime(offset)
 		first := f.submit(admin, "request", createAccount("a"))
-		f.advanceTime(registry.RetryWindow + 2*registry.MaxWriteDelay - time.Millisecond)
-		f.sweep()
+		f.sweepFor(registry.RetryWindow + registry.MaxConnectionDelay + registry.MaxWriteDelay - time.Millisecond)
 		requireEqualResults(t, first, f.submit(admin, "request", createAccount("a")))
+	}
+}
+
+func TestForwardClockStepsExpireNoRequestID(t *testing.T) {
+	for _, step := range []time.Duration{11 * time.Minute, time.Hour, 365 * 24 * time.Hour} {
+		f := newFixture(t)
+		f.sweepFor(time.Minute)
+		var firsts []registry.Outcome
+		submit := func(index int) registry.Outcome {
+			return f.submit(admin, fmt.Sprint("request-", index), createAccount(fmt.Sprint("account-", index)))
+		}
+		for index := range 3 {
+			firsts = append(firsts, submit(index))
+			f.Now = f.Now.Add(step)
+			requireEqualResults(t, firsts[index], submit(index))
+			f.sweepFor(time.Minute)
+		}
+		// A new leader has no earlier reading of its monotonic clock.
+		f.sweeper = registry.Sweeper{}
+		f.sweepFor(registry.RequestRetention - 3*time.Minute)
+		for index, first := range firsts {
+			requireEqualResults(t, first, submit(index))
+		}
+		f.sweepFor(2 * registry.RequestRetention)
+		require.Zero(t, f.Rows.Count(logentry.KindRequest), "step=%s", step)
 	}
 }

@@ -59,12 +59,12 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 		outcome.Operations = []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_SWEEP, MutationCount: uint32(count)}}
 	}
 	step.removeClosedJobs(&s.jobScan)
-	step.removeBuckets(logentry.KindRequest, &step.cursor.RequestBucket, computeOldestRequestBucket(step.CommitTime))
 	step.removeBuckets(logentry.KindQuota, &step.cursor.QuotaBucket, computeBucket(step.CommitTime, quotaBucketWidth))
-	if len(step.mutations) > 0 {
+	hasCursorMoved := len(step.mutations) > 0
+	s.advanceWatermark(step, monotonicTime)
+	if step.removeBuckets(logentry.KindRequest, &step.cursor.RequestBucket, step.expireRequestBuckets()) || hasCursorMoved {
 		step.putRow(cursorKey, step.cursor)
 	}
-	s.advanceWatermark(step, monotonicTime)
 	if step.err != nil {
 		return Outcome{}, false, fmt.Errorf("sweep: sequence=%d: %w", environment.Sequence, step.err)
 	}
@@ -196,10 +196,12 @@ func (s *sweepStep) removeAccountTokens(name string, uid uint64, limit int) int 
 	return len(rows)
 }
 
-// removeBuckets deletes the time buckets from cursor up to the oldest one that is still read.
-func (s *sweepStep) removeBuckets(kind logentry.Kind, cursor *uint32, oldestBucket uint32) {
-	if *cursor < oldestBucket {
-		s.deleteRange(logentry.BucketKey(kind, *cursor, nil), logentry.BucketKey(kind, oldestBucket, nil))
-		*cursor = oldestBucket
+// removeBuckets deletes the time buckets from cursor up to the oldest one that is still read, and reports whether there were any.
+func (s *sweepStep) removeBuckets(kind logentry.Kind, cursor *uint32, oldestBucket uint32) bool {
+	if *cursor >= oldestBucket {
+		return false
 	}
+	s.deleteRange(logentry.BucketKey(kind, *cursor, nil), logentry.BucketKey(kind, oldestBucket, nil))
+	*cursor = oldestBucket
+	return true
 }

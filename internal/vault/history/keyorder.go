@@ -11,7 +11,8 @@ import (
 
 // ReadRowsInKeyOrder is ReadAllRows in the order of the row keys, which a store needs to build its tables. It scans
 // the account index once for each restorable kind, and holds the revocations by name and the deleted accounts of one
-// shard in memory, because the index orders those by key length.
+// shard in memory, because the index orders those by key length. It adds the rows of the request IDs that a caller may
+// still repeat.
 func (s *Shard) ReadRowsInKeyOrder(ctx context.Context, sequence uint64) RowBatches {
 	return s.loadRows(ctx, NewScan(func(emit func(*Version) error) error {
 		for kind := range logentry.Kind(math.MaxUint8) {
@@ -19,6 +20,8 @@ func (s *Shard) ReadRowsInKeyOrder(ctx context.Context, sequence uint64) RowBatc
 			switch {
 			case kind.IsRestorable():
 				err = s.scanRestorableKind(ctx, kind, sequence, emit)
+			case kind == logentry.KindRequest:
+				err = s.scanRecentRequests(ctx, sequence, emit)
 			case IsIndexed(kind):
 				err = s.scanOtherKind(ctx, kind, sequence, emit)
 			}

@@ -1,0 +1,65 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/registry"
+)
+
+const (
+	// maxRecentRequestBytes bounds the memory for one shard's request rows, of which the newest are kept. It suffices for
+	// about 1,500 single writes per second.
+	maxRecentRequestBytes = 256 << 20
+	requestRowOverhead    = 64
+)
+
+type requestRow struct{ key, value []byte }
+
+func (r requestRow) getSize() int { return len(r.key) + len(r.value) + requestRowOverhead }
+
+// scanRecentRequests yields, in key order, the request rows that the entries through sequence have written within
+// registry.RequestRetention of the present. The index has none, so it reads those entries. It reads only the extent of
+// sequence, because an earlier one can end in writes that a recovery lost, whose repeat must take effect.
+func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, emit func(*Version) error) error {
+	extent := findExtent(r.GetState(), sequence)
+	if extent == nil {
+		return nil
+	}
+	after, err := r.searchTime(extent.GetAfter().GetSequence(), sequence, r.options.Clock.Now().Add(-registry.RequestRetention).UnixNano())
+	if err != nil {
+		return err
+	}
+	var rows []requestRow
+	for byteCount := 0; after < sequence; {
+		entries, err := r.ReadEntries(ctx, after+1)
+		if err != nil {
+			return err
+		}
+		entries = entries[:min(uint64(len(entries)), sequence-after)]
+		for _, encoded := range entries {
+			entry, err := logentry.Decode(encoded)
+			if err != nil {
+				return err
+			}
+			for _, mutation := range entry.GetMutations() {
+				if mutation.GetType() == logentry.MutationType_MUTATION_TYPE_PUT && logentry.KindOf(mutation.GetKey()) == logentry.KindRequest {
+					row := requestRow{bytes.Clone(mutation.GetKey()), bytes.Clone(mutation.GetValue())}
+					rows, byteCount = append(rows, row), byteCount+row.getSize()
+				}
+			}
+		}
+		for after += uint64(len(entries)); byteCount > maxRecentRequestBytes; rows = rows[1:] {
+			byteCount, rows[0] = byteCount-rows[0].getSize(), requestRow{}
+		}
+	}
+	slices.SortFunc(rows, func(left, right requestRow) int { return bytes.Compare(left.key, right.key) })
+	for _, row := range slices.CompactFunc(rows, func(left, right requestRow) bool { return bytes.Equal(left.key, right.key) }) {
+		if err := emit(&Version{Key: row.key, Value: row.value, Size: len(row.value)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
