@@ -4,7 +4,7 @@ BUF := $(GO) tool -modfile=tools/generate/go.mod buf
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY := dist
 
-.PHONY: build test test-race test-upgrade simulate integration lint generate verify release
+.PHONY: build test test-race test-upgrade simulate integration lint generate verify warm-caches release
 
 # Builds bin/tessaly.
 build:
@@ -62,6 +62,13 @@ verify: lint generate
 	$(BUF) lint
 	$(GO) mod tidy -diff
 	git diff --exit-code -- '*.pb.go' '*.pb.gw.go' api/openapi.swagger.json
+
+# Compiles and analyzes what test-race, integration and verify need, without running a test or changing a file.
+warm-caches:
+	$(GO) test -race -tags testhooks -exec true ./...
+	$(GO) test -tags integration -exec true $(sort $(dir $(INTEGRATION_FILES)))
+	$(BUF) lint
+	$(MAKE) lint
 
 # Writes one archive per platform, with a static binary, docs/ and deploy/, and the archives' checksums.
 release:
