@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devcluster"
 )
@@ -98,6 +99,10 @@ func TestTrustingAnOlderDiskWaitsForTheVaultAndKeepsItsRevocations(t *testing.T)
 	})
 	_, stderr := c.liveRunner.runText(exitFailure, "--timeout", "1m", "--yes", "cluster", "trust-disk")
 	require.Contains(t, stderr, "--without-vault")
+	_, err := callUntilAnswered(c.testCluster, func() (*tessalyv1.ForceVerificationResponse, error) {
+		return tessalyv1.NewClusterServiceClient(c.dialGateway("b1")).ForceVerification(c.ctx, &tessalyv1.ForceVerificationRequest{AllStores: true})
+	})
+	require.ErrorContains(t, err, "without_vault")
 
 	c.startVaultNodes(c.listVaultNodes()...)
 	require.Contains(t, fmt.Sprint(c.trustDisks(nil).Shards[c.GetShard(ledgerAccount)].ContradictedBy), "vault:")

@@ -35,7 +35,6 @@ type trustedShardOutput struct {
 
 func newTrustDiskCommand(app *application) *cobra.Command {
 	request := new(tessalyv1.ForceVerificationRequest)
-	var withoutVault bool
 	command := &cobra.Command{
 		Use:   "trust-disk [NAME]...",
 		Short: "End the wait of rebooted stores for a voter that is down",
@@ -48,17 +47,17 @@ an older disk loses acknowledged writes unnoticed, and tokens that they revoked 
 		RunE: func(command *cobra.Command, names []string) error {
 			request.OtherNames, request.AllStores = names, len(names) == 0
 			return app.callNodes(func(connection grpc.ClientConnInterface) error {
-				return runTrustDisk(command.Context(), app, connection, request, withoutVault)
+				return runTrustDisk(command.Context(), app, connection, request)
 			})
 		},
 	}
 	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
 	command.Flags().BoolVar(&request.FromVault, "from-vault", false, "where the vault has more than the disks, wait for 'tessaly recovery approve' and use its state")
-	command.Flags().BoolVar(&withoutVault, "without-vault", false, "continue although no vault copy has been compared with the disks")
+	command.Flags().BoolVar(&request.WithoutVault, "without-vault", false, "continue although no vault copy has been compared with the disks")
 	return command
 }
 
-func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientConnInterface, request *tessalyv1.ForceVerificationRequest, withoutVault bool) error {
+func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientConnInterface, request *tessalyv1.ForceVerificationRequest) error {
 	cluster, isDryRun := tessalyv1.NewClusterServiceClient(connection), request.ValidateOnly
 	plan, err := planTrust(ctx, cluster, request)
 	if err != nil {
@@ -68,7 +67,7 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 	if isDryRun || len(plan.Groups) == 0 {
 		return app.printResult(result, result.printText)
 	}
-	if plan.VaultUnknown && len(plan.Shards) > 0 && !withoutVault {
+	if plan.VaultUnknown && len(plan.Shards) > 0 && !request.WithoutVault {
 		return errors.New("no vault copy has reported to these stores, so an older disk could go unnoticed; nothing changed. Start a copy, or pass --without-vault")
 	}
 	if err := app.confirm(ctx, "Start a new epoch for %d shards, of which %d are known to lack writes and will be quarantined? The other disks must not be restored copies.",

@@ -66,6 +66,9 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	if err != nil || request.ValidateOnly {
 		return response, err
 	}
+	if response.VaultUnknown && len(response.Shards) > 0 && !request.WithoutVault {
+		return nil, apierror.New(reasonPrecondition, "no vault copy has reported to the stores, so an older disk could go unnoticed; start a copy, or set without_vault")
+	}
 	return response, m.startEpoch(ctx, a, next, "operator", operator, "trusted", response.String())
 }
 

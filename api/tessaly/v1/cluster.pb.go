@@ -1243,7 +1243,9 @@ type ForceVerificationRequest struct {
 	// from the vault's state.
 	FromVault bool `protobuf:"varint,4,opt,name=from_vault,json=fromVault,proto3" json:"from_vault,omitempty"`
 	// Trusts every reachable store. It is required exactly if no store is named.
-	AllStores     bool `protobuf:"varint,5,opt,name=all_stores,json=allStores,proto3" json:"all_stores,omitempty"`
+	AllStores bool `protobuf:"varint,5,opt,name=all_stores,json=allStores,proto3" json:"all_stores,omitempty"`
+	// Starts the epoch although the response has vault_unknown.
+	WithoutVault  bool `protobuf:"varint,6,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,6 +1311,13 @@ func (x *ForceVerificationRequest) GetFromVault() bool {
 func (x *ForceVerificationRequest) GetAllStores() bool {
 	if x != nil {
 		return x.AllStores
+	}
+	return false
+}
+
+func (x *ForceVerificationRequest) GetWithoutVault() bool {
+	if x != nil {
+		return x.WithoutVault
 	}
 	return false
 }
@@ -1557,7 +1566,7 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
 	"\x18ChangeMembershipResponse\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xb2\x01\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xd7\x01\n" +
 	"\x18ForceVerificationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
@@ -1566,7 +1575,8 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"from_vault\x18\x04 \x01(\bR\tfromVault\x12\x1d\n" +
 	"\n" +
-	"all_stores\x18\x05 \x01(\bR\tallStores\"\xb7\x01\n" +
+	"all_stores\x18\x05 \x01(\bR\tallStores\x12#\n" +
+	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\"\xb7\x01\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +

@@ -1147,6 +1147,16 @@ func (m *ForceVerificationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithoutVault {
+		i--
+		if m.WithoutVault {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AllStores {
 		i--
 		if m.AllStores {
@@ -1806,6 +1816,9 @@ func (m *ForceVerificationRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AllStores {
+		n += 2
+	}
+	if m.WithoutVault {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4656,6 +4669,26 @@ func (m *ForceVerificationRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllStores = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutVault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutVault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7943,6 +7976,26 @@ func (m *ForceVerificationRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllStores = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutVault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutVault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
