@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// intervalPerPeer is about six times the CPU time of the three frames that a node exchanges with one peer per interval.
-	intervalPerPeer = 600 * time.Microsecond
+	// intervalPerPeer is about ten times the CPU time of the three frames that a node exchanges with one peer per interval.
+	intervalPerPeer = 1200 * time.Microsecond
 	// MinInterval is the shortest interval other than zero. A busy store's rounds are that far apart anyway.
 	MinInterval = 2 * time.Millisecond
-	// MaxInterval is half of the interval between two renewals of a lease.
-	MaxInterval = 20 * time.Millisecond
+	// MaxInterval is the interval between two renewals of a lease.
+	MaxInterval = 40 * time.Millisecond
 
 	// A Limiter allows one unscheduled frame per intervalsPerFrame intervals, in bursts of up to burstFrameCount.
 	intervalsPerFrame = 4

@@ -10,9 +10,9 @@ import (
 )
 
 func TestIntervalGrowsWithPeersPerCore(t *testing.T) {
-	require.Zero(t, fanout.ComputeInterval(3, 1))
-	require.Zero(t, fanout.ComputeInterval(24, 8))
-	require.Equal(t, 7500*time.Microsecond, fanout.ComputeInterval(100, 8))
+	require.Zero(t, fanout.ComputeInterval(3, 2))
+	require.Zero(t, fanout.ComputeInterval(12, 8))
+	require.Equal(t, 15*time.Millisecond, fanout.ComputeInterval(100, 8))
 	require.Equal(t, fanout.MaxInterval, fanout.ComputeInterval(100, 1))
 	require.Zero(t, fanout.ClampInterval(-time.Hour))
 }

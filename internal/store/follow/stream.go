@@ -141,6 +141,9 @@ func (s *stream) sendResponse() error {
 	case interval == 0:
 	case hasAwaitedGrant:
 		transport.DelayNextSend(s.call.Context(), s.replyFrames.ComputeDelay(s.hub.options.Clock.Monotonic(), interval))
+	case len(response.GetGrants()) > 0:
+		// A lease must outlast this wait, the next renewal and the skew of the clocks.
+		transport.DelayNextSend(s.call.Context(), interval)
 	default:
 		transport.DelayNextSend(s.call.Context(), fanout.ComputeMaxDelay(interval))
 	}
