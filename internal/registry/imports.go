@@ -70,8 +70,8 @@ func SelectTokenID(idText, sha256Text string) (token.ID, error) {
 	return digest.ID(), err
 }
 
-// isImport reports whether a request holds import steps, which no request mixes with other operations.
-func isImport(request *nodepb.WriteRequest) bool {
+// IsImport reports whether a request holds import steps, which no request mixes with other operations.
+func IsImport(request *nodepb.WriteRequest) bool {
 	return len(request.GetOperations()) > 0 && request.GetOperations()[0].GetImportStep() != nil
 }
 

@@ -15,7 +15,7 @@ type Priority int
 const (
 	PriorityRevocation Priority = iota
 	PriorityWrite
-	// PriorityBackground is for the sweep and restores.
+	// PriorityBackground is for the sweep, restores and imports.
 	PriorityBackground
 
 	priorityCount
@@ -91,15 +91,11 @@ func (q *jobQueue) isFullFor(added *job) bool {
 	return length >= 2*maxQueueLength || byteCount >= 2*maxQueueBytes
 }
 
-// pushSuccessors queues the next part of each proposed job. Those were admitted with their first part.
-func (q *jobQueue) pushSuccessors(proposed []*job) {
+// pushAdmitted is push without a limit, for a queue that is not closed.
+func (q *jobQueue) pushAdmitted(added *job) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, previous := range proposed {
-		if previous.next != nil {
-			q.appendJob(previous.next)
-		}
-	}
+	q.appendJob(added)
 }
 
 // appendJob requires q.mutex.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"time"
 
 	"github.com/tessaly/registry/internal/store/pacing"
@@ -10,21 +11,30 @@ var (
 	// A restore ends an incident, so it may slow live traffic more than the vault's catch-up may. Its entries share
 	// each fsync with the writes, which therefore slow down long before checks do.
 	restoreSlowdown = pacing.Slowdown{Writes: 4, Scheduler: 1.5}
+	importSlowdown  = pacing.Slowdown{Writes: 1.5, Scheduler: 1.5}
 	catchUpSlowdown = pacing.Slowdown{Writes: 1.1, Scheduler: 1.1}
 )
 
 const (
 	// minCatchUpRate is in bytes per second. Under load, minCatchUpSpeed is the higher minimum.
 	minCatchUpRate = 4 << 20
+	// minImportRate is about 8,000 tokens per second, each of which takes three steps.
+	minImportRate = 48 << 20
+	// stepCostBytes is the work for a step of a restore or import apart from its bytes: its reads, its rows on every
+	// replica, and its change on every gateway.
+	stepCostBytes = 2 << 10
+	// A paced entry holds what its pacer allows in partInterval, within these bounds. Every write behind it waits for its
+	// evaluation, transfer and fsync, and every check for its changes to the index.
+	partInterval             = 2 * time.Millisecond
+	minPartCost, maxPartCost = 64 << 10, 1 << 20
 	// maxSampledWriteBytes excludes the writes whose latency depends on their own size.
 	maxSampledWriteBytes = 64 << 10
 )
 
-// backgroundPacing holds the pacers of the bulk work that the vault causes on a store.
+// backgroundPacing holds the pacers of a store's bulk work.
 type backgroundPacing struct {
-	controller       *pacing.Controller
-	restore, catchUp *pacing.Pacer
-	restoreParts     partSizer
+	controller                *pacing.Controller
+	restore, imports, catchUp *pacing.Pacer
 }
 
 func newBackgroundPacing(options *Options) backgroundPacing {
@@ -32,6 +42,7 @@ func newBackgroundPacing(options *Options) backgroundPacing {
 	return backgroundPacing{
 		controller: controller,
 		restore:    controller.AddPacer(options.MinRestoreRate, restoreSlowdown),
+		imports:    controller.AddPacer(minImportRate, importSlowdown),
 		catchUp:    controller.AddPacer(minCatchUpRate, catchUpSlowdown),
 	}
 }
@@ -40,5 +51,23 @@ func newBackgroundPacing(options *Options) backgroundPacing {
 func (p *backgroundPacing) recordTask(task *Task, latency time.Duration) {
 	if task.Priority != PriorityBackground && task.ByteCount <= maxSampledWriteBytes {
 		p.controller.RecordWrite(latency)
+	}
+}
+
+// splitForPacing yields consecutive parts of steps, for one entry each. Empty steps are one empty part.
+func splitForPacing[Step interface{ SizeVT() int }](steps []Step, pacer *pacing.Pacer) iter.Seq[[]Step] {
+	targetCost := min(max(int(pacer.GetRate()*partInterval.Seconds()), minPartCost), maxPartCost)
+	return func(yield func([]Step) bool) {
+		first, cost := 0, 0
+		for index, step := range steps {
+			if cost >= targetCost {
+				if !yield(steps[first:index]) {
+					return
+				}
+				first, cost = index, 0
+			}
+			cost += stepCostBytes + step.SizeVT()
+		}
+		yield(steps[first:])
 	}
 }

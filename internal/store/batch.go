@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/store/pacing"
 )
 
 const (
@@ -27,18 +29,28 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 	// reused is the first part's rejection if another request has used the ID. That request may have had
 	// fewer parts, so the later parts cannot find this out themselves.
 	var reused *tessalyv1.WriteResult
-	parts := splitRequest(request)
+	var pacer *pacing.Pacer
+	chunks := slices.Chunk(request.GetOperations(), maxPartOperations)
+	if registry.IsImport(request) {
+		// An import has no request ID, so its repeat may split differently.
+		priority, pacer = PriorityBackground, s.pacing.imports
+		chunks = splitForPacing(request.GetOperations(), pacer)
+	}
+	parts := splitRequest(request, chunks)
 	tasks, diskUse := make([]Task, len(parts)), classifyWriteDiskUse(request, priority)
 	for index, part := range parts {
+		byteCount := part.SizeVT()
 		tasks[index] = Task{
 			Priority:           priority,
 			Principal:          request.GetPrincipal().GetName(),
 			RequestID:          request.GetRequestId(),
 			ObservedCommitTime: request.GetObservedCommitTime(),
-			ByteCount:          part.SizeVT() + len(part.GetOperations())*operationOverheadBytes,
+			ByteCount:          byteCount + len(part.GetOperations())*operationOverheadBytes,
 			DiskUse:            diskUse,
 			BytesPerMinute:     request.GetPrincipal().GetWriteBytesPerMinute(),
 			IndexUsage:         request.GetIndexUsage(),
+			Pacer:              pacer,
+			PacedBytes:         byteCount + len(part.GetOperations())*stepCostBytes,
 			Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
 				if reused != nil {
 					return registry.Outcome{Results: slices.Repeat([]*tessalyv1.WriteResult{reused}, len(part.GetOperations())), NeedsNoEntry: true}, nil
@@ -76,9 +88,9 @@ func selectPriority(request *nodepb.WriteRequest) Priority {
 
 // splitRequest gives each later part a request ID with a space, which no caller's ID contains. The parts are
 // copies, because a gateway in this process changes the request for its next attempt.
-func splitRequest(request *nodepb.WriteRequest) []*nodepb.WriteRequest {
+func splitRequest(request *nodepb.WriteRequest, chunks iter.Seq[[]*tessalyv1.Operation]) []*nodepb.WriteRequest {
 	var parts []*nodepb.WriteRequest
-	for operations := range slices.Chunk(request.GetOperations(), maxPartOperations) {
+	for operations := range chunks {
 		part := &nodepb.WriteRequest{
 			Shard: request.GetShard(), Principal: request.GetPrincipal(), RequestId: request.GetRequestId(),
 			Fingerprint: request.GetFingerprint(), Operations: operations, FirstAttempt: request.GetFirstAttempt(),

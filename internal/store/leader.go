@@ -203,9 +203,9 @@ func (l *leader) closeView() {
 func (l *leader) proposeJobs(proposal *draft) {
 	if len(proposal.entries) == 0 && len(proposal.jobs) > 0 {
 		l.finishWithoutEntry(proposal.jobs)
-		l.queue.pushSuccessors(proposal.jobs)
+		l.queueSuccessors(proposal.jobs)
 	} else if l.propose(proposal) {
-		l.queue.pushSuccessors(proposal.jobs)
+		l.queueSuccessors(proposal.jobs)
 	}
 	if proposal.takenCount > 0 && l.queue.getByteCounts() != [priorityCount]int{} {
 		l.replica.store.rounds.schedule(l)

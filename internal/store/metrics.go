@@ -91,6 +91,7 @@ var storeGauges = []gauge[storeSample]{
 	newStoreGauge("admitted_bytes", "Writes that wait for evaluation or release.", func(s storeSample) float64 { return float64(s.admittedBytes) }),
 	newStoreGauge("backlog_budget_bytes", "Log that may be kept for the vault.", func(s storeSample) float64 { return float64(s.backlogBudgetBytes) }),
 	newStoreGauge("restore_rate_bytes", "Bytes per second that the pacer allows restores.", func(s storeSample) float64 { return s.pacing.restore.GetRate() }),
+	newStoreGauge("import_rate_bytes", "Bytes per second that the pacer allows imports. A token counts for about 6 KiB.", func(s storeSample) float64 { return s.pacing.imports.GetRate() }),
 	newStoreGauge("catch_up_rate_bytes", "Bytes per second that the pacer allows the vault's catch-up.", func(s storeSample) float64 { return s.pacing.catchUp.GetRate() }),
 	newStoreGauge("state_disk_bytes", "Disk space of the state database.", func(s storeSample) float64 { return float64(s.DiskBytes) }),
 	newStoreGauge("state_compaction_debt_bytes", "Compaction work that is due.", func(s storeSample) float64 { return float64(s.CompactionDebtBytes) }),

@@ -43,25 +43,50 @@ type restoreRequest interface {
 	SizeVT() int
 }
 
-// submitRestoreCall evaluates a request as one entry, and returns the response after its release.
-func submitRestoreCall[Request restoreRequest](ctx context.Context, s *Store, task Task, request Request,
-	evaluate func(registry.Reader, registry.Environment, Request) (registry.RestoreOutcome, error),
-) (*nodepb.RestoreJobsResponse, error) {
-	var response *nodepb.RestoreJobsResponse
+// restoreEvaluator is a function of package registry that evaluates one kind of call.
+type restoreEvaluator[Request restoreRequest] func(registry.Reader, registry.Environment, Request) (registry.RestoreOutcome, error)
+
+// restoreCall is one or more entries that change a restore job.
+type restoreCall struct {
+	store *Store
+	tasks []Task
+	// response is that of the last evaluated task.
+	response *nodepb.RestoreJobsResponse
+}
+
+// addRestoreTask makes a request the call's next entry. After a rejection, the later ones are not evaluated.
+func addRestoreTask[Request restoreRequest](call *restoreCall, task Task, request Request, evaluate restoreEvaluator[Request]) {
 	task.ByteCount += request.SizeVT()
 	task.Evaluate = func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
+		if call.response.GetError() != nil {
+			return registry.Outcome{NeedsNoEntry: true}, nil
+		}
 		outcome, err := evaluate(reader, environment, request)
 		if err != nil {
-			s.options.Logger.Error("restore call was not evaluated", "shard", request.GetShard(), "job_id", request.GetJobId(), "error", err)
+			call.store.options.Logger.Error("restore call was not evaluated", "shard", request.GetShard(), "job_id", request.GetJobId(), "error", err)
 			return registry.Outcome{}, status.Error(codes.Internal, err.Error())
 		}
-		response = outcome.Response
+		call.response = outcome.Response
 		return outcome.Outcome, nil
 	}
-	if _, err := s.Submit(ctx, request.GetShard(), task); err != nil {
+	call.tasks = append(call.tasks, task)
+}
+
+// submit returns the response after the release of every entry.
+func (c *restoreCall) submit(ctx context.Context, shard uint32) (*nodepb.RestoreJobsResponse, error) {
+	if _, err := c.store.Submit(ctx, shard, c.tasks...); err != nil {
 		return nil, err
 	}
-	return response, nil
+	return c.response, nil
+}
+
+// submitRestoreCall evaluates a request as one entry.
+func submitRestoreCall[Request restoreRequest](
+	ctx context.Context, s *Store, task Task, request Request, evaluate restoreEvaluator[Request],
+) (*nodepb.RestoreJobsResponse, error) {
+	call := &restoreCall{store: s}
+	addRestoreTask(call, task, request, evaluate)
+	return call.submit(ctx, request.GetShard())
 }
 
 // buildControlTask returns a task of the highest priority: a fence may block the very principal that is
@@ -105,7 +130,16 @@ func (s *restoreApplyService) ApplyRestoreSteps(ctx context.Context, request *no
 	if err := registry.ValidateRestoreSteps(request, shardCount); err != nil {
 		return &nodepb.RestoreJobsResponse{Error: apierror.ToProto(err)}, nil
 	}
-	return s.store.applyRestoreParts(ctx, request)
+	// The cursor would skip the steps of a failed part, but no part commits unless all earlier ones do.
+	call, pacer, diskUse := &restoreCall{store: s.store}, s.store.pacing.restore, classifyRestoreDiskUse(request)
+	for steps := range splitForPacing(request.GetSteps(), pacer) {
+		part := &nodepb.ApplyRestoreStepsRequest{Shard: request.GetShard(), JobId: request.GetJobId(), Steps: steps}
+		addRestoreTask(call, Task{
+			Priority: PriorityBackground, Principal: registry.GetRestorePrincipal(request.GetJobId()), ByteCount: len(steps) * operationOverheadBytes,
+			DiskUse: diskUse, Pacer: pacer, PacedBytes: part.SizeVT() + len(steps)*stepCostBytes,
+		}, part, registry.ApplyRestoreSteps)
+	}
+	return call.submit(ctx, request.GetShard())
 }
 
 func (s *restoreApplyService) ApplyLostRevocations(ctx context.Context, request *nodepb.ApplyLostRevocationsRequest) (*nodepb.RestoreJobsResponse, error) {

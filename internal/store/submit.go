@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/store/pacing"
 )
 
 // maxQueueWait is the age at which a task is dropped, since a call on a write stream has no deadline.
@@ -31,6 +32,9 @@ type Task struct {
 	BytesPerMinute uint64
 	// IndexUsage is a gateway's measurement of the shard. Only a task that has one is held to the index's limit.
 	IndexUsage *nodepb.IndexUsage
+	// Pacer, unless nil, delays the task until PacedBytes are due. Its shard's other tasks pass it meanwhile.
+	Pacer      *pacing.Pacer
+	PacedBytes int
 	// Evaluate is called at most once, and never concurrently with that of another task of the shard.
 	// The call can outlast a cancelled Submit. An error fails only this task, and creates no entry.
 	Evaluate func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error)
@@ -40,9 +44,9 @@ type Task struct {
 // outcome without mutations gets an entry too, unless it sets NeedsNoEntry. Either way the evaluation saw current state.
 //
 // The error is RESOURCE_EXHAUSTED if the task was refused and has no effect. After UNAVAILABLE or the end
-// of ctx, the entry may still commit.
-func (s *Store) Submit(ctx context.Context, shard uint32, task Task) (registry.Outcome, error) {
-	return waitForResult(ctx, func(done func(registry.Outcome, error)) { s.submitParts(ctx, shard, []Task{task}, done) })
+// of ctx, the entry may still commit. Several tasks are the parts of submitParts.
+func (s *Store) Submit(ctx context.Context, shard uint32, tasks ...Task) (registry.Outcome, error) {
+	return waitForResult(ctx, func(done func(registry.Outcome, error)) { s.submitParts(ctx, shard, tasks, done) })
 }
 
 // waitForResult calls start, and returns what it passes to done unless ctx ends first.
@@ -87,14 +91,38 @@ func (s *Store) submitParts(ctx context.Context, shard uint32, tasks []Task, don
 	var ownBytes int64
 	submitted.usage, ownBytes = s.principals.admitBytes(first.Principal, submitted.byteCount)
 	err = cmp.Or(checkAdmittedBytes(first.Priority, s.admittedBytes.Add(submitted.byteCount)-submitted.byteCount, ownBytes), s.checkDiskSpace(shard, first.DiskUse))
-	if err == nil {
-		err = running.queue.push(first)
-	}
 	if err != nil {
 		first.finish(err)
+	} else if first.Pacer != nil {
+		running.queuePacedJob(first)
+	} else {
+		running.queueJob(first)
+	}
+}
+
+// queueJob fails the job if the queue refuses it.
+func (l *leader) queueJob(added *job) {
+	if err := l.queue.push(added); err != nil {
+		added.finish(err)
 		return
 	}
-	s.rounds.schedule(running)
+	l.replica.store.rounds.schedule(l)
+}
+
+// queuePacedJob is queueJob on another goroutine, once the job's pacer allows it.
+func (l *leader) queuePacedJob(added *job) {
+	time.AfterFunc(added.Pacer.Reserve(added.PacedBytes), func() { l.queueJob(added) })
+}
+
+// queueSuccessors queues the next part of each proposed job. Those were admitted with their first part.
+func (l *leader) queueSuccessors(proposed []*job) {
+	for _, previous := range proposed {
+		if next := previous.next; next != nil && next.Pacer != nil {
+			l.queuePacedJob(next)
+		} else if next != nil {
+			l.queue.pushAdmitted(next)
+		}
+	}
 }
 
 // submission is the jobs of one call of submitParts.

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 )
@@ -58,6 +59,9 @@ func (p *Pacer) Wait(ctx context.Context, byteCount int, maxDelay time.Duration)
 		return ctx.Err()
 	}
 }
+
+// Reserve returns the time until work of byteCount may start, which may be negative.
+func (p *Pacer) Reserve(byteCount int) time.Duration { return p.reserve(byteCount, math.MaxInt64) }
 
 func (p *Pacer) reserve(byteCount int, maxDelay time.Duration) (delay time.Duration) {
 	p.mutex.Lock()

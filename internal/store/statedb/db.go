@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessaly/registry/internal/cpushare"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 
@@ -54,6 +55,7 @@ type DB struct {
 	stagingDirectory string
 	changedDocuments documentSample
 	stagedFileCount  atomic.Uint64
+	largeWrites      cpushare.Share
 	// usable ends when fail is called.
 	usable context.Context
 	fail   context.CancelCauseFunc

@@ -17,10 +17,18 @@ import (
 // of a restore's entry, each of which would then allocate a buffer.
 const maxRetainedBatchBytes = 4 << 20
 
+// minLargeWriteBytes is the size from which a write takes about half a millisecond. The shards' writes are due together, and
+// would otherwise occupy every processor during a restore or an import.
+const minLargeWriteBytes = 64 << 10
+
 // Write applies the entries' mutations in order and records applied, all atomically. The change is
 // visible on return and durable after the next flush. It blocks while Pebble stalls writes.
 func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.AppliedState) error {
 	mutations, byteCount := collectMutations(entries)
+	if byteCount >= minLargeWriteBytes {
+		db.largeWrites.Acquire()
+		defer db.largeWrites.Release()
+	}
 	batch := db.pebble.NewBatchWithSize(byteCount, pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
 	mutations = sortMutations(mutations)
 	err := fillBatch(batch, shard, mutations, applied)
