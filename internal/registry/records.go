@@ -107,14 +107,11 @@ func (t *transaction) collectOwnerFacts(name string, uid uint64, row *logentry.A
 	facts := TokenFacts{
 		Watermark:          t.getWatermark(),
 		QuarantinedThrough: GetQuarantinedThrough(t.getRecovery()),
-		RevokedThrough:     t.getRevokedThrough(logentry.KindAccountTokensRevocation, name),
 		Account:            t.collectAccountFacts(name, uid, row),
 	}
-	for _, length := range t.getPrefixLengths() {
-		if int(length) <= len(name) {
-			facts.RevokedThrough = max(facts.RevokedThrough, t.getRevokedThrough(logentry.KindPrefixRevocation, name[:length]))
-		}
-	}
+	facts.SetRevokedThrough(t.getRevokedThrough(logentry.KindAccountTokensRevocation, name), len(name), t.getPrefixLengths(), func(length uint32) uint64 {
+		return t.getRevokedThrough(logentry.KindPrefixRevocation, name[:length])
+	})
 	return facts
 }
 

@@ -44,6 +44,17 @@ type TokenFacts struct {
 	Account        AccountFacts
 }
 
+// SetRevokedThrough combines the revocation of an account's tokens with those of its name's prefixes. prefixLengths
+// has the length of every revoked prefix, and getPrefixSequence returns zero for a prefix that is not revoked.
+func (f *TokenFacts) SetRevokedThrough(nameSequence uint64, nameLength int, prefixLengths []uint32, getPrefixSequence func(length uint32) uint64) {
+	f.RevokedThrough = nameSequence
+	for _, length := range prefixLengths {
+		if int(length) <= nameLength {
+			f.RevokedThrough = max(f.RevokedThrough, getPrefixSequence(length))
+		}
+	}
+}
+
 // Decide applies the validity rule at time now, in Unix nanoseconds: the records allow the token and
 // no revocation matches. Expiry is tested first, so that the sweep changes no answer.
 //

@@ -39,7 +39,7 @@ type Index struct {
 	quarantinedThrough uint64
 	prefixRevocations  map[string]uint64
 	// prefixLengths is the sorted set of the lengths of the revoked prefixes.
-	prefixLengths []int
+	prefixLengths []uint32
 
 	tokenCount   int
 	accountCount int
@@ -122,24 +122,14 @@ func (x *Index) Lookup(id *token.ID, record *Record, storage *Storage) freshness
 func (x *Index) collectOwnerFacts(entry *tokenEntry, name []byte, facts *registry.TokenFacts) {
 	account := x.accounts.getEntry(entry.account)
 	facts.CreatedSequence, facts.Account = entry.createdSequence(), account.getFacts()
-	facts.RevokedThrough = max(account.tokensRevokedThrough, x.findPrefixRevocation(name))
+	facts.SetRevokedThrough(account.tokensRevokedThrough, len(name), x.prefixLengths, func(length uint32) uint64 {
+		return x.prefixRevocations[string(name[:length])]
+	})
 }
 
 // isWithinWatermarkStep stays true once it is, because the watermark only increases.
 func (x *Index) isWithinWatermarkStep(expiry token.Expiry) bool {
 	return int64(expiry) <= int64(x.watermark)+watermarkStep
-}
-
-// findPrefixRevocation returns the highest sequence among the revoked prefixes of name, or zero.
-func (x *Index) findPrefixRevocation(name []byte) uint64 {
-	var sequence uint64
-	for _, length := range x.prefixLengths {
-		if length > len(name) {
-			break
-		}
-		sequence = max(sequence, x.prefixRevocations[string(name[:length])])
-	}
-	return sequence
 }
 
 // KeyOf returns the key that Lookup reports for every token that the change can affect.
@@ -181,8 +171,8 @@ func (x *Index) Apply(change *Change) {
 		x.applyNameRevocation(change)
 	case logentry.KindPrefixRevocation:
 		x.prefixRevocations[string(change.key.Name)], x.listSearch.isDue = change.sequence, true
-		if index, found := slices.BinarySearch(x.prefixLengths, len(change.key.Name)); !found {
-			x.prefixLengths = slices.Insert(x.prefixLengths, index, len(change.key.Name))
+		if index, found := slices.BinarySearch(x.prefixLengths, uint32(len(change.key.Name))); !found {
+			x.prefixLengths = slices.Insert(x.prefixLengths, index, uint32(len(change.key.Name)))
 		}
 	case logentry.KindRecovery:
 		x.epoch, x.quarantinedThrough = change.epoch, change.sequence
