@@ -94,6 +94,6 @@ func (a *agentProcess) openChecker(ctx context.Context, options loadgen.UnaryOpt
 // Close kills the agent.
 func (a *agentProcess) Close() error {
 	_ = a.command.Process.Kill() // It fails only if the agent has exited.
-	<-a.exited
+	<-a.exited                   //nolint:errcheck // It reports the signal.
 	return os.RemoveAll(a.directory)
 }
