@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,7 +126,7 @@ func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccoun
 		require.NoError(c.t, err)
 		for _, reply := range message.GetReplies() {
 			switch failure, isHealthy := reply.GetResult().GetError(), reply.GetCallId() == healthyCallID; {
-			case failure.GetReason() == client.ReasonUnavailable:
+			case failure.GetReason() == client.ReasonUnavailable, isHealthy && strings.Contains(failure.GetMessage(), "CPUs are saturated"):
 				return fmt.Errorf("reply={%v}, expected that the healthy shard's write commits first", reply)
 			case isHealthy && refusedCount == stalledCount:
 				return errors.New("every write to the stalled shard was refused, expected that some wait")
