@@ -36,7 +36,10 @@ func TestBenchRestoresDeletionsAndDocumentsInAnExistingCluster(t *testing.T) {
 
 // The range holds every stored format and size boundary, for accounts and for tokens.
 func TestBenchOverwritesAndRestoresVariedDocumentsUnderLoad(t *testing.T) {
-	c := startRestoreCluster(t, devcluster.Options{})
+	base := startClusterWithVault(t, devcluster.Options{})
+	base.extendTimeout(longTestTimeout)
+	c := newRestoreCluster(base)
+	c.startBackgroundLoad()
 	for _, flags := range []string{"check --duration 1s --restore-bytes 30MiB", "restore --deleted-accounts 500 --deleted-document-bytes 500"} {
 		var report benchmark.Report
 		c.runner.decodeJSON(&report, exitSuccess, append(strings.Fields("bench "+flags+" --dataset varied --tokens 3000"+smallLoadFlags),
