@@ -44,12 +44,11 @@ type lifeCycle struct {
 
 // TestLifeCycleEqualsModel compares every record and check with the model after each event of a registry's life.
 func TestLifeCycleEqualsModel(t *testing.T) {
-	t.Parallel()
-	for text := range strings.SplitSeq(cmp.Or(os.Getenv(lifeCycleSeedsVariable), defaultLifeCycleSeeds), ",") {
+	runLongSubtests(t, strings.Split(cmp.Or(os.Getenv(lifeCycleSeedsVariable), defaultLifeCycleSeeds), ","), func(t *testing.T, text string) {
 		seed, err := strconv.ParseUint(text, 10, 64)
 		require.NoError(t, err, lifeCycleSeedsVariable)
-		t.Run("seed="+text, func(t *testing.T) { startLifeCycle(t, seed).runEvents() })
-	}
+		startLifeCycle(t, seed).runEvents()
+	})
 }
 
 func startLifeCycle(t *testing.T, seed uint64) *lifeCycle {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ const runCommandVariable = "TESSALY_TEST_RUN_COMMAND"
 const (
 	// testTimeout limits one test from the moment that it may start its cluster.
 	testTimeout = 3 * time.Minute
-	// longTestTimeout replaces it in the tests that take five to seven minutes of CPU time with the race detector.
+	// longTestTimeout replaces it in the tests that take several minutes of CPU time with the race detector.
 	longTestTimeout = 5 * testTimeout
 	pollInterval    = 20 * time.Millisecond
 )
@@ -40,9 +41,30 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+// longSubtests holds the *testing.T of each subtest of runLongSubtests.
+var longSubtests sync.Map
+
+// runLongSubtests runs one subtest for each name, all at once. A subtest that called t.Parallel would queue behind every
+// top-level test, and a long one would then delay the end of the run.
+func runLongSubtests(t *testing.T, names []string, run func(t *testing.T, name string)) {
+	t.Parallel()
+	var subtests sync.WaitGroup
+	for _, name := range names {
+		subtests.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				longSubtests.Store(t, nil)
+				run(t, name)
+			})
+		})
+	}
+	subtests.Wait()
+}
+
 // acquireClusterSlot marks t as parallel, and waits until it may start a cluster.
 func acquireClusterSlot(t *testing.T) {
-	t.Parallel()
+	if _, isLong := longSubtests.Load(t); !isLong {
+		t.Parallel()
+	}
 	clusterSlots <- struct{}{}
 	startTime := time.Now()
 	t.Cleanup(func() {

@@ -72,43 +72,40 @@ type vaultPolicy struct {
 
 // TestReleasedDataOpensWhole starts the current code on the disks of each release.
 func TestReleasedDataOpensWhole(t *testing.T) {
-	t.Parallel()
-	archives, err := filepath.Glob(filepath.Join(releaseDirectory, "*.tar.zst"))
+	archives, err := fs.Glob(os.DirFS(releaseDirectory), "*.tar.zst")
 	require.NoError(t, err)
 	require.NotEmpty(t, archives)
-	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) {
-			c, data := startFromArchive(t, archive)
-			gateways := c.openGatewayClients()
+	runLongSubtests(t, archives, func(t *testing.T, archive string) {
+		c, data := startFromArchive(t, filepath.Join(releaseDirectory, archive))
+		gateways := c.openGatewayClients()
 
-			job := c.runner.runRestoreCommand(exitSuccess, "status", data.ApprovedJob.ID, "--wait")
-			c.model.applyRestore(data.ApprovedJob.Prefix, data.ApprovedJob.TargetTime, job.CloseTime)
-			c.requireModelledContent("after the upgrade", gateways...)
-			job = c.runner.runRestoreCommand(exitSuccess, "approve", data.UnapprovedJob.ID, "--wait", "--yes")
-			c.model.applyRestore(data.UnapprovedJob.Prefix, data.UnapprovedJob.TargetTime, job.CloseTime)
-			c.requireModelledContent("after the approval of the open job", c.operator)
+		job := c.runner.runRestoreCommand(exitSuccess, "status", data.ApprovedJob.ID, "--wait")
+		c.model.applyRestore(data.ApprovedJob.Prefix, data.ApprovedJob.TargetTime, job.CloseTime)
+		c.requireModelledContent("after the upgrade", gateways...)
+		job = c.runner.runRestoreCommand(exitSuccess, "approve", data.UnapprovedJob.ID, "--wait", "--yes")
+		c.model.applyRestore(data.UnapprovedJob.Prefix, data.UnapprovedJob.TargetTime, job.CloseTime)
+		c.requireModelledContent("after the approval of the open job", c.operator)
 
-			_, err := c.operator.Write(c.ctx, client.IssueToken{Account: data.UnissuedAccount, TokenID: data.UnissuedTokenID})
-			require.Equal(t, client.OutcomeRejected, client.OutcomeOf(err), "issuance of a revoked ID")
-			admin := c.openClient(func(options *client.Options) {
-				options.TLS.Certificates, options.TLS.GetClientCertificate = nil, nil
-				options.AdminToken = c.model.Issued[data.AdminTokenID].Secret
-			})
-			_, err = admin.GetAccount(c.ctx, data.UnissuedAccount)
-			require.NoError(t, err, "read with an admin token")
-
-			c.waitForArchive(job.CloseTime)
-			c.requireReleasedVaultStatus(data)
-			c.requireEverySecond(data.Intervals)
-			c.runVaultCommand(exitSuccess, "verify")
-
-			// Whatever the upgrade has migrated, or written next to the old formats, must open too.
-			names := devcluster.ListNames(c.Manifest().Nodes)
-			require.NoError(t, c.KillNodes(names...))
-			c.startVaultNodes(names...)
-			c.requireModelledContent("after a crash", gateways...)
+		_, err := c.operator.Write(c.ctx, client.IssueToken{Account: data.UnissuedAccount, TokenID: data.UnissuedTokenID})
+		require.Equal(t, client.OutcomeRejected, client.OutcomeOf(err), "issuance of a revoked ID")
+		admin := c.openClient(func(options *client.Options) {
+			options.TLS.Certificates, options.TLS.GetClientCertificate = nil, nil
+			options.AdminToken = c.model.Issued[data.AdminTokenID].Secret
 		})
-	}
+		_, err = admin.GetAccount(c.ctx, data.UnissuedAccount)
+		require.NoError(t, err, "read with an admin token")
+
+		c.waitForArchive(job.CloseTime)
+		c.requireReleasedVaultStatus(data)
+		c.requireEverySecond(data.Intervals)
+		c.runVaultCommand(exitSuccess, "verify")
+
+		// Whatever the upgrade has migrated, or written next to the old formats, must open too.
+		names := devcluster.ListNames(c.Manifest().Nodes)
+		require.NoError(t, c.KillNodes(names...))
+		c.startVaultNodes(names...)
+		c.requireModelledContent("after a crash", gateways...)
+	})
 }
 
 // startFromArchive starts a cluster on the archive's disks, with new certificates, addresses and runtime directories.
