@@ -43,6 +43,7 @@ type Connection struct {
 	isAtBoundary bool
 	// skippedMessageCount is the number of calls of SuggestDetach that are still to be ignored.
 	skippedMessageCount int
+	workingSet          WorkingSet
 
 	// hasTasks mirrors len(tasks) > 0.
 	hasTasks atomic.Bool
@@ -180,28 +181,33 @@ func (c *Connection) releaseRunner() {
 
 // SuggestDetach is called by the reader after each message that suits the poller. It detaches the connection at
 // the first call, and again after several more. If that fails, for example for lack of a file descriptor, the connection stays attached.
-func (c *Connection) SuggestDetach() {
+// It returns true if this call has detached the connection.
+func (c *Connection) SuggestDetach() (hasDetached bool) {
 	if c.skippedMessageCount--; c.skippedMessageCount > 0 || c.poller == nil {
-		return
+		return false
 	}
 	c.skippedMessageCount = minMessagesBetweenDetaches
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.attached == nil || c.writerCount > 0 || c.hasReadDeadline || c.hasWriteDeadline || runtime.GOMAXPROCS(0) < minProcessorCount {
-		return
+		return false
 	}
 	// Closing its file descriptor is the only way to take a socket out of the runtime's poller.
 	duplicate, err := c.attached.DuplicateDescriptor()
 	if err != nil {
-		return
+		return false
 	}
 	if !c.poller.addConnection(duplicate, c) {
 		_ = unix.Close(duplicate)
-		return
+		return false
 	}
 	_ = c.attached.Close()
 	c.attached, c.fileDescriptor, c.mayHaveInput = nil, duplicate, true
+	return true
 }
+
+// SetWorkingSet is called by the reader, with the memory that resume uses.
+func (c *Connection) SetWorkingSet(set WorkingSet) { c.workingSet = set }
 
 func (c *Connection) attach() {
 	c.mutex.Lock()

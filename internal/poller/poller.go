@@ -161,6 +161,7 @@ func (r *runner) run() {
 		connection := r.poller.connections[next.fileDescriptor]
 		r.poller.mutex.RUnlock()
 		if connection != nil && connection.claimReader(r, next) {
+			connection.workingSet.load()
 			connection.resume()
 			if !r.current.CompareAndSwap(connection, nil) {
 				return

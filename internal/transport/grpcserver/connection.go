@@ -222,7 +222,10 @@ func (c *connection) readFrames() {
 		case ready.isAlone:
 			thread.unbind()
 			thread, c.thread = nil, nil
-			c.socket.SuggestDetach()
+			if c.socket.SuggestDetach() {
+				set, _ := c.listWorkingSet()
+				c.socket.SetWorkingSet(set)
+			}
 		}
 	}
 }
