@@ -372,5 +372,8 @@ func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
 		}
 		checkIDs, results = checkIDs[count:], results[count:]
 	}
-	return s.stream.Send(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs, Results: results})
+	if len(results) < len(message.GetResults()) {
+		message = &tessalyv1.CheckStreamResponse{CheckIds: checkIDs, Results: results}
+	}
+	return s.stream.Send(message)
 }

@@ -121,11 +121,14 @@ func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiv
 
 // limitDecoding adds each decoded message to charge, which is nil for a stream: that holds one message at a time.
 func limitDecoding(receive receiveFunc, maxSize int, charge *connlimit.Charge) receiveFunc {
+	// The calls of the result never overlap.
+	limited := &codec.Limited{MaxSize: maxSize}
+	if charge != nil {
+		limited.Charge = charge
+	}
 	return func(message any) error {
-		limited := &codec.Limited{Message: message.(proto.Message), MaxSize: maxSize}
-		if charge != nil {
-			limited.Charge = charge
-		}
+		limited.Message = message.(proto.Message)
+		defer func() { limited.Message = nil }()
 		if err := receive(limited); err != nil || limited.Err == nil {
 			return err
 		}
