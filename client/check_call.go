@@ -72,22 +72,22 @@ func (s *checkStream) serveCall(ctx context.Context) (hasAnswered bool, err erro
 	s.setCall(call)
 	defer s.setCall(nil)
 
-	var response streamResponse
+	var response tessalyv1.CheckStreamResponse
 	var checks []pendingCheck
 	for ; ; hasAnswered = true {
 		s.sendDueBatches()
 		message, err := call.Receive()
 		if err == nil {
-			err = response.decode(message)
+			err = decodeResponse(message, &response)
 		}
 		if err != nil {
 			return hasAnswered, err
 		}
 		now := s.client.readElapsed()
-		for start := 0; start < len(response.checkIDs); start += answersPerLock {
-			end := min(start+answersPerLock, len(response.checkIDs))
-			checks = s.takeAnsweredChecks(response.checkIDs[start:end], now, checks[:0])
-			s.deliverAnswers(checks, response.answers[start:end], now)
+		for start := 0; start < len(response.CheckIds); start += answersPerLock {
+			end := min(start+answersPerLock, len(response.CheckIds))
+			checks = s.takeAnsweredChecks(response.CheckIds[start:end], now, checks[:0])
+			s.deliverAnswers(checks, response.Results[start:end], now)
 		}
 	}
 }
@@ -170,14 +170,14 @@ func (c *Client) readSendTime() int64 {
 }
 
 // deliverAnswers completes or retries each check with the answer at the same index.
-func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []streamAnswer, now time.Duration) {
+func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []*tessalyv1.CheckResponse, now time.Duration) {
 	var completedCount int64
 	var latestDeadline time.Duration
 	for index := range checks {
 		check := &checks[index]
 		switch {
 		case check.handler == nil:
-		case !answers[index].isDefinite:
+		case !isDefinite(answers[index]):
 			s.handleUnavailable(check, now)
 			check.handler = nil
 		case check.isProbe:
@@ -196,7 +196,7 @@ func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []streamAnsw
 	s.client.outstandingCheckCount.Add(-completedCount)
 	for index := range checks {
 		if handler := checks[index].handler; handler != nil {
-			handler.HandleCheck(answers[index].resolveResult(checks[index].requirement), nil)
+			handler.HandleCheck(convertAnswer(answers[index], checks[index].requirement), nil)
 		}
 	}
 }

@@ -26,14 +26,3 @@ func NewRequirement(scopes []string, audience string) (Requirement, error) {
 	}
 	return Requirement{rule: rule}, nil
 }
-
-// resolveResult returns the answer's result for a check with that requirement. If the gateway has not confirmed the
-// requirement, as one of the first release never does, the client applies the same rule to the token's attributes.
-func (a *streamAnswer) resolveResult(requirement registry.Requirement) CheckResult {
-	if a.result.Valid && !a.isRequirementMet {
-		if reason := requirement.FindUnmetReason(a.result.Scopes, a.result.Audiences); reason != 0 {
-			return CheckResult{Reason: reason}
-		}
-	}
-	return a.result
-}
