@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -91,13 +90,11 @@ type accountImporter struct {
 }
 
 func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) error {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, maxImportLineSize)
+	lines := newLineReader(input)
 	// With --skip-existing, the cluster would not tell a repeated name from an account of an earlier run.
 	linesByName := make(map[string]int)
-	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
-		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
+	for lines.scan() {
+		line, lineNumber := bytes.TrimSpace(lines.getLine()), lines.number
 		if len(line) == 0 {
 			continue
 		}
@@ -115,10 +112,8 @@ func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) e
 			}
 		}
 	}
-	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return fmt.Errorf("line %d: length exceeds the limit of %d bytes", lineNumber, maxImportLineSize)
-	} else if err != nil {
-		return fmt.Errorf("line %d: %w", lineNumber, err)
+	if err := lines.getError(); err != nil {
+		return fmt.Errorf("line %d: %w", lines.number+1, err)
 	}
 	return i.sendBatch(ctx)
 }
@@ -231,9 +226,11 @@ func newCountProgress(app *application, verb, noun string) *countProgress {
 	return &countProgress{app: app, verb: verb, noun: noun, startTime: now, reportTime: now}
 }
 
-func (p *countProgress) reportCount(count int) {
+func (p *countProgress) reportCount(count int) { p.reportCountAndDetail(count, "") }
+
+func (p *countProgress) reportCountAndDetail(count int, detail string) {
 	if now := time.Now(); now.Sub(p.reportTime) >= progressInterval {
 		p.reportTime = now
-		p.app.printProgress("%s %d %s (%.0f/s)", p.verb, count, p.noun, float64(count)/now.Sub(p.startTime).Seconds())
+		p.app.printProgress("%s %d %s (%.0f/s)%s", p.verb, count, p.noun, float64(count)/now.Sub(p.startTime).Seconds(), detail)
 	}
 }

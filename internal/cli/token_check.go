@@ -115,6 +115,9 @@ func newCheckOutput(secret string, result client.CheckResult, checkErr error) ch
 		output := checkOutput{Result: "invalid", Reason: formatEnum(result.Reason, "INVALID_REASON_"), TokenID: tokenID}
 		if formatErr != nil && result.Reason == client.InvalidMalformed {
 			output.Detail = formatErr.Error()
+			if _, isImportable := token.ComputeImportedDigest(secret); isImportable {
+				output.Detail += ", and no imported token has this secret"
+			}
 		}
 		return output
 	}

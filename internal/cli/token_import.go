@@ -132,6 +132,8 @@ type tokenImporter struct {
 	output tokenImportOutput
 	// batchCount is the number of records in the next batch.
 	batchCount int
+	// finishedCount records have a result, and the last of them starts on lastFinishedLine.
+	finishedCount, lastFinishedLine int
 	// isStopped is set once no further batch may be sent.
 	isStopped bool
 	// inFlight is in the file's order.
@@ -152,8 +154,7 @@ type tokenBatch struct {
 }
 
 func (i *tokenImporter) importLines(ctx context.Context, lines iter.Seq[tokenLine]) {
-	progress, batch := newCountProgress(i.app, "read", "tokens"), new(tokenBatch)
-	seed, sentCount := maphash.MakeSeed(), 0
+	progress, batch, seed := newCountProgress(i.app, "processed", "tokens"), new(tokenBatch), maphash.MakeSeed()
 	for line := range lines {
 		if line.number < i.startLine && line.err == nil {
 			continue
@@ -164,15 +165,24 @@ func (i *tokenImporter) importLines(ctx context.Context, lines iter.Seq[tokenLin
 		batch.lines, batch.size = append(batch.lines, line), batch.size+line.size
 		if len(batch.lines) >= i.batchCount || batch.size >= maxImportBatchSize || line.err != nil && !i.output.DryRun {
 			i.startBatch(ctx, batch)
-			sentCount, batch = sentCount+len(batch.lines), new(tokenBatch)
+			batch = new(tokenBatch)
 			if i.finishBatches(i.concurrency - 1); i.isStopped || line.err != nil && !i.output.DryRun {
 				break
 			}
-			progress.reportCount(sentCount)
+			i.reportProgress(progress)
 		}
 	}
 	i.startBatch(ctx, batch)
 	i.finishBatches(0)
+}
+
+// reportProgress names the line to resume from, which a killed command cannot print.
+func (i *tokenImporter) reportProgress(progress *countProgress) {
+	if i.output.DryRun {
+		progress.reportCount(i.finishedCount)
+	} else {
+		progress.reportCountAndDetail(i.finishedCount, fmt.Sprintf("; --start-line %d would resume", max(i.lastFinishedLine+1, i.startLine)))
+	}
 }
 
 func (i *tokenImporter) checkRepeatedSecret(seed maphash.Seed, line *tokenLine) error {
@@ -200,6 +210,11 @@ func (i *tokenImporter) startBatch(ctx context.Context, batch *tokenBatch) {
 		startTime := time.Now()
 		batch.send(ctx, i.client, options)
 		batch.duration = time.Since(startTime)
+		for index := range batch.results {
+			if result := &batch.results[index]; ctx.Err() != nil && isClusterFailure(result.Err) {
+				result.Err = fmt.Errorf("interrupted, so this record and later ones may or may not be imported: %w", ctx.Err())
+			}
+		}
 	}()
 }
 
@@ -250,7 +265,7 @@ func (i *tokenImporter) finishBatches(remainingCount int) {
 
 func (i *tokenImporter) countResult(lineNumber int, result client.ImportResult) {
 	output := &i.output
-	if result.Err != nil {
+	if i.finishedCount, i.lastFinishedLine = i.finishedCount+1, lineNumber; result.Err != nil {
 		concernsRecord := !isClusterFailure(result.Err)
 		// Any other failure is that of whole batches, so one line stands for all.
 		if concernsRecord || !i.isStopped {
