@@ -10,6 +10,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
 	"github.com/tessaly/registry/internal/budget"
+	"github.com/tessaly/registry/internal/cpushare"
 	"github.com/tessaly/registry/internal/gateway/overload"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport/connlimit"
@@ -24,6 +25,8 @@ const (
 	readBudgetBytes       = 256 << 20
 	// A request weighs one in the CPU limiter, and one more for each bytesPerWeight of its size.
 	bytesPerWeight = 64 << 10
+	// minLargeRequestBytes of documents take about 2 ms to compress.
+	minLargeRequestBytes = 256 << 10
 )
 
 // requestClass is the requests that share a budget.
@@ -42,6 +45,7 @@ type admission struct {
 	refusedRequests            *prometheus.CounterVec
 	revocations, writes, reads requestClass
 	cpu                        *overload.Limiter
+	largeRequests              cpushare.Share
 	// forwardedBytes is the part of writes that waits for a shard.
 	forwardedBytes atomic.Int64
 }

@@ -62,9 +62,9 @@ type importBatch struct {
 // no alias. The digest's shard then commits the alias, and the account's shard the token.
 func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 	b.ids, b.results, b.pending = make([]token.ID, len(b.tokens)), make([]*tessalyv1.WriteResult, len(b.tokens)), make([]int, len(b.tokens))
-	for index, imported := range b.tokens {
+	for index := range b.sender.iterateForCompression(len(b.tokens)) {
 		var err error
-		if b.ids[index], err = registry.PrepareImport(imported); err != nil {
+		if b.ids[index], err = registry.PrepareImport(b.tokens[index]); err != nil {
 			return apierror.New(apierror.ReasonOf(err), "tokens[%d]: %v", index, err)
 		}
 		b.pending[index] = index

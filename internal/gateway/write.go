@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -157,7 +158,10 @@ func (c *writeCall) resolveReferences() error {
 }
 
 func (c *writeCall) prepare() (err error) {
-	if c.prepared, err = prepareOperations(c.operations, c.gateway.readWriteTime()); err == nil {
+	if c.isLarge() && !c.mayWait {
+		return errMustWait
+	}
+	if c.prepared, err = c.prepareOperations(c.operations, c.gateway.readWriteTime()); err == nil {
 		c.parts, err = c.split(c.operations, c.prepared)
 	}
 	return err
@@ -262,11 +266,34 @@ func (a *admission) classifyWrite(principal *nodepb.Principal, operations []*tes
 	}
 }
 
-func prepareOperations(operations []*tessalyv1.Operation, now time.Time) ([]registry.Prepared, error) {
+// isLarge reports whether the request's documents may take milliseconds to compress. A revocation never waits for that.
+func (s *writeSender) isLarge() bool {
+	return s.size >= minLargeRequestBytes && s.class != s.gateway.admission.revocations
+}
+
+// iterateForCompression yields the indexes of the request's operations. A large request takes turns with the others.
+func (s *writeSender) iterateForCompression(count int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		share, isLarge := &s.gateway.admission.largeRequests, s.isLarge()
+		if isLarge {
+			share.Acquire()
+			defer share.Release()
+		}
+		turnLength := max(count*minLargeRequestBytes/max(s.size, 1), 1)
+		for index := 0; index < count && yield(index); index++ {
+			if isLarge && (index+1)%turnLength == 0 {
+				share.Release()
+				share.Acquire()
+			}
+		}
+	}
+}
+
+func (s *writeSender) prepareOperations(operations []*tessalyv1.Operation, now time.Time) ([]registry.Prepared, error) {
 	prepared := make([]registry.Prepared, len(operations))
-	for index, operation := range operations {
+	for index := range s.iterateForCompression(len(operations)) {
 		var err error
-		if prepared[index], err = registry.PrepareOperation(operation, now); err != nil {
+		if prepared[index], err = registry.PrepareOperation(operations[index], now); err != nil {
 			if len(operations) > 1 {
 				err = apierror.New(apierror.ReasonOf(err), "operations[%d]: %v", index, err)
 			}

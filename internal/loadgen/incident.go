@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cpushare"
 )
 
 const (
@@ -149,13 +150,17 @@ func (i *Incident) writeAll(ctx context.Context, plan batchPlan, build func(inde
 	if plan.ratePerSecond > 0 {
 		batchSize, workerCount = deleteBatchSize, maxInFlightDeleteBatches
 	}
+	// Generating documents on every core would delay the checks that this process times.
+	var builders cpushare.Share
 	startTime := time.Now()
 	return runInParallel(ctx, (plan.count+batchSize-1)/batchSize, workerCount, func(ctx context.Context, batchIndex int) error {
 		first := batchIndex * batchSize
 		operations := make([]client.Operation, min(batchSize, plan.count-first))
+		builders.Acquire()
 		for offset := range operations {
 			operations[offset] = build(first + offset)
 		}
+		builders.Release()
 		if plan.ratePerSecond > 0 {
 			// A batch is sent when its last operation is due, so the rate never exceeds the plan's.
 			dueOffset := time.Duration(first+len(operations)) * time.Second / time.Duration(plan.ratePerSecond)

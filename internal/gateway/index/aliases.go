@@ -2,6 +2,7 @@ package index
 
 import (
 	"hash/maphash"
+	"unsafe"
 
 	"github.com/tessaly/registry/internal/freshness"
 	"github.com/tessaly/registry/internal/logentry"
@@ -49,7 +50,7 @@ func (p *aliasPartition) probe(digest token.Digest, hash uint64) *aliasEntry {
 		if index == capacity {
 			index = 0
 		}
-		if entry := &p.blocks[index/blockLength][index%blockLength]; entry.isFree() || entry.id.Digest() == digest {
+		if entry := getElement((*aliasEntry)(unsafe.Pointer(p.blocks[index/blockLength])), uint(index%blockLength)); entry.isFree() || entry.id.Digest() == digest {
 			return entry
 		}
 	}
