@@ -99,6 +99,7 @@ func (c *Connection) openSocket(ctx context.Context) (*nonblocking.Socket, error
 	if err != nil {
 		return nil, err
 	}
+	shortenRetransmissionTimeout(raw)
 	return nonblocking.NewSocket(raw), nil
 }
 

@@ -66,6 +66,7 @@ type dispatchingCredentials struct {
 }
 
 func (d dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	shortenRetransmissionTimeout(raw)
 	socket := nonblocking.NewSocket(raw)
 	connection, info, err := d.TransportCredentials.ServerHandshake(socket)
 	if err != nil || getProtocol(info) != directProtocol {
