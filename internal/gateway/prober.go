@@ -52,10 +52,10 @@ func (p *prober) run(ctx context.Context, routes *router) {
 			return
 		}
 		shards = p.takeScheduled(shards)
-		startTime, now, placements := time.Now(), routes.readClocks(), routes.options.Topology.Get().GetShards()
+		startTime, placements := time.Now(), routes.options.Topology.Get().GetShards()
 		for _, scheduled := range shards {
 			// The topology only says whom to ask. The replies say who counts.
-			if probe := scheduled.createProbe(now); probe != nil {
+			if probe := scheduled.createProbe(routes); probe != nil {
 				for _, storeID := range placements[scheduled.number].GetStoreIds() {
 					probesByStore[storeID] = append(probesByStore[storeID], probe)
 				}

@@ -85,11 +85,12 @@ func (s *shard) receiveProbeReply(source *session, message *nodepb.ProbeReply, m
 	})
 }
 
-// createProbe returns nil unless a probe is due.
-func (s *shard) createProbe(now freshness.Instant) (message *nodepb.LogProbe) {
+// createProbe returns nil unless a probe is due. It reads the clocks under the lock, so that the probe also counts for every
+// query whose PrefetchProof it has consumed.
+func (s *shard) createProbe(clocks *router) (message *nodepb.LogProbe) {
 	s.updateHolder(func() {
 		if s.holder.NeedsProbe() {
-			probe := s.holder.CreateProbe(now)
+			probe := s.holder.CreateProbe(clocks.readClocks())
 			message = &nodepb.LogProbe{
 				Shard: s.number, HolderId: uint64(probe.Holder), Number: probe.Number,
 				BaseSequence: probe.Base.Sequence, BaseHash: probe.Base.Hash, Term: probe.Term, ReceivedSequence: probe.Received,
