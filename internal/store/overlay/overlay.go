@@ -28,8 +28,8 @@ type Overlay struct {
 	peakRowCount int
 	// cache saves reads of the base. It agrees with every base for the keys that are not in rows.
 	cache rowCache
-	// requests saves reads of absent request rows, with the same guarantee. It is nil until NewReader.
-	requests *requestFilters
+	// filters saves reads of absent rows, with the same guarantee. It is nil until NewReader.
+	filters *absenceFilters
 }
 
 type sizedEntry struct {
@@ -77,9 +77,11 @@ func (o *Overlay) RemoveApplied(sequence uint64) {
 }
 
 func (o *Overlay) updateCache(applied *logentry.Mutation) {
-	if key := applied.GetKey(); o.cache != nil && isCacheable(key) {
+	key := applied.GetKey()
+	if o.cache != nil && isCacheable(key) {
 		o.cache.findSlot(key).setRow(key, applied.GetValue(), applied.GetType() == logentry.MutationType_MUTATION_TYPE_PUT)
-	} else if filter := o.requests.selectFilter(key); filter != nil {
+	}
+	if filter, _ := o.filters.selectFilter(key); filter != nil {
 		filter.addRow(key)
 	}
 }
@@ -87,7 +89,7 @@ func (o *Overlay) updateCache(applied *logentry.Mutation) {
 // DiscardAfter drops the entries above sequence, which never entered the log.
 func (o *Overlay) DiscardAfter(sequence uint64) {
 	entries := o.entries
-	*o = Overlay{CacheRowCount: o.CacheRowCount, cache: o.cache, requests: o.requests}
+	*o = Overlay{CacheRowCount: o.CacheRowCount, cache: o.cache, filters: o.filters}
 	for _, held := range entries {
 		if held.entry.GetSequence() <= sequence {
 			o.Add(held.entry, held.byteCount)
@@ -100,7 +102,7 @@ func (o *Overlay) DiscardAfter(sequence uint64) {
 // range deletions reflect base only. Only the overlay's entries may change the rows from one base to the next.
 func (o *Overlay) NewReader(base registry.Reader) registry.Reader {
 	if o.cache == nil {
-		o.cache, o.requests = make(rowCache, max(o.CacheRowCount, 1)), new(requestFilters)
+		o.cache, o.filters = make(rowCache, max(o.CacheRowCount, 1)), new(absenceFilters)
 	}
 	return reader{base, o}
 }
@@ -114,8 +116,8 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 	if row, isInFlight := r.overlay.rows[string(key)]; isInFlight {
 		return row.GetValue(), row.GetType() == logentry.MutationType_MUTATION_TYPE_PUT, nil
 	}
-	if filter := r.overlay.requests.selectFilter(key); filter != nil {
-		if isAbsent, err := filter.excludes(r.Reader, key); isAbsent || err != nil {
+	if filter, start := r.overlay.filters.selectFilter(key); filter != nil {
+		if isAbsent, err := filter.excludes(r.Reader, key, start); isAbsent || err != nil {
 			return nil, false, err
 		}
 	}

@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/registry/registrytest"
 	"github.com/tessaly/registry/internal/store/overlay"
+	"github.com/tessaly/registry/internal/token"
 )
 
 func replayEntries(entries []*logentry.Entry) registrytest.Rows {
@@ -34,6 +36,7 @@ func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
 	keys := rapid.SampledFrom([][]byte{
 		logentry.SingletonKey(logentry.KindWatermark), logentry.NameKey(logentry.KindAccount, "a"),
 		logentry.NameKey(logentry.KindAccountRevocation, "a"), logentry.NameKey(logentry.KindToken, "a"),
+		logentry.NameKey(logentry.KindAccountTokensRevocation, "a"), buildTombstoneKey(1), buildTombstoneKey(2),
 		buildRequestKey(0, 1), buildRequestKey(0, 2), buildRequestKey(1, 1), buildRequestKey(2, 1),
 	})
 	values := rapid.SampledFrom([][]byte{nil, []byte("x"), []byte("yz"), make([]byte, 300)})
@@ -135,5 +138,44 @@ func TestRequestRowsAreFoundAcrossFilterRebuilds(t *testing.T) {
 			t.Logf("first_get_count=%d", firstGetCount)
 			require.LessOrEqual(t, firstGetCount, scenario.maxFirstGetCount)
 		})
+	}
+}
+
+func buildTombstoneKey(number uint16) []byte {
+	return logentry.IDKey(logentry.KindTokenRevocation, token.Digest{byte(number >> 8), byte(number)}.ID())
+}
+
+// The rows outgrow the filter, whose rebuilds then cover only the first of them.
+func TestRevocationsAreFoundAndFewOnesSaveReads(t *testing.T) {
+	const rowCount, sparseRowCount = 6000, 100
+	for _, buildKey := range []func(uint16) []byte{
+		buildTombstoneKey,
+		func(number uint16) []byte {
+			return logentry.NameKey(logentry.KindAccountRevocation, fmt.Sprint(number))
+		},
+		func(number uint16) []byte {
+			return logentry.NameKey(logentry.KindAccountTokensRevocation, fmt.Sprint(number))
+		},
+	} {
+		base := &countingReader{Rows: registrytest.Rows{}}
+		var inFlight overlay.Overlay
+		reader, numbers := inFlight.NewReader(base), rand.Perm(rowCount)
+		requireFound := func(index int, expected bool) {
+			_, found, err := reader.Get(buildKey(uint16(numbers[index])))
+			require.NoError(t, err)
+			require.Equal(t, expected, found, "index=%d", index)
+		}
+		for index, number := range numbers {
+			if requireFound(index, false); index == sparseRowCount {
+				require.Less(t, base.getCount, sparseRowCount/10)
+			}
+			key := buildKey(uint16(number))
+			inFlight.Add(&logentry.Entry{Sequence: uint64(index + 1), Mutations: []*logentry.Mutation{{Key: key}}}, 1)
+			base.Rows[string(key)] = nil
+			if inFlight.RemoveApplied(uint64(index + 1)); index > sparseRowCount {
+				requireFound(index, true)
+				requireFound(rand.IntN(index), true)
+			}
+		}
 	}
 }
