@@ -14,7 +14,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"runtime"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,12 +71,19 @@ func startServer(t *testing.T) *echoServer {
 	certificateSource.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	var goroutines sync.WaitGroup
-	poller, err := New(goroutines.Go)
+	// A sync.WaitGroup would be misused: the probe timer can start a runner after the previous one has ended.
+	var goroutineCount atomic.Int32
+	poller, err := New(func(task func()) {
+		goroutineCount.Add(1)
+		go func() {
+			defer goroutineCount.Add(-1)
+			task()
+		}()
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		poller.Close()
-		goroutines.Wait()
+		require.Eventually(t, func() bool { return poller.runnerCount.Load() == 0 && goroutineCount.Load() == 0 }, testTimeout, pollInterval)
 		runtime.GOMAXPROCS(previous)
 		require.NoError(t, listener.Close())
 	})
