@@ -56,7 +56,7 @@ func (r *run) createServers() error {
 			addServer(zone, gateway)
 		}
 	}
-	if hasChance(30) || slices.Contains(r.options.Faults, "drain") || slices.Contains(r.options.Faults, "rejoin") {
+	if hasChance(30) || slices.ContainsFunc(r.options.Faults, func(name string) bool { return name == "drain" || name == "rejoin" || name == trustDuringMoveFault }) {
 		addServer(pick(zones), store)
 	}
 

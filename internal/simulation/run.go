@@ -33,6 +33,8 @@ const (
 	roundCount    = 2
 	// trustDiskFault ends a run, because it may lose writes.
 	trustDiskFault = "trust-disk"
+	// trustDuringMoveFault ends a run too, because it leaves a store drained.
+	trustDuringMoveFault = "trust-during-move"
 )
 
 // Options configures a run.
@@ -113,7 +115,7 @@ func (r *run) chooseFaults() error {
 		index := slices.IndexFunc(faults, func(candidate fault) bool { return candidate.name == name })
 		if index >= 0 {
 			r.faults = append(r.faults, faults[index])
-		} else if name != trustDiskFault {
+		} else if name != trustDiskFault && name != trustDuringMoveFault {
 			return fmt.Errorf("fault=%q is unknown", name)
 		}
 	}
@@ -159,6 +161,9 @@ func (r *run) runRounds() bool {
 	}
 	if slices.Contains(r.options.Faults, trustDiskFault) || len(r.options.Faults) == 0 && hasChance(10) {
 		return r.trustOlderDisk()
+	}
+	if slices.Contains(r.options.Faults, trustDuringMoveFault) || len(r.options.Faults) == 0 && len(r.selectReplaceableStores()) > 0 && hasChance(25) {
+		return r.trustDuringMove()
 	}
 	return true
 }

@@ -174,11 +174,55 @@ func (r *run) trustOlderDisk() bool {
 	return isServing
 }
 
+// trustDuringMove reboots the stores while replicas move, and trusts the disks of those that return. They may lag in their logs
+// and in their configurations, but no disk is an older copy. So the command must either refuse or lose nothing.
+func (r *run) trustDuringMove() bool {
+	if !r.waitForRecovery() {
+		return false
+	}
+	defer r.recorder.Add(&history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDuringMoveFault}})
+	stores := shuffle(filter(r.servers, (*server).isStore))
+	returning := stores[:pick([]int{2, 2, 3})]
+	if hasChance(70) {
+		for _, lagging := range returning {
+			r.setApplyDelay(lagging, time.Minute)
+		}
+	}
+	r.drainStore(nil)
+	time.Sleep(drawDuration(0, 3*time.Second))
+	heal := doNothing
+	if hasChance(70) {
+		heal = cutLinks(listLinksBetween(returning, r.selectOthers(returning)))
+		pauseForWrites()
+	}
+	restart := r.takeDown(stores, (*server).CutPower)
+	heal()
+	r.startServers(returning...)
+	time.Sleep(outageTime)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*commandTimeout)
+	defer cancel()
+	endpoint := returning[0].Listen.GRPCAddress
+	if hasChance(25) {
+		// The absent stores return during the command.
+		time.AfterFunc(drawDuration(0, 2*time.Second), restart)
+	}
+	_ = r.trustDisks(ctx, endpoint) // It may refuse.
+	pauseForWrites()
+	restart()
+	return r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		return pollUntilSuccess(ctx, func() error { return r.endQuarantine(ctx, endpoint) })
+	})
+}
+
 // trustDisks runs the command on the node at endpoint, and ends any quarantine that results.
 func (r *run) trustDisks(ctx context.Context, endpoint string) error {
 	if err := r.runCommand(ctx, "cluster", "trust-disk", "--yes", "--endpoint", endpoint); err != nil {
 		return err
 	}
+	return r.endQuarantine(ctx, endpoint)
+}
+
+func (r *run) endQuarantine(ctx context.Context, endpoint string) error {
 	output, err := r.readCommandOutput(ctx, "recovery", "status", "--json", "--endpoint", endpoint)
 	if bytes.Contains(output, []byte(`"forming"`)) {
 		return fmt.Errorf("a shard without a leader may be quarantined: %s", output)
