@@ -3,6 +3,7 @@ package tests
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -105,6 +106,61 @@ func TestSecretStaysRevokedAfterARecoveryLostItsAlias(t *testing.T) {
 	c.watchNeverValid(secret)
 	c.resumeNodes()
 	c.requireInvalid(secret, client.InvalidRevoked)
+}
+
+// requireNoSecondID requires that a secret cannot be imported with another account or expiry.
+func (c *testCluster) requireNoSecondID(account, otherAccount, secret string) {
+	c.t.Helper()
+	expiring := describeImport(account, secret)
+	expiring.ExpireTime = time.Now().Add(time.Hour)
+	for _, imported := range []client.ImportedToken{expiring, describeImport(otherAccount, secret)} {
+		assert.Equal(c.t, client.ReasonFailedPrecondition, client.ReasonOf(c.importToken(imported).Err), "secret=%s account=%s", secret, imported.Account)
+	}
+	assert.False(c.t, c.checkUntilAnswered(c.operator, secret).Valid, "secret=%s", secret)
+}
+
+func TestSecretKeepsItsIDAfterARecoveryLostItsAlias(t *testing.T) {
+	c := startAliasLoss(t)
+	account, revokedAccount, otherAccount := c.createAccount(), c.createAccount(), c.createAccount()
+	revokedByID, id := c.importSecret(account)
+	revokedByName, _ := c.importSecret(revokedAccount)
+	live, liveID := c.importSecret(account)
+	c.commitWrite(client.RevokeToken{TokenID: id})
+	c.commitWrite(client.RevokeAccountTokens{Account: revokedAccount})
+	c.acceptLoss(c.forceRecovery())
+	c.resumeNodes()
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+
+	c.requireNoSecondID(account, otherAccount, revokedByID)
+	c.requireNoSecondID(revokedAccount, otherAccount, revokedByName)
+	c.requireNoSecondID(account, otherAccount, live)
+
+	c.requireImport(client.ImportRevoked, describeImport(account, revokedByID))
+	c.requireInvalid(revokedByID, client.InvalidRevoked)
+	require.Equal(t, liveID, c.requireImport(client.ImportExisting, describeImport(account, live)).TokenID)
+	c.requireValid(live)
+	c.importSecret(otherAccount)
+}
+
+// Only the vault has the import and the revocation of the account's tokens.
+func TestSecretKeepsItsIDAfterARecoveryLostItsWholeImport(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	c.commitWrite(client.CreateAccount{Name: "other"})
+	c.waitUntilSafeToStopAZone()
+	require.NoError(t, c.KillNodes("c1"))
+	c.requireImport(client.ImportImported, describeImport(ledgerAccount, "secret"))
+	c.waitForArchive(c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount}).CommitTime)
+	c.replaceDisks("a1", "b1")
+	c.startNodes("c1")
+	c.waitUntilListening(c.listGateways()...)
+	c.waitUntilLost(2)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
+	missingSince := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait").MissingSince
+	c.runner.runRecoveryCommand(exitSuccess, "accept", "--missing-since", formatTime(missingSince))
+
+	c.requireNoSecondID(ledgerAccount, "other", "secret")
+	c.requireImport(client.ImportRevoked, describeImport(ledgerAccount, "secret"))
 }
 
 // A gateway that cannot prove an alias has perhaps one that a recovery lost. Revoking its ID would leave the secret

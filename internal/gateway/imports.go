@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/apierror"
@@ -48,12 +49,14 @@ func (g *Gateway) checkFormatLevel(level uint32) error {
 	return nil
 }
 
-// importBatch is the state of one ImportTokens call. tokens, ids and results have the same indexes.
+// importBatch is the state of one ImportTokens call. tokens, ids, aliasEpochs and results have the same indexes.
 type importBatch struct {
-	sender  *writeSender
-	tokens  []*tessalyv1.ImportedToken
-	ids     []token.ID
-	results []*tessalyv1.WriteResult
+	sender *writeSender
+	tokens []*tessalyv1.ImportedToken
+	ids    []token.ID
+	// aliasEpochs holds the latest epoch that the shard of each alias has reported.
+	aliasEpochs []uint64
+	results     []*tessalyv1.WriteResult
 	// pending holds the indexes of the tokens that the next step is for.
 	pending []int
 }
@@ -62,6 +65,7 @@ type importBatch struct {
 // no alias. The digest's shard then commits the alias, and the account's shard the token.
 func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 	b.ids, b.results, b.pending = make([]token.ID, len(b.tokens)), make([]*tessalyv1.WriteResult, len(b.tokens)), make([]int, len(b.tokens))
+	b.aliasEpochs = make([]uint64, len(b.tokens))
 	for index := range b.sender.iterateForCompression(len(b.tokens)) {
 		var err error
 		if b.ids[index], err = registry.PrepareImport(b.tokens[index]); err != nil {
@@ -75,14 +79,7 @@ func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 		return result.GetImportOutcome() != tessalyv1.ImportOutcome_IMPORT_OUTCOME_EXPIRED
 	})
 	if err == nil {
-		err = b.runStep(ctx, importStep{isAlias: true, isDryRun: isDryRun}, func(index int, result *tessalyv1.WriteResult) bool {
-			if result.GetImportOutcome() == tessalyv1.ImportOutcome_IMPORT_OUTCOME_REVOKED {
-				b.results[index] = result
-				return false
-			}
-			outcome := b.results[index].GetImportOutcome()
-			return !isDryRun && outcome != tessalyv1.ImportOutcome_IMPORT_OUTCOME_EXISTING && outcome != tessalyv1.ImportOutcome_IMPORT_OUTCOME_DELETED
-		})
+		err = b.bindAliases(ctx, isDryRun)
 	}
 	if err == nil {
 		err = b.runStep(ctx, importStep{}, func(index int, result *tessalyv1.WriteResult) bool {
@@ -98,16 +95,66 @@ func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 	return err
 }
 
+// bindAliases leaves those tokens pending that are still to be written. A recovered shard may have lost an alias, so it
+// first asks for a search, and does so again only if it is recovered meanwhile.
+func (b *importBatch) bindAliases(ctx context.Context, isDryRun bool) (err error) {
+	var bound []int
+	for err == nil && len(b.pending) > 0 {
+		err = b.runStep(ctx, importStep{isAlias: true, isDryRun: isDryRun}, func(index int, result *tessalyv1.WriteResult) bool {
+			b.aliasEpochs[index] = result.GetImportStep().GetAliasEpoch()
+			switch outcome := b.results[index].GetImportOutcome(); {
+			case result.GetImportStep().GetNeedsSearch():
+				return true
+			case result.GetImportOutcome() == tessalyv1.ImportOutcome_IMPORT_OUTCOME_REVOKED:
+				b.results[index] = result
+			case !isDryRun && outcome != tessalyv1.ImportOutcome_IMPORT_OUTCOME_EXISTING && outcome != tessalyv1.ImportOutcome_IMPORT_OUTCOME_DELETED:
+				bound = append(bound, index)
+			}
+			return false
+		})
+		if err == nil {
+			err = b.searchShards(ctx, isDryRun)
+		}
+	}
+	slices.Sort(bound)
+	b.pending = bound
+	return err
+}
+
+// searchShards rejects each pending token whose secret some shard knows under another ID. It asks one shard at a time,
+// so that it needs no more memory than any other step.
+func (b *importBatch) searchShards(ctx context.Context, isDryRun bool) (err error) {
+	// A shard's number is one of its slots.
+	for shard := 0; err == nil && shard < len(b.sender.gateway.getShards()) && len(b.pending) > 0; shard++ {
+		err = b.runStep(ctx, importStep{isSearch: true, searchedSlot: token.Slot(shard), isDryRun: isDryRun}, func(int, *tessalyv1.WriteResult) bool { return true })
+	}
+	return err
+}
+
+// importStep writes or validates the token, unless isAlias or isSearch is set.
 type importStep struct {
-	isAlias, isDryRun bool
+	isAlias, isSearch, isDryRun bool
+	searchedSlot                token.Slot
 }
 
 // runStep sends one step for the pending tokens. A token stays pending if its result has no error and consume returns true.
 func (b *importBatch) runStep(ctx context.Context, step importStep, consume func(index int, result *tessalyv1.WriteResult) bool) error {
 	operations, prepared := make([]*tessalyv1.Operation, len(b.pending)), make([]registry.Prepared, len(b.pending))
+	shardCount := uint32(len(b.sender.gateway.getShards()))
+	if shardCount == 0 {
+		return errNotFresh
+	}
 	for position, index := range b.pending {
-		message := &tessalyv1.ImportStep{TokenId: b.ids[index][:], DryRun: step.isDryRun}
-		if prepared[position].Slot = b.ids[index].Digest().Slot(); !step.isAlias {
+		aliasSlot := b.ids[index].Digest().Slot()
+		message := &tessalyv1.ImportStep{
+			TokenId: b.ids[index][:], DryRun: step.isDryRun, Search: step.isSearch, AliasShard: aliasSlot.Shard(shardCount), AliasEpoch: b.aliasEpochs[index],
+		}
+		switch {
+		case step.isAlias:
+			prepared[position].Slot = aliasSlot
+		case step.isSearch:
+			prepared[position].Slot = step.searchedSlot
+		default:
 			message.Token, prepared[position].Slot = b.tokens[index], b.ids[index].Slot()
 		}
 		operations[position] = &tessalyv1.Operation{Kind: &tessalyv1.Operation_ImportStep{ImportStep: message}}
@@ -116,7 +163,7 @@ func (b *importBatch) runStep(ctx context.Context, step importStep, consume func
 	remaining := b.pending[:0]
 	for position, result := range results {
 		index := b.pending[position]
-		if !step.isAlias && !step.isDryRun {
+		if step == (importStep{}) {
 			b.sender.gateway.metrics.countOperation(operations[position], result)
 		}
 		if result.GetError() != nil {

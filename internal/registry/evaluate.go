@@ -66,6 +66,7 @@ type effect struct {
 	// hasRevision is true if a record was created or updated.
 	hasRevision   bool
 	importOutcome tessalyv1.ImportOutcome
+	importStep    *tessalyv1.ImportStepResult
 }
 
 // Evaluate turns a request whose operations went through PrepareOperation into one entry. Each
@@ -101,7 +102,7 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation) Outcom
 			result.Error = apierror.ToProto(err)
 			continue
 		}
-		result.CommitTime, result.AccountUid, result.ImportOutcome = commitTime, committed.uid, committed.importOutcome
+		result.CommitTime, result.AccountUid, result.ImportOutcome, result.ImportStep = commitTime, committed.uid, committed.importOutcome, committed.importStep
 		result.TokenId, _ = getNewTokenID(operation)
 		if committed.hasRevision {
 			result.Revision = e.Sequence

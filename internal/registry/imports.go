@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 // importedSequence is the created sequence of every imported token. Its secret is older than the registry, so every
 // revocation of its account's name or of a prefix covers it, whenever that was committed.
 const importedSequence = 1
+
+// epochSize is the size of each epoch in the KindAliasEpochs row.
+const epochSize = 8
 
 // ValidateImport checks the limits of an import request as a whole. Each token still needs PrepareImport.
 func ValidateImport(request *tessalyv1.ImportTokensRequest) error {
@@ -75,9 +79,9 @@ func IsImport(request *nodepb.WriteRequest) bool {
 	return len(request.GetOperations()) > 0 && request.GetOperations()[0].GetImportStep() != nil
 }
 
-// getAlias returns the ID that a digest ID's secret was imported as.
-func (t *transaction) getAlias(digestID token.ID) (id token.ID, found bool) {
-	value, found := t.getValue(logentry.IDKey(logentry.KindAlias, digestID))
+// getBoundID returns the token ID in the KindAlias or KindSecretID row of a digest ID.
+func (t *transaction) getBoundID(kind logentry.Kind, digestID token.ID) (id token.ID, found bool) {
+	value, found := t.getValue(logentry.IDKey(kind, digestID))
 	if found {
 		var err error
 		id, err = logentry.DecodeAlias(digestID, value)
@@ -86,11 +90,27 @@ func (t *transaction) getAlias(digestID token.ID) (id token.ID, found bool) {
 	return id, found
 }
 
+// putBoundID writes the KindAlias or KindSecretID row of a token ID.
+func (t *transaction) putBoundID(kind logentry.Kind, id token.ID) {
+	t.putValue(logentry.IDKey(kind, id.Digest().ID()), logentry.EncodeAlias(id))
+}
+
+// keepSecretID writes the KindSecretID row of an ID unless the shard has one for its secret.
+func (t *transaction) keepSecretID(id token.ID) {
+	if _, found := t.getBoundID(logentry.KindSecretID, id.Digest().ID()); !found && !id.IsDigestID() {
+		t.putBoundID(logentry.KindSecretID, id)
+	}
+}
+
+func newBoundSecretError(bound token.ID) error {
+	return newPreconditionError("the secret is already imported as token_id=%s, with another account or expire_time", bound)
+}
+
 // checkNotImported rejects the tombstone of a secret that has an alias. Its caller must revoke the alias's ID instead,
 // where the permission on the account is checked.
 func (t *transaction) checkNotImported(id token.ID) error {
 	if id.IsDigestID() {
-		if _, found := t.getAlias(id); found {
+		if _, found := t.getBoundID(logentry.KindAlias, id); found {
 			return apierror.New(reasonAlreadyExists, "the secret was imported while this request was in progress, and is not revoked; repeat the request with a new request_id")
 		}
 	}
@@ -105,28 +125,72 @@ func (e *evaluator) evaluateImportStep(step *tessalyv1.ImportStep) (effect, erro
 	if len(step.GetTokenId()) != token.IDSize {
 		return effect{}, newArgumentError("token_id: size=%d, expected %d", len(step.GetTokenId()), token.IDSize)
 	}
-	if GetQuarantinedThrough(e.getRecovery()) != 0 {
+	if step.GetAliasShard() >= token.MaxShardCount {
+		return effect{}, newArgumentError("alias_shard=%d, expected less than %d", step.GetAliasShard(), token.MaxShardCount)
+	}
+	recovery := e.getRecovery()
+	if GetQuarantinedThrough(recovery) != 0 {
 		return effect{}, newPreconditionError("a recovery may have lost an import or a revocation of this secret; import it after 'tessaly recovery accept'")
 	}
-	if id := token.ID(step.GetTokenId()); step.GetToken() != nil {
+	switch id := token.ID(step.GetTokenId()); {
+	case step.GetSearch():
+		return e.searchSecret(id, step)
+	case step.GetToken() == nil:
+		return e.bindAlias(id, step, recovery.GetEpoch())
+	case !step.GetDryRun() && step.GetAliasEpoch() < e.getAliasEpoch(step.GetAliasShard()):
+		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "a recovery may have lost the alias that this import has bound; repeat the import")
+	default:
 		return e.importToken(id, step.GetToken(), step.GetDryRun())
 	}
-	return e.bindAlias(token.ID(step.GetTokenId()), step.GetDryRun())
 }
 
-// bindAlias gives a secret its one ID, unless it has a tombstone. Nothing changes or removes an alias.
-func (e *evaluator) bindAlias(id token.ID, isDryRun bool) (effect, error) {
+// bindAlias gives a secret its one ID, unless it has a tombstone. Nothing changes or removes an alias, but a recovery can
+// lose it. So a shard with an epoch binds a secret only after every shard has been searched for it in that epoch.
+func (e *evaluator) bindAlias(id token.ID, step *tessalyv1.ImportStep, epoch uint64) (effect, error) {
 	digestID := id.Digest().ID()
 	if e.isIDRevoked(digestID) {
 		return effect{importOutcome: tessalyv1.ImportOutcome_IMPORT_OUTCOME_REVOKED}, nil
 	}
-	switch bound, found := e.getAlias(digestID); {
+	committed := effect{operationType: logentry.OperationType_OPERATION_TYPE_BIND_ALIAS}
+	if epoch != 0 {
+		committed.importStep = &tessalyv1.ImportStepResult{AliasEpoch: epoch}
+	}
+	switch bound, found := e.getBoundID(logentry.KindAlias, digestID); {
 	case found && bound != id:
-		return effect{}, newPreconditionError("the secret is already imported as token_id=%s, with another account or expire_time", bound)
-	case !found && !isDryRun:
-		e.putValue(logentry.IDKey(logentry.KindAlias, digestID), logentry.EncodeAlias(id))
+		return effect{}, newBoundSecretError(bound)
+	case found:
+	case epoch != 0 && step.GetAliasEpoch() != epoch:
+		committed.importStep.NeedsSearch = true
+	case !step.GetDryRun():
+		e.putBoundID(logentry.KindAlias, id)
+	}
+	return committed, nil
+}
+
+// searchSecret fails if the shard knows the secret under another ID. From then on, the shard refuses the token of an
+// import that bound its alias in an earlier epoch, which this search would have missed.
+func (e *evaluator) searchSecret(id token.ID, step *tessalyv1.ImportStep) (effect, error) {
+	if bound, found := e.getBoundID(logentry.KindSecretID, id.Digest().ID()); found && bound != id {
+		return effect{}, newBoundSecretError(bound)
+	}
+	if !step.GetDryRun() && step.GetAliasEpoch() > e.getAliasEpoch(step.GetAliasShard()) {
+		key, offset := logentry.SingletonKey(logentry.KindAliasEpochs), int(step.GetAliasShard())*epochSize
+		previous, _ := e.getValue(key)
+		epochs := make([]byte, max(len(previous), offset+epochSize))
+		copy(epochs, previous)
+		binary.BigEndian.PutUint64(epochs[offset:], step.GetAliasEpoch())
+		e.putValue(key, epochs)
 	}
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_BIND_ALIAS}, nil
+}
+
+// getAliasEpoch returns the latest epoch of aliasShard in which an import has searched this shard, or zero.
+func (t *transaction) getAliasEpoch(aliasShard uint32) uint64 {
+	epochs, _ := t.getValue(logentry.SingletonKey(logentry.KindAliasEpochs))
+	if offset := int(aliasShard) * epochSize; offset+epochSize <= len(epochs) {
+		return binary.BigEndian.Uint64(epochs[offset:])
+	}
+	return 0
 }
 
 // importToken writes the rows of a token whose alias is committed. Unlike an issuance it accepts a disabled or revoked
@@ -160,6 +224,7 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 	if !isDryRun {
 		row := &logentry.TokenRow{Scopes: imported.GetScopes(), Audiences: imported.GetAudiences(), Imported: true}
 		e.createToken(&tokenRecord{id: id, account: name, uid: account.GetUid(), row: row}, importedSequence, imported.GetDocument())
+		e.putBoundID(logentry.KindSecretID, id)
 	}
 	return committed, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/token"
 )
 
 // RevocationKinds lists every kind of row that holds a logentry.RevocationRow, broadest first.
@@ -17,10 +18,13 @@ var RevocationKinds = []logentry.Kind{
 type lostRevocation struct {
 	key      logentry.Key
 	sequence uint64
+	// secretID is the value of a KindSecretID row, which has no sequence.
+	secretID token.ID
 }
 
 // ApplyLostRevocations evaluates archived revocations that a recovery may have lost. Each keeps its original sequence,
 // so it covers the records that it covered then, and none that was created after the recovery. A repeat changes nothing.
+// The request may also have KindSecretID rows, without which a revoked secret could be imported under another ID.
 func ApplyLostRevocations(reader Reader, environment Environment, request *nodepb.ApplyLostRevocationsRequest) (RestoreOutcome, error) {
 	r := newRestorer(reader, environment)
 	job, fence, rejection := r.findOpenJob(request.GetJobId())
@@ -33,7 +37,11 @@ func ApplyLostRevocations(reader Reader, environment Environment, request *nodep
 	}
 	for _, revocation := range revocations {
 		firstMutation := len(r.mutations)
-		if name := r.reapplyRevocation(revocation); len(r.mutations) > firstMutation {
+		if revocation.key.Kind == logentry.KindSecretID {
+			if r.keepSecretID(revocation.secretID); len(r.mutations) > firstMutation {
+				r.recordOperation("", firstMutation)
+			}
+		} else if name := r.reapplyRevocation(revocation); len(r.mutations) > firstMutation {
 			r.recordOperation(name, firstMutation)
 			getReport(job).RevocationsReapplied++
 		}
@@ -50,17 +58,25 @@ func decodeLostRevocations(rows []*logentry.Row, fenceSequence uint64) ([]lostRe
 	}
 	revocations := make([]lostRevocation, len(rows))
 	for index, row := range rows {
-		var value logentry.RevocationRow
-		key, err := logentry.ParseKey(row.GetKey())
-		if err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key)); err == nil && value.GetSequence() >= fenceSequence {
-			err = fmt.Errorf("sequence=%d, expected less than the fence's %d", value.GetSequence(), fenceSequence)
-		}
-		if err != nil {
+		var err error
+		if revocations[index], err = decodeLostRevocation(row, fenceSequence); err != nil {
 			return nil, newArgumentError("revocations[%d]: %v", index, err)
 		}
-		revocations[index] = lostRevocation{key, value.GetSequence()}
 	}
 	return revocations, nil
+}
+
+func decodeLostRevocation(row *logentry.Row, fenceSequence uint64) (lostRevocation, error) {
+	key, err := logentry.ParseKey(row.GetKey())
+	if err == nil && key.Kind == logentry.KindSecretID {
+		id, err := logentry.DecodeAlias(key.TokenID, row.GetValue())
+		return lostRevocation{key: key, secretID: id}, err
+	}
+	var value logentry.RevocationRow
+	if err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key)); err == nil && value.GetSequence() >= fenceSequence {
+		err = fmt.Errorf("sequence=%d, expected less than the fence's %d", value.GetSequence(), fenceSequence)
+	}
+	return lostRevocation{key: key, sequence: value.GetSequence()}, err
 }
 
 func validateRevocationKey(key logentry.Key) error {

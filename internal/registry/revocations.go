@@ -38,6 +38,8 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 			return effect{}, err
 		}
 		e.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
+		// The ID may be that of an import which has bound only its alias, or whose token a recovery lost.
+		e.keepSecretID(id)
 	}
 	// The sequence of an ID's revocation decides nothing, so a repeat overwrites it instead of reading.
 	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, id))

@@ -49,7 +49,7 @@ func (s *Shard) scanRestorableKind(ctx context.Context, kind logentry.Kind, sequ
 
 func (s *Shard) scanOtherKind(ctx context.Context, kind logentry.Kind, sequence uint64, emit func(*Version) error) error {
 	start := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
-	hasFixedLength := kind == logentry.KindTokenRevocation || kind == logentry.KindTokenMarker || kind == logentry.KindAlias
+	hasFixedLength := kind == logentry.KindTokenRevocation || kind == logentry.KindTokenMarker || kind == logentry.KindAlias || kind == logentry.KindSecretID
 	var unsorted []*Version
 	for version, err := range s.scanVersions(ctx, start, logentry.PrefixEnd(start), sequence) {
 		if err == nil && hasFixedLength {

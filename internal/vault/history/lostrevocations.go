@@ -10,14 +10,15 @@ import (
 	"github.com/tessaly/registry/internal/token"
 )
 
-// Revocation is the highest sequence with which a revocation row was ever archived.
+// Revocation is the highest sequence with which a revocation row was ever archived, and the row with that sequence.
 type Revocation struct {
-	Key      []byte
-	Sequence uint64
+	Key, Value []byte
+	Sequence   uint64
 }
 
 // ScanRevocations yields the revocations of one kind with a sequence below end, ordered by key length and then by key.
-// It omits those of tokens that expire at or before expiredThrough.
+// It omits those of tokens that expire at or before expiredThrough. It also takes KindSecretID, whose rows have
+// the sequence of their entry or image.
 //
 // It reads every version, not one state: the epoch after a recovery can lack a revocation of the epoch before it, or
 // have an older one of the same name, and entries that no image precedes count too.
@@ -42,11 +43,13 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 					continue
 				}
 				var row logentry.RevocationRow
-				if err := row.UnmarshalVT(version.Value); err != nil {
+				if kind == logentry.KindSecretID {
+					row.Sequence = current.getSequence()
+				} else if err := row.UnmarshalVT(version.Value); err != nil {
 					return fmt.Errorf("decode revocation: key=%x: %w", version.Key, err)
 				}
 				if sequence := row.GetSequence(); newest.Sequence < sequence && sequence < end {
-					newest = Revocation{Key: version.Key, Sequence: sequence}
+					newest = Revocation{Key: version.Key, Value: version.Value, Sequence: sequence}
 				}
 			}
 			if newest.Key == nil {

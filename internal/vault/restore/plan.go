@@ -75,7 +75,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 	}
 	if plan.GetStaleSince() == nil {
 		// The live sweep may be ahead of the archived watermark, so the revocations of expired tokens are not counted.
-		for _, err := range c.scanLostRevocations(ctx, m.options.FindLeader, max(c.watermark, token.ExpiryAt(time.Unix(0, position.GetCommitTime())))) {
+		for _, err := range c.scanLostRevocations(ctx, m.options.FindLeader, registry.RevocationKinds, max(c.watermark, token.ExpiryAt(time.Unix(0, position.GetCommitTime())))) {
 			if err != nil {
 				return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -22,14 +23,14 @@ func (c *comparison) mayLackRevocations() bool {
 
 // scanLostRevocations yields the archived revocations below the compared position that the live shard lacks, of all
 // names, except those of tokens that expire at or before expiredThrough.
-func (c *comparison) scanLostRevocations(ctx context.Context, find FindLeaderFunc, expiredThrough token.Expiry) iter.Seq2[history.Revocation, error] {
+func (c *comparison) scanLostRevocations(ctx context.Context, find FindLeaderFunc, kinds []logentry.Kind, expiredThrough token.Expiry) iter.Seq2[history.Revocation, error] {
 	return history.NewScan(func(emit func(history.Revocation) error) error {
 		if !c.mayLackRevocations() {
 			return nil
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		for _, kind := range registry.RevocationKinds {
+		for _, kind := range kinds {
 			var live *liveRevocations
 			for revocation, err := range c.shard.ScanRevocations(ctx, kind, c.liveSequence, expiredThrough) {
 				if err == nil && live == nil {
@@ -55,7 +56,7 @@ func (c *comparison) scanLostRevocations(ctx context.Context, find FindLeaderFun
 // token IDs, which have one length, that is the stream's order. Those of names are loaded into memory.
 type liveRevocations struct {
 	stream *liveStream
-	// sequences is nil for token revocations.
+	// sequences is nil for the kinds that are keyed by token ID.
 	sequences map[string]uint64
 }
 
@@ -67,7 +68,7 @@ func (c *comparison) openLiveRevocations(ctx context.Context, find FindLeaderFun
 	stream, err := openLiveStream(ctx, find, request)
 	if err != nil {
 		return nil, fmt.Errorf("compare revocations: %w", err)
-	} else if kind == logentry.KindTokenRevocation {
+	} else if kind == logentry.KindTokenRevocation || kind == logentry.KindSecretID {
 		return &liveRevocations{stream: stream}, nil
 	}
 	live := &liveRevocations{sequences: map[string]uint64{}}
@@ -103,12 +104,13 @@ func (t *transfer) sendLostRevocations(ctx context.Context) error {
 		_, err := callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyLostRevocations, request)
 		return err
 	}
-	for revocation, err := range t.scanLostRevocations(ctx, t.find, t.watermark) {
-		if err != nil {
-			return err
-		}
-		value, err := (&logentry.RevocationRow{Sequence: revocation.Sequence}).MarshalVT()
-		if rows = append(rows, &logentry.Row{Key: revocation.Key, Value: value}); err == nil && len(rows) == registry.MaxRestoreBatchSteps {
+	kinds := registry.RevocationKinds
+	// Every recovery leaves a gap. Without one, the scan of all imported secrets is not needed.
+	if len(t.shard.ListGaps()) > 0 {
+		kinds = append(slices.Clip(kinds), logentry.KindSecretID)
+	}
+	for revocation, err := range t.scanLostRevocations(ctx, t.find, kinds, t.watermark) {
+		if rows = append(rows, &logentry.Row{Key: revocation.Key, Value: revocation.Value}); err == nil && len(rows) == registry.MaxRestoreBatchSteps {
 			err = sendRows()
 		}
 		if err != nil {
