@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 )
 
@@ -137,7 +138,7 @@ is added to the deny list of every node.`,
 				return err
 			}
 			return app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
-				response, err := cluster.RemoveNode(command.Context(), &tessalyv1.RemoveNodeRequest{Name: args[0]})
+				response, err := removeMember(command.Context(), cluster, args[0])
 				if err != nil {
 					return err
 				}
@@ -145,4 +146,20 @@ is added to the deny list of every node.`,
 			})
 		},
 	}
+}
+
+// removeMember also succeeds if an attempt without an answer has removed the node, so that a later one does not find it.
+func removeMember(ctx context.Context, cluster tessalyv1.ClusterServiceClient, name string) (*tessalyv1.ChangeMembershipResponse, error) {
+	before, err := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	response, err := cluster.RemoveNode(ctx, &tessalyv1.RemoveNodeRequest{Name: name})
+	if client.ReasonOf(err) == client.ReasonNotFound && findNodeStatus(before, name) != nil {
+		after, statusErr := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
+		if statusErr == nil && after.TopologyVersion > before.TopologyVersion && findNodeStatus(after, name) == nil {
+			return &tessalyv1.ChangeMembershipResponse{TopologyVersion: after.TopologyVersion}, nil
+		}
+	}
+	return response, err
 }

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/apierror"
+)
+
+// repeatingCluster removes its only member, and answers as it does to a repeated attempt.
+type repeatingCluster struct {
+	tessalyv1.ClusterServiceClient
+	status *tessalyv1.ClusterStatus
+}
+
+func (c *repeatingCluster) GetClusterStatus(context.Context, *tessalyv1.GetClusterStatusRequest, ...grpc.CallOption) (*tessalyv1.ClusterStatus, error) {
+	return c.status, nil
+}
+
+func (c *repeatingCluster) RemoveNode(context.Context, *tessalyv1.RemoveNodeRequest, ...grpc.CallOption) (*tessalyv1.ChangeMembershipResponse, error) {
+	c.status = &tessalyv1.ClusterStatus{TopologyVersion: c.status.TopologyVersion + 1}
+	return nil, apierror.New(client.ReasonNotFound, "not a member")
+}
+
+func TestRemovalSucceedsIfAnUnansweredAttemptCommitted(t *testing.T) {
+	cluster := &repeatingCluster{status: &tessalyv1.ClusterStatus{TopologyVersion: 4, Nodes: []*tessalyv1.NodeStatus{{Name: "a2"}}}}
+	response, err := removeMember(t.Context(), cluster, "a2")
+	require.NoError(t, err)
+	require.EqualValues(t, 5, response.TopologyVersion)
+	_, err = removeMember(t.Context(), cluster, "a2")
+	require.ErrorContains(t, err, "not a member")
+}
