@@ -69,18 +69,24 @@ func TestDeadStoreIsReplacedUnderLoad(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodesPerZone: 2, ShardCount: 4, ConfigOverrides: map[string]any{"placement.replace_store_after": "2s"}})
 	load := c.startSteadyLoad()
 	require.NoError(t, c.KillNodes("b1"))
+	// Each group has a voter in zone a, which needs b1 or zone c until it has applied the whole change too.
 	c.waitUntil(func() error {
-		status, err := c.GetNodeStatus(c.ctx, "b2")
 		voterCount := 0
-		for _, replica := range status.GetStore().GetReplicas() {
-			if voters := replica.GetVoters(); slices.Contains(voters, "b2") && !slices.Contains(voters, "b1") {
-				voterCount++
+		for _, name := range []string{"a1", "a2", "b2"} {
+			status, err := c.GetNodeStatus(c.ctx, name)
+			if err != nil {
+				return err
+			}
+			for _, replica := range status.GetStore().GetReplicas() {
+				if voters := replica.GetVoters(); slices.Contains(voters, name) && slices.Contains(voters, "b2") && len(voters) == len(devcluster.Zones) {
+					voterCount++
+				}
 			}
 		}
-		if expected := c.Manifest().ShardCount + 1; err == nil && voterCount != expected {
-			return fmt.Errorf("node=b2 votes in %d groups, expected %d", voterCount, expected)
+		if expected := 2 * (c.Manifest().ShardCount + 1); voterCount != expected {
+			return fmt.Errorf("voter_count=%d in zones a and b have replaced b1, expected %d", voterCount, expected)
 		}
-		return err
+		return nil
 	})
 	require.NoError(t, c.KillNodes("c1", "c2"))
 	load.finish("b2")

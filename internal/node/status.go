@@ -94,11 +94,15 @@ func (n *node) buildStoreStatus() *tessalyv1.StoreStatus {
 		if shard, found := shards[state.Group]; found {
 			state.AppliedIndex = shard.AppliedIndex
 		}
+		// During a change of voters, the outgoing ones still count towards a quorum.
+		voters := slices.Concat(state.Configuration.Voters, slices.DeleteFunc(slices.Clone(state.Configuration.OutgoingVoters), func(storeID uint64) bool {
+			return slices.Contains(state.Configuration.Voters, storeID)
+		}))
 		result.Replicas = append(result.Replicas, &tessalyv1.ReplicaStatus{
 			Group: state.Group, Leading: state.IsLeader, Term: state.Term, Verified: state.HasVerifiedLog(),
 			FirstIndex: state.FirstIndex, LastIndex: state.LastIndex, CommitIndex: state.CommitIndex, AppliedIndex: state.AppliedIndex,
 			Leader:        placement.NameStore(n.topology, state.LeaderID),
-			Voters:        placement.NameStores(n.topology, state.Configuration.Voters),
+			Voters:        placement.NameStores(n.topology, voters),
 			Learners:      placement.NameStores(n.topology, state.Configuration.Learners),
 			AwaitedStores: placement.NameStores(n.topology, state.AwaitedStores),
 		})
