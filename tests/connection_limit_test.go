@@ -90,7 +90,10 @@ func TestAnonymousConnectionsDisplaceNoAuthenticatedCaller(t *testing.T) {
 			require.NoError(t, err)
 			t.Cleanup(func() { _ = connection.Close() })
 		}
-		// The listener accepts these after all of the anonymous ones.
+		// A new connection is anonymous until its first call, so the listener must have accepted all of those before it.
+		last, err := (&tls.Dialer{Config: c.loadTLSConfig(c.getOperatorFiles())}).DialContext(c.ctx, "tcp", address)
+		require.NoError(t, err)
+		require.NoError(t, last.Close())
 		c.openAuthenticatedConnections(admin)()
 		requireOpen()
 		require.GreaterOrEqual(t, c.readMetric("a1", shedConnectionsMetric)-shedCount, 2.0*maxConnections)

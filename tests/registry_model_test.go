@@ -13,6 +13,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/clock"
 )
 
 // registryModel is the expected content of a registry that receives one write at a time. It is written from
@@ -308,8 +309,18 @@ func (c *modelCluster) importModelled(operation importToken) client.WriteResult 
 		record.ExpireTime = c.getLiveTime().Add(operation.TTL)
 		issued.ExpireTime = record.ExpireTime.Truncate(time.Second)
 	}
+	startTime := c.getLiveTime()
 	result := c.importToken(record)
 	require.NoError(c.t, result.Err)
+	if result.Outcome != client.ImportImported {
+		// An attempt without an answer may have committed. The result is then that of its repetition.
+		stored, err := c.operator.GetToken(c.ctx, result.TokenID)
+		require.NoError(c.t, err)
+		require.WithinRange(c.t, stored.CreateTime, startTime.Add(-clock.MaxSkew), c.getLiveTime().Add(clock.MaxSkew))
+		if result.CommitTime, result.Revision = stored.CreateTime, stored.Revision; result.Outcome == client.ImportExisting {
+			result.Outcome = client.ImportImported
+		}
+	}
 	operation.TokenID = result.TokenID
 	c.model.applyWrite(operation.IssueToken, result.WriteResult, issued)
 	c.model.coverImports()

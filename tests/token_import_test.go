@@ -243,7 +243,11 @@ func TestTokenImportCommand(t *testing.T) {
 
 	// The misspelled account has bound no alias.
 	corrected := first + formatLine(ledgerAccount, "moved", "") + rest.String()
-	require.Equal(t, importReport{Imported: 1 + restCount}, runImport(exitSuccess, corrected, "--start-line", "4"))
+	require.Equal(t, importReport{Imported: 1 + restCount}, runImport(exitSuccess, corrected, "--start-line", "4", "--dry-run"))
+	// A repeated attempt reports what the one before it has imported as existing.
+	report := runImport(exitSuccess, corrected, "--start-line", "4")
+	require.Equal(t, importReport{Imported: 1 + restCount - report.Existing, Existing: report.Existing}, report)
+	require.Positive(t, report.Imported)
 	require.Equal(t, importReport{Existing: 2 + restCount, Revoked: 1, Expired: 1}, runImport(exitSuccess, corrected))
 	c.requireValid("moved")
 	c.requireValid(fmt.Sprint("secret-", restCount-1))
