@@ -180,11 +180,14 @@ func (c *check) wait(ctx context.Context) (finished *check, err error) {
 // prefetchProofs requests the proofs of freshness for tokens whose checks start only once their caller is authenticated,
 // so that they share the caller's barrier instead of following it.
 func (g *Gateway) prefetchProofs(arrival freshness.Instant, sendTime int64, tokenStrings ...string) {
-	for _, tokenString := range tokenStrings {
-		if !token.HasNativePrefix(tokenString) {
+	var isRequested [token.MaxShardCount]bool
+	remainingCount := len(g.getShards())
+	for position := 0; position < len(tokenStrings) && remainingCount > 0; position++ {
+		if tokenString := tokenStrings[position]; !token.HasNativePrefix(tokenString) {
 			g.prefetchImportedProof(arrival, sendTime, tokenString)
 		} else if id, err := token.Parse(tokenString); err == nil {
-			if target, err := g.findShard(id.Slot()); err == nil {
+			if target, err := g.findShard(id.Slot()); err == nil && !isRequested[target.number] {
+				isRequested[target.number], remainingCount = true, remainingCount-1
 				target.prefetchProof(arrival, sendTime)
 			}
 		}
