@@ -24,10 +24,9 @@ type shard struct {
 	// reloadSignal asks the loader for a new snapshot.
 	reloadSignal chan struct{}
 	// leader is nil while none is known. It changes only under mutex.
-	leader      atomic.Pointer[leadership]
-	backlog     *shardBacklog
-	prober      *prober
-	submissions submissionQueue
+	leader  atomic.Pointer[leadership]
+	backlog *shardBacklog
+	prober  *prober
 	// witness is nil if the process has no store.
 	witness freshness.Witness
 
@@ -205,11 +204,23 @@ func (s *shard) readUnproven(attempt query) {
 	}
 }
 
+// submit is freshness.Holder.Submit under the shard's lock.
+func (s *shard) submit(arrival freshness.Instant, sendTime int64, submitted query) {
+	if !s.updateHolder(func() { s.holder.Submit(arrival, sendTime, submitted) }) {
+		submitted.Refuse()
+	}
+}
+
 // submitBarrier is freshness.Holder.SubmitBarrier under the shard's lock.
 func (s *shard) submitBarrier(arrival freshness.Instant, submitted query) {
 	if !s.updateHolder(func() { s.holder.SubmitBarrier(arrival, submitted) }) {
 		submitted.Refuse()
 	}
+}
+
+// prefetchProof is freshness.Holder.PrefetchProof under the shard's lock.
+func (s *shard) prefetchProof(arrival freshness.Instant, sendTime int64) {
+	s.updateHolder(func() { s.holder.PrefetchProof(arrival, sendTime) })
 }
 
 // awaitRelease is freshness.Holder.AwaitRelease under the shard's lock.
