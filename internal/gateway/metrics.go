@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
@@ -14,6 +15,7 @@ type resultCounts [tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE + 1]int
 
 type metrics struct {
 	checks        [len(resultCounts{})]prometheus.Counter
+	checkRate     checkRateMeter
 	waitingChecks prometheus.Counter
 	operations    *prometheus.CounterVec
 	// committedOperations holds the series of operations that almost every write uses, by the type of its kind.
@@ -70,6 +72,7 @@ func newMetrics(gateway *Gateway) *metrics {
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_VALID] = checks.WithLabelValues("valid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_INVALID] = checks.WithLabelValues("invalid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE] = checks.WithLabelValues("unavailable")
+	created.checkRate.readCount = created.sumChecks
 	// A series that first appears with a burst of deletes would show Prometheus no increase.
 	kinds := new(tessalyv1.Operation).ProtoReflect().Descriptor().Fields()
 	created.committedOperations = make(map[reflect.Type]prometheus.Counter)
@@ -98,6 +101,16 @@ func (m *metrics) countChecks(responses ...*tessalyv1.CheckResponse) {
 			m.checks[result].Add(float64(count))
 		}
 	}
+}
+
+func (m *metrics) sumChecks() (count float64) {
+	for _, counter := range m.checks {
+		var sample dto.Metric
+		if counter != nil && counter.Write(&sample) == nil {
+			count += sample.GetCounter().GetValue()
+		}
+	}
+	return count
 }
 
 func (m *metrics) countOperation(operation *tessalyv1.Operation, result *tessalyv1.WriteResult) {

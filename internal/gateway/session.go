@@ -221,7 +221,7 @@ func (s *session) answerPing(ping *nodepb.FollowResponse, now freshness.Instant)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unsent.PingNumber = ping.GetPingNumber()
+	s.unsent.PingNumber, s.unsent.Busy = ping.GetPingNumber(), s.gateway.metrics.checkRate.isBusy(now.Monotonic)
 	s.unsent.FanOutInterval = int64(fanout.ComputeInterval(len(s.gateway.getSessions()), runtime.GOMAXPROCS(0)))
 }
 

@@ -1146,8 +1146,10 @@ type FollowRequest struct {
 	PingNumber uint64 `protobuf:"varint,7,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
 	// Set with ping_number: the gateway's fanout.ComputeInterval, in nanoseconds.
 	FanOutInterval int64 `protobuf:"varint,8,opt,name=fan_out_interval,json=fanOutInterval,proto3" json:"fan_out_interval,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set with ping_number if the gateway could not answer its checks without its leases.
+	Busy          bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -1227,6 +1229,13 @@ func (x *FollowRequest) GetFanOutInterval() int64 {
 		return x.FanOutInterval
 	}
 	return 0
+}
+
+func (x *FollowRequest) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 // LogProbe is a freshness.Probe.
@@ -2368,7 +2377,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
-	"packedRows\"\xa6\x03\n" +
+	"packedRows\"\xba\x03\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
@@ -2377,7 +2386,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x10witness_store_id\x18\x05 \x01(\x06R\x0ewitnessStoreId\x12\x1f\n" +
 	"\vping_number\x18\a \x01(\x04R\n" +
 	"pingNumber\x12(\n" +
-	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutIntervalJ\x04\b\x06\x10\a\"\xd8\x01\n" +
+	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutInterval\x12\x12\n" +
+	"\x04busy\x18\t \x01(\bR\x04busyJ\x04\b\x06\x10\a\"\xd8\x01\n" +
 	"\bLogProbe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12\x16\n" +

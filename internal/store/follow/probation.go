@@ -60,7 +60,9 @@ func (p *probations) removeStream(name string, now time.Duration, isGraceful boo
 	}
 }
 
-func (p *probations) recordAnswer(name string, round uint64, now time.Duration) {
+// recordAnswer counts a busy gateway's answer as late only if it misses its round. The barrier path would double that gateway's
+// work, so it would fail its checks and never be prompt again.
+func (p *probations) recordAnswer(name string, round uint64, isBusy bool, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	record := p.gateways[name]
@@ -71,7 +73,9 @@ func (p *probations) recordAnswer(name string, round uint64, now time.Duration) 
 		record.isMeasured, record.Delay = true, freshness.Never
 	}
 	if round == p.round {
-		record.Delay = now - p.roundTime
+		if record.Delay = now - p.roundTime; isBusy {
+			record.Delay = min(record.Delay, minLateDelay)
+		}
 	}
 }
 

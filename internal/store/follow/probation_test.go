@@ -13,6 +13,8 @@ import (
 type pingRounds struct {
 	probations
 	now time.Duration
+	// busyName is the gateway that reports itself as busy.
+	busyName string
 }
 
 func newPingRounds(names ...string) *pingRounds {
@@ -28,7 +30,7 @@ func (r *pingRounds) run(duration time.Duration, delays map[string]time.Duration
 	for end := r.now + duration; r.now < end; r.now += pingInterval {
 		round := r.startRound(r.now)
 		for name, delay := range delays {
-			r.recordAnswer(name, round-uint64(delay/pingInterval), r.now+delay%pingInterval)
+			r.recordAnswer(name, round-uint64(delay/pingInterval), name == r.busyName, r.now+delay%pingInterval)
 		}
 	}
 }
@@ -58,6 +60,15 @@ func TestGatewayIsJudgedAgainstItsPeers(t *testing.T) {
 			require.Empty(t, rounds.listNames(rounds.now))
 		})
 	}
+}
+
+func TestBusyGatewayKeepsItsLeasesUnlessItMissesWholeRounds(t *testing.T) {
+	rounds := newPingRounds("a", "b", "c")
+	rounds.busyName = "c"
+	rounds.run(10*time.Second, map[string]time.Duration{"a": 0, "b": 0, "c": 30 * time.Millisecond})
+	require.Empty(t, rounds.listNames(rounds.now))
+	rounds.run(time.Second, map[string]time.Duration{"a": 0, "b": 0, "c": 60 * time.Millisecond})
+	require.Equal(t, []string{"c"}, rounds.listNames(rounds.now))
 }
 
 func TestShortStallAndGracefulRestartAreNoFaults(t *testing.T) {

@@ -216,7 +216,7 @@ func (s *stream) handleRequest(request *nodepb.FollowRequest) {
 	}
 	if request.GetPingNumber() != 0 {
 		s.fanOutInterval.Store(int64(fanout.ClampInterval(time.Duration(request.GetFanOutInterval()))))
-		s.hub.probations.recordAnswer(s.gatewayName, request.GetPingNumber(), s.hub.options.Clock.Monotonic())
+		s.hub.probations.recordAnswer(s.gatewayName, request.GetPingNumber(), request.GetBusy(), s.hub.options.Clock.Monotonic())
 	}
 }
 
