@@ -159,7 +159,12 @@ func (c *testCluster) startNodes(names ...string) {
 // waitForLeases waits until every gateway holds a lease on every shard.
 func (c *testCluster) waitForLeases() {
 	c.t.Helper()
-	for _, name := range c.listGateways() {
+	c.waitForLeasesOf(c.listGateways()...)
+}
+
+func (c *testCluster) waitForLeasesOf(gateways ...string) {
+	c.t.Helper()
+	for _, name := range gateways {
 		c.waitUntil(func() error {
 			status, err := c.GetNodeStatus(c.ctx, name)
 			if count := int(status.GetGateway().GetLeasedShardCount()); err == nil && count != c.Manifest().ShardCount {

@@ -98,8 +98,10 @@ func TestGatewayIsReplacedUnderLoad(t *testing.T) {
 	c.removeNode("gateway-a1")
 	load.waitForProgress()
 	c.addNode("gateway-a1")
-	c.waitForLeases()
+	c.waitForLeasesOf("gateway-a1")
 	load.finish("gateway-a1")
+	// Under load, a gateway that shares a process with a store can be on probation for good on a busy machine.
+	c.waitForLeases()
 }
 
 func TestVaultNodeIsRemovedAndAddedUnderLoad(t *testing.T) {
