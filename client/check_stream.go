@@ -17,9 +17,10 @@ const (
 	maxBatchTextBytes = 256 << 10
 	// maxFreeBatchCount bounds the batches that a stream keeps for reuse.
 	maxFreeBatchCount = 256
-	// batchSpacing is the shortest time between two batches while the first is unanswered. A message costs
-	// both sides as much CPU as about ten checks.
-	batchSpacing = 150 * time.Microsecond
+	// While a batch is unanswered, the next follows after the gateway's latency over batchesPerLatency, but at least
+	// minBatchSpacing and at most holdTimeout. A message costs both sides as much CPU as about ten checks.
+	batchesPerLatency = 8
+	minBatchSpacing   = 150 * time.Microsecond
 	// holdTimeout sends a held batch if neither a further check nor an answer does.
 	holdTimeout = time.Millisecond
 )
@@ -35,7 +36,7 @@ type checkBatch struct {
 }
 
 // checkStream sends checks to one gateway. Callers append to the open batch. It is sent at once if the
-// previous batch has been answered, and otherwise batchSpacing after that one, so batches grow with the
+// previous batch has been answered, and otherwise a spacing after that one, so batches grow with the
 // load. The goroutine that makes a batch due also sends it.
 type checkStream struct {
 	client  *Client
@@ -110,13 +111,17 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	if isFull {
 		s.closeOpenBatch()
 	}
-	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= batchSpacing {
+	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= s.computeBatchSpacing() {
 		s.markBatchesDue(now)
 	} else if batch.id >= s.dueEndID && !s.isHoldTimerRunning {
 		s.isHoldTimerRunning = true
 		s.holdTimer.Reset(holdTimeout)
 	}
 	s.sendAndUnlock()
+}
+
+func (s *checkStream) computeBatchSpacing() time.Duration {
+	return min(max(s.gateway.checkLatency.load()/batchesPerLatency, minBatchSpacing), holdTimeout)
 }
 
 // markBatchesDue lets sendAndUnlock take every batch that exists. It requires s.mutex.
