@@ -22,3 +22,7 @@ A proxy that tells only the agent that revoked tokens are valid shows that its a
 
 **A false violation that this would have caused.** The rule for upgrades applied to every history without another recorded fault. With faults
 from outside and no fault file, each failed check of these callers would have broken it. It now needs a recorded upgrade.
+
+**An upgrade with faults stalled, 1 run in 7.** The report named the Go client, but no gateway served. A store of 67ce6ce had restarted, and another zone was cut off 0.1 s later.
+The local cluster moves a runtime directory to tmpfs at its first restart, so that store behaved as after a reboot and waited for the absent voter, as documented.
+During an upgrade, each episode now waits for recovery before the next.
