@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,9 @@ type link struct {
 	isStaged          bool
 	deferralTimer     *time.Timer
 	isDeferralPending bool
+	// isBusy is set if the last two batches that a write waited for were within deferralTimeout. urgentTime is that of the last.
+	isBusy     bool
+	urgentTime time.Time
 
 	// sendMutex guards the remaining fields, and is held from taking the queue until it has been sent.
 	sendMutex sync.Mutex
@@ -71,7 +75,8 @@ func (l *link) enqueue(item outgoing) {
 	l.needsLoad = l.needsLoad || raftlog.NeedsLoad(item.message.GetEntries())
 	switch {
 	case l.isStaged:
-	case !item.isDeferrable:
+	case !item.isDeferrable || !l.isBusy:
+		// Without an append to merge with, a deferrable message waits in the shared link, for any stream's frame.
 		l.isStaged = true
 		l.host.output.addLink(l)
 	case !l.isDeferralPending:
@@ -90,7 +95,14 @@ func (l *link) flush() {
 	l.mutex.Lock()
 	l.isStaged = false
 	if canSend && !l.needsLoad && l.queueBytes <= maxInlineBytes {
+		hasWaited := l.isDeferralPending
 		items := l.takeQueue()
+		if slices.ContainsFunc(items, func(item outgoing) bool { return !item.isDeferrable }) {
+			now := time.Now()
+			l.isBusy, l.urgentTime = now.Sub(l.urgentTime) < deferralTimeout, now
+		} else if len(items) > 0 && !hasWaited {
+			transport.DelayNextSend(l.stream.Context(), deferralTimeout)
+		}
 		l.mutex.Unlock()
 		l.sendItems(items)
 		return
