@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,6 +12,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/callstream"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/transport"
 )
 
@@ -18,9 +20,10 @@ const (
 	// forwardInterval is the shortest average time between two messages with writes to one store, without a shared link.
 	forwardInterval = 500 * time.Microsecond
 	// At a store with busyCallCount writes of this gateway, a further one would wait for a round anyway. It may then wait up
-	// to maxForwardDelay for another frame of the shared link.
-	busyCallCount   = 2
-	maxForwardDelay = 500 * time.Microsecond
+	// to maxForwardDelay for another frame of the shared link, and a revocation up to maxRevocationDelay.
+	busyCallCount      = 2
+	maxForwardDelay    = 1500 * time.Microsecond
+	maxRevocationDelay = 500 * time.Microsecond
 )
 
 // LocalStore is the store in the gateway's process.
@@ -34,6 +37,8 @@ type LocalStore interface {
 	ReadReleasedFloor(shard uint32, term uint64) uint64
 	// NewProbeResponder returns the handler of one ShardService.ProbeLogs call, which does not wait.
 	NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse
+	// OwesAcknowledgement reports whether the store is about to send another the acknowledgement of a log write.
+	OwesAcknowledgement(storeID uint64) bool
 	// StartWrite is ShardService.Write. It does not wait, and calls done once.
 	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
 }
@@ -71,10 +76,13 @@ func (s *session) newWriteClient() *callstream.Client[*nodepb.WriteReply] {
 		}
 		opened.TrySend = func(item callstream.Item, otherCount int) bool {
 			maxDelay := s.computeRequestDelay()
-			if otherCount >= busyCallCount {
+			call := item.(*nodepb.WriteCall)
+			if otherCount >= busyCallCount && slices.ContainsFunc(call.GetRequest().GetOperations(), registry.IsRevocation) {
+				maxDelay = max(maxDelay, maxRevocationDelay)
+			} else if otherCount >= busyCallCount {
 				maxDelay = max(maxDelay, maxForwardDelay)
 			}
-			return transport.TrySend(stream.Context(), &nodepb.WriteCalls{Calls: []*nodepb.WriteCall{item.(*nodepb.WriteCall)}}, maxDelay)
+			return transport.TrySend(stream.Context(), &nodepb.WriteCalls{Calls: []*nodepb.WriteCall{call}}, maxDelay)
 		}
 		return opened, nil
 	})
@@ -82,17 +90,12 @@ func (s *session) newWriteClient() *callstream.Client[*nodepb.WriteReply] {
 
 // write is one attempt of ShardService.Write, by the cheapest way that the store and the request allow.
 func (r *route) write(ctx context.Context, request *nodepb.WriteRequest) (results []*tessalyv1.WriteResult, err error) {
-	if local := r.session.gateway.options.LocalStore; local != nil && local.ID() == r.session.storeID {
+	if local := r.findLocalStore(); local != nil {
 		return r.writeLocally(ctx, local, request)
 	}
 	if request.SizeVT() <= callstream.MaxItemBytes {
-		reply, _, err := r.session.writes.Call(ctx, r.abandoned.Done(), func(callID uint64) callstream.Item {
-			return &nodepb.WriteCall{CallId: callID, Request: request}
-		})
-		if err == nil && reply.GetStatusCode() != 0 {
-			err = status.Error(codes.Code(reply.GetStatusCode()), reply.GetStatusMessage())
-		}
-		return reply.GetResults(), err
+		reply, _, err := r.session.writes.Call(ctx, r.abandoned.Done(), buildWriteCall(request))
+		return convertWriteReply(reply, err)
 	}
 	err = r.call(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		response, err := nodepb.NewShardServiceClient(connection).Write(ctx, request)
@@ -117,4 +120,23 @@ func (r *route) writeLocally(ctx context.Context, local LocalStore, request *nod
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
+}
+
+// findLocalStore returns nil if the route leads to another process.
+func (r *route) findLocalStore() LocalStore {
+	if local := r.session.gateway.options.LocalStore; local != nil && local.ID() == r.session.storeID {
+		return local
+	}
+	return nil
+}
+
+func buildWriteCall(request *nodepb.WriteRequest) func(callID uint64) callstream.Item {
+	return func(callID uint64) callstream.Item { return &nodepb.WriteCall{CallId: callID, Request: request} }
+}
+
+func convertWriteReply(reply *nodepb.WriteReply, err error) ([]*tessalyv1.WriteResult, error) {
+	if err == nil && reply.GetStatusCode() != 0 {
+		err = status.Error(codes.Code(reply.GetStatusCode()), reply.GetStatusMessage())
+	}
+	return reply.GetResults(), err
 }

@@ -156,22 +156,3 @@ func buildFailedResults(err error, count int) []*tessalyv1.WriteResult {
 	}
 	return results
 }
-
-// findLocalStore returns nil if the route leads to another process.
-func (r *route) findLocalStore() LocalStore {
-	if local := r.session.gateway.options.LocalStore; local != nil && local.ID() == r.session.storeID {
-		return local
-	}
-	return nil
-}
-
-func buildWriteCall(request *nodepb.WriteRequest) func(callID uint64) callstream.Item {
-	return func(callID uint64) callstream.Item { return &nodepb.WriteCall{CallId: callID, Request: request} }
-}
-
-func convertWriteReply(reply *nodepb.WriteReply, err error) ([]*tessalyv1.WriteResult, error) {
-	if err == nil && reply.GetStatusCode() != 0 {
-		err = status.Error(codes.Code(reply.GetStatusCode()), reply.GetStatusMessage())
-	}
-	return reply.GetResults(), err
-}

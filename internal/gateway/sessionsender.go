@@ -98,12 +98,12 @@ func (s *sessionSender) sendMessage() error {
 
 // computeMaxDelay returns how long a message that is not empty may wait for another frame.
 func (s *sessionSender) computeMaxDelay(message *nodepb.FollowRequest) time.Duration {
-	switch {
+	switch local := s.session.gateway.options.LocalStore; {
 	case message.GetPingNumber() != 0 || len(message.GetSubscriptions())+len(message.GetLeaseReturns()) > 0:
 		return 0
 	case len(message.GetAcknowledgements()) == 0:
 		return s.session.computeRequestDelay()
-	case s.session.gateway.options.LocalStore != nil && len(message.GetGrantRequests()) == 0:
+	case local != nil && len(message.GetGrantRequests()) == 0 && local.OwesAcknowledgement(s.session.storeID):
 		return maxAcknowledgementDelay
 	}
 	return 0

@@ -21,7 +21,9 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/raftlog"
 )
 
@@ -105,6 +107,7 @@ func Open(options Options) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.output.spareTimer = nonblocking.NewTimer(h.flushLog)
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.closeOnce = sync.OnceValue(h.shutDown)
 	h.replicas.Store(&map[uint32]*Replica{})
@@ -157,6 +160,7 @@ func (h *Host) shutDown() error {
 	for _, r := range replicas {
 		r.stop()
 	}
+	h.output.spareTimer.Close()
 	errs := []error{h.log.Close()}
 	h.tasks.Wait()
 	h.confirmer.expireRounds(true)
@@ -219,13 +223,14 @@ func (h *Host) SetSyncDelay(delay time.Duration) { h.log.SetSyncDelay(delay) }
 
 // repeatTask calls task after each interval, and after each signal, until the host stops.
 func (h *Host) repeatTask(interval time.Duration, signal <-chan struct{}, task func()) {
-	ticker := time.NewTicker(interval)
+	ticker := clock.NewTicker(interval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-ticker.C:
+			ticker.Advance()
 		case <-signal:
 		}
 		task()

@@ -10,6 +10,9 @@ import (
 type storageAppend struct {
 	write     raftlog.Write
 	responses []*raftpb.Message
+	// Of a follower's entries, either isSpare is set, or leader.owedCount includes them.
+	isSpare bool
+	leader  *peer
 }
 
 // logWriter passes a replica's writes to the log, and delivers their responses in order once they are durable.
@@ -22,6 +25,8 @@ type logWriter struct {
 	// it. The group's log writes wait in heldAppends meanwhile, so the log is never ahead of the state.
 	isInstalling bool
 	heldAppends  []storageAppend
+	// isDeliveringSpare is set while the responses of a spare follower's write are delivered.
+	isDeliveringSpare bool
 }
 
 // handleStorageAppend writes only what Raft requires to be durable. A new commit index alone waits
@@ -50,17 +55,30 @@ func (w *logWriter) submitAppend(pending storageAppend) {
 		return
 	}
 	w.unsyncedWriteCount++
-	err := r.log.Stage(pending.write, func(err error) { w.finishAppend(pending.responses, err) })
-	if err != nil {
+	output, leaderID := &r.host.output, r.leadership.LeaderID
+	isAppend := !r.leadership.IsLeader && leaderID != 0 && len(pending.write.Entries) > 0
+	pending.isSpare = isAppend && output.expectsFrame() && r.configuration.isSpareFollower(leaderID, r.host.options.StoreID, r.host.isPromptFollower)
+	if isAppend && !pending.isSpare {
+		pending.leader = r.host.getPeer(leaderID)
+		pending.leader.owedCount.Add(1)
+	}
+	if err := r.log.Stage(pending.write, func(err error) { w.finishAppend(pending, err) }); err != nil {
 		r.host.fail(err)
 	}
-	r.host.output.addLogWrite(r.leadership.IsLeader && !r.configuration.HasQuorum(r.isSelf))
+	if pending.isSpare {
+		output.addSpareWrite()
+	} else {
+		output.addLogWrite(r.leadership.IsLeader && !r.configuration.HasQuorum(r.isSelf))
+	}
 }
 
 // finishAppend runs on the log's writer, which then calls Host.Flush. After a failure the count of
 // unsynced writes stays above zero, so no later response is delivered either.
-func (w *logWriter) finishAppend(responses []*raftpb.Message, err error) {
+func (w *logWriter) finishAppend(finished storageAppend, err error) {
 	r := w.replica
+	if finished.leader != nil {
+		finished.leader.owedCount.Add(-1)
+	}
 	if err != nil {
 		r.host.fail(err)
 		return
@@ -69,7 +87,9 @@ func (w *logWriter) finishAppend(responses []*raftpb.Message, err error) {
 	defer r.mutex.Unlock()
 	w.unsyncedWriteCount--
 	if r.node != nil {
-		r.deliverResponses(responses)
+		w.isDeliveringSpare = finished.isSpare
+		r.deliverResponses(finished.responses)
+		w.isDeliveringSpare = false
 		r.stageOutput()
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/nonblocking"
 )
 
 // Stepping Raft only stages messages, log writes and apply tasks. The goroutine that stepped calls Flush
@@ -17,11 +19,14 @@ type stagedOutput struct {
 	signal   chan struct{}
 	// isLogWriteDue is set after a staged log write that may not wait for a later one.
 	isLogWriteDue atomic.Bool
-	// followerWriteTime is when a follower last staged entries, as a duration since clockOrigin.
+	// followerWriteTime is when a follower that is no spare last staged entries, as a duration since clockOrigin.
 	followerWriteTime atomic.Int64
+	// spareTimer flushes the log. It is set while hasSpareWrite is.
+	spareTimer nonblocking.Timer
 
-	mutex sync.Mutex
-	links []*link
+	mutex         sync.Mutex
+	links         []*link
+	hasSpareWrite bool
 }
 
 // sharedFrameInterval is how recent a follower's log write must be for a leader to expect another soon.
@@ -31,13 +36,38 @@ const sharedFrameInterval = 4 * time.Millisecond
 // has acknowledged it. So on a store that also follows busy groups, its write waits for one of their frames, for
 // that acknowledgement or for the next tick, whichever is first.
 func (o *stagedOutput) addLogWrite(isLeader bool) {
-	now := int64(time.Since(clockOrigin))
 	if !isLeader {
-		o.followerWriteTime.Store(now)
-	} else if now-o.followerWriteTime.Load() < int64(sharedFrameInterval) {
+		o.followerWriteTime.Store(int64(time.Since(clockOrigin)))
+	} else if o.expectsFrame() {
 		return
 	}
 	o.requireLogWrite()
+}
+
+func (o *stagedOutput) expectsFrame() bool {
+	return time.Since(clockOrigin)-time.Duration(o.followerWriteTime.Load()) < sharedFrameInterval
+}
+
+// addSpareWrite follows the staging of a write that waits for the next frame, for at most maxSpareDelay.
+func (o *stagedOutput) addSpareWrite() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.hasSpareWrite {
+		o.hasSpareWrite = true
+		o.spareTimer.Reset(maxSpareDelay)
+	}
+}
+
+// flushLog starts a frame for every staged write.
+func (h *Host) flushLog() {
+	o := &h.output
+	o.mutex.Lock()
+	if o.hasSpareWrite {
+		o.hasSpareWrite = false
+		o.spareTimer.Stop()
+	}
+	o.mutex.Unlock()
+	h.log.Flush()
 }
 
 func (o *stagedOutput) requireLogWrite() {
@@ -71,7 +101,7 @@ func (h *Host) Flush() {
 		l.flush()
 	}
 	if h.output.isLogWriteDue.Swap(false) {
-		h.log.Flush()
+		h.flushLog()
 	}
 	h.applyWorkers.startWork()
 }

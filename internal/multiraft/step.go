@@ -192,7 +192,7 @@ func (r *Replica) sendAcknowledgement(message *raftpb.Message) {
 	isRepeated := position == r.lastAcknowledged
 	if !isRepeated || r.acknowledgementTick != r.elector.tickCount {
 		r.lastAcknowledged, r.acknowledgementTick = position, r.elector.tickCount
-		r.host.sendMessage(r.log, message, isRepeated)
+		r.host.sendMessage(r.log, message, isRepeated || r.writer.isDeliveringSpare)
 	}
 }
 

@@ -144,3 +144,6 @@ func (s *roundScheduler) runRound() {
 		s.host.Flush()
 	})
 }
+
+// OwesAcknowledgement is multiraft.Host.OwesAcknowledgement.
+func (s *Store) OwesAcknowledgement(storeID uint64) bool { return s.host.OwesAcknowledgement(storeID) }
