@@ -156,7 +156,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 
 // runMaintenance follows the topology and drives the timeouts until ctx ends.
 func (g *Gateway) runMaintenance(ctx context.Context, startSession func(*session)) {
-	ticker := time.NewTicker(tickInterval)
+	ticker := clock.NewTicker(tickInterval)
 	defer ticker.Stop()
 	current, changed := g.options.Topology.Watch()
 	g.updateEpochs(current)
@@ -170,6 +170,7 @@ func (g *Gateway) runMaintenance(ctx context.Context, startSession func(*session
 			g.updateEpochs(current)
 			g.updateSessions(current, startSession)
 		case <-ticker.C:
+			ticker.Advance()
 			g.tick()
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/tessaly/registry/internal/clock"
 )
 
 const (
@@ -44,7 +46,7 @@ func TuneHeap(headroomBytes int) (stop func()) {
 
 func keepHeadroom(ctx context.Context, headroomBytes int) {
 	defer debug.SetGCPercent(defaultPercent)
-	ticker := time.NewTicker(adjustmentInterval)
+	ticker := clock.NewTicker(adjustmentInterval)
 	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	for current := defaultPercent; ; {
@@ -62,6 +64,7 @@ func keepHeadroom(ctx context.Context, headroomBytes int) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			ticker.Advance()
 		}
 	}
 }

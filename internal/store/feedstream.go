@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -70,8 +72,9 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 			return convertReadError(err)
 		}
 		// The streams of all shards start together. The jitter keeps them from polling together.
+		delay := pollInterval - rand.N(pollInterval/2)
 		select {
-		case <-time.After(pollInterval - rand.N(pollInterval/2)):
+		case <-time.After(clock.AlignDelay(cmp.Or(delay.Round(clock.WakeInterval), delay))):
 		case <-stream.Context().Done():
 		}
 	}

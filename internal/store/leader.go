@@ -30,7 +30,7 @@ const (
 	// maxEntryBytes leaves room for the earlier entries of a proposal.
 	maxEntryBytes = multiraft.MaxProposalSize - 2*targetProposalBytes
 	// tickInterval is the period of roster checks, and of sweep steps while rows are due.
-	tickInterval = 50 * time.Millisecond
+	tickInterval = 40 * time.Millisecond
 	// idleInterval is the period of sweep steps otherwise. A step commits an entry even if it is empty,
 	// which tells readers and the vault that the shard is idle and not lagging.
 	idleInterval = time.Second
@@ -134,7 +134,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 // run proposes the shard's own entries and the jobs that are handed over, without waiting for more: the jobs
 // that arrive during one evaluation form the next proposal.
 func (l *leader) run(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
+	ticker := clock.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var appliedChanged <-chan struct{}
 	for ctx.Err() == nil {
@@ -145,6 +145,7 @@ func (l *leader) run(ctx context.Context) {
 		case <-l.handedOver:
 		case <-appliedChanged:
 		case <-ticker.C:
+			ticker.Advance()
 			isTick = true
 		}
 		l.mutex.Lock()

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
@@ -121,7 +122,7 @@ func (s *directStream) getEndReason() error {
 
 // monitorPeer exchanges probes until the stream ends, and then closes the connection.
 func (s *directStream) monitorPeer() {
-	ticker := time.NewTicker(probeInterval)
+	ticker := clock.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -129,6 +130,7 @@ func (s *directStream) monitorPeer() {
 			_ = s.connection.Close() // The backlog takes the TLS alert, so this does not block.
 			return
 		case <-ticker.C:
+			ticker.Advance()
 		}
 		if s.socket.CountSilentInterval() >= maxSilentIntervals {
 			_ = s.fail(fmt.Errorf("nothing received for %s", maxSilentIntervals*probeInterval))

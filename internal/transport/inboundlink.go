@@ -9,10 +9,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/clock"
 )
 
 // idleStallCheckInterval bounds a stall on a node that sends nothing. Each send checks too.
-const idleStallCheckInterval = 250 * time.Millisecond
+const idleStallCheckInterval = 200 * time.Millisecond
 
 // inboundLink is the receiving end of a shared link. One goroutine at a time reads it and runs the handlers of its
 // records. If a handler stalls, another goroutine continues with the next record.
@@ -45,13 +47,14 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 		m.inboundLinks = slices.DeleteFunc(m.inboundLinks, func(other *inboundLink) bool { return other == link })
 	}()
 	go link.runReader(0)
-	ticker := time.NewTicker(idleStallCheckInterval)
+	ticker := clock.NewTicker(idleStallCheckInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case err := <-link.result:
 			return err
 		case <-ticker.C:
+			ticker.Advance()
 			link.replaceStalledReader(time.Now())
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tessaly/registry/internal/clock"
 )
 
 const (
@@ -82,7 +84,7 @@ func NewLimiter(cpuCount int) *Limiter {
 
 // Run adapts the limit until ctx ends.
 func (l *Limiter) Run(ctx context.Context) {
-	ticker := time.NewTicker(sampleInterval)
+	ticker := clock.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	var delays delayWindow
 	for {
@@ -90,6 +92,7 @@ func (l *Limiter) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			ticker.Advance()
 		}
 		// A goroutine that yields joins the global run queue, as one does whose socket has become readable.
 		startTime := time.Now()

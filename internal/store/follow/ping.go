@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/tessaly/registry/internal/clock"
 	"github.com/tessaly/registry/internal/fanout"
 )
 
@@ -59,6 +60,6 @@ func (h *Hub) pingIfDue(lookahead time.Duration) time.Duration {
 		stream.queuePing(number)
 	}
 	// The extra time lets a round that is slightly late still carry the next ping.
-	h.nextPingTime = now + pingInterval + interval/4
+	h.nextPingTime = now + clock.AlignDelay(pingInterval+interval/4)
 	return h.nextPingTime - now
 }

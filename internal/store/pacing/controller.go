@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/clock"
 )
 
 const (
@@ -67,7 +69,7 @@ func (c *Controller) RecordWrite(latency time.Duration) {
 // Run samples the latencies until ctx ends. While isOverloaded returns true, every rate falls, down to a fixed share
 // of its minimum.
 func (c *Controller) Run(ctx context.Context, isOverloaded func() bool) {
-	ticker := time.NewTicker(sampleInterval)
+	ticker := clock.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	histogram := []metrics.Sample{{Name: schedulerMetric}}
 	for {
@@ -75,6 +77,7 @@ func (c *Controller) Run(ctx context.Context, isOverloaded func() bool) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			ticker.Advance()
 			metrics.Read(histogram)
 			c.adjustRates(sumLatencies(histogram[0].Value.Float64Histogram()), isOverloaded())
 		}
