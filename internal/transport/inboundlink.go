@@ -13,8 +13,12 @@ import (
 	"github.com/tessaly/registry/internal/clock"
 )
 
-// idleStallCheckInterval bounds a stall on a node that sends nothing. Each send checks too.
-const idleStallCheckInterval = 200 * time.Millisecond
+const (
+	// idleStallCheckInterval bounds a stall on a node that sends nothing. Each send checks too.
+	idleStallCheckInterval = 200 * time.Millisecond
+	// A read that takes minIdleReadDuration has waited for its frame.
+	minIdleReadDuration = 100 * time.Microsecond
+)
 
 // inboundLink is the receiving end of a shared link. One goroutine at a time reads it and runs the handlers of its
 // records. If a handler stalls, another goroutine continues with the next record.
@@ -63,14 +67,12 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 func (l *inboundLink) runReader(number uint64) {
 	// A successor may still use the frame of a reader that it has replaced.
 	var frame []byte
-	for {
-		generation, cork := l.multiplexer.addRunner(), l.multiplexer.Cork()
-		err := l.deliverRecords(number)
-		cork.Release()
-		l.multiplexer.runTasks(generation)
+	for idleTime := time.Now(); ; {
+		err := l.handleFrame(number, time.Since(idleTime) > maxStallDuration)
 		if !l.finishFrame(number) {
 			return
 		}
+		readTime := time.Now()
 		if err == nil {
 			err = l.readFrame(&frame)
 		}
@@ -78,7 +80,19 @@ func (l *inboundLink) runReader(number uint64) {
 			l.result <- err
 			return
 		}
+		if now := time.Now(); now.Sub(readTime) >= minIdleReadDuration {
+			idleTime = now
+		}
 	}
+}
+
+// handleFrame leaves the tasks to other goroutines if the link has a backlog, since one processor may not suffice for both.
+func (l *inboundLink) handleFrame(number uint64, hasBacklog bool) error {
+	if !hasBacklog {
+		defer l.multiplexer.runTasks(l.multiplexer.addRunner())
+	}
+	defer l.multiplexer.Cork().Release()
+	return l.deliverRecords(number)
 }
 
 // finishFrame returns false if the reader has been replaced.

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessaly/registry/internal/memory"
+)
 
 // A frame's consequences, such as applying, releasing and proposing, cost less than waking a thread for each. So the
 // link's reader runs them as tasks before it reads on, which makes it the node's event loop for that frame.
@@ -55,7 +59,10 @@ func (m *Multiplexer) queueTask(queued task) {
 // startRunner requires m.mutex. It writes off the present runners, which have stalled if there are any.
 func (m *Multiplexer) startRunner(now time.Time) {
 	m.runnerGeneration, m.runnerCount, m.runnerStartTime = m.runnerGeneration+1, 1, now
-	go m.runTasks(m.runnerGeneration)
+	go func(generation uint64) {
+		memory.GrowStack()
+		m.runTasks(generation)
+	}(m.runnerGeneration)
 }
 
 // addRunner obliges the caller to pass the result to runTasks soon.
