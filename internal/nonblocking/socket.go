@@ -18,8 +18,6 @@ const (
 type Socket struct {
 	net.Conn
 	descriptor *Connection
-	// adopted replaces Conn and descriptor after Loop.Adopt. It is set under mutex.
-	adopted atomic.Pointer[adoptedDescriptor]
 	// silentIntervals is reset whenever data arrives.
 	silentIntervals atomic.Int32
 
@@ -39,22 +37,8 @@ func NewSocket(connection net.Conn) *Socket {
 	return &Socket{Conn: connection, descriptor: NewConnection(connection)}
 }
 
-// Close implements net.Conn.
-func (s *Socket) Close() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if adopted := s.adopted.Load(); adopted != nil {
-		return adopted.close()
-	}
-	return s.Conn.Close()
-}
-
-func (s *Socket) Read(buffer []byte) (count int, err error) {
-	if adopted := s.adopted.Load(); adopted != nil {
-		count, err = adopted.read(buffer)
-	} else {
-		count, err = s.descriptor.Read(buffer)
-	}
+func (s *Socket) Read(buffer []byte) (int, error) {
+	count, err := s.descriptor.Read(buffer)
 	if count > 0 {
 		s.silentIntervals.Store(0)
 	}
@@ -124,12 +108,7 @@ func (s *Socket) flush() {
 		return
 	}
 	var count int
-	if adopted := s.adopted.Load(); adopted != nil {
-		count, s.writeErr = adopted.write(s.backlog)
-	} else {
-		count, s.writeErr = s.descriptor.TryWrite(s.backlog)
-	}
-	if s.writeErr == nil && count < len(s.backlog) {
+	if count, s.writeErr = s.descriptor.TryWrite(s.backlog); s.writeErr == nil && count < len(s.backlog) {
 		remainder := s.backlog[count:]
 		s.backlog, s.drained, s.drainingBytes = nil, make(chan struct{}), len(remainder)
 		go s.drain(remainder)

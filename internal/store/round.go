@@ -50,7 +50,7 @@ type roundScheduler struct {
 // newRoundScheduler returns a scheduler whose timer the caller must close.
 func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host, hub *follow.Hub) *roundScheduler {
 	s := &roundScheduler{multiplexer: multiplexer, host: host, hub: hub, leaders: make(map[*leader]struct{})}
-	s.timer = multiplexer.NewTimer(func() {
+	s.timer = nonblocking.NewTimer(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.isTimerSet = false

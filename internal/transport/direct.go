@@ -86,8 +86,6 @@ type directStream struct {
 
 	receiveMutex sync.Mutex
 	header       [frameHeaderSize]byte
-	// headerBytes and payloadBytes have been read of the present frame.
-	headerBytes, payloadBytes int
 	// receiveErr is the result of every receive after the first that failed.
 	receiveErr    error
 	receivedCount uint64
@@ -207,34 +205,25 @@ func (s *directStream) writeFrame(kind frameKind, frame []byte) error {
 	return nil
 }
 
-// readFrame skips probes. It stores the payload in buffer. After nonblocking.ErrNoInput, the next call continues with the same buffer.
+// readFrame skips probes. It stores the payload in buffer.
 func (s *directStream) readFrame(buffer *[]byte) (frameKind, error) {
 	for {
-		if err := s.fill(s.header[:], &s.headerBytes); err != nil {
-			return 0, err
+		if _, err := io.ReadFull(s.connection, s.header[:]); err != nil {
+			return 0, s.fail(err)
 		}
 		size, kind := int64(binary.LittleEndian.Uint32(s.header[:])), frameKind(s.header[frameHeaderSize-1])
 		if size > MaxMessageSize {
 			return 0, s.fail(status.Errorf(codes.ResourceExhausted, "message_size=%d, expected at most %d", size, MaxMessageSize))
 		}
 		*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
-		if err := s.fill(*buffer, &s.payloadBytes); err != nil {
-			return 0, err
+		if _, err := io.ReadFull(s.connection, *buffer); err != nil {
+			return 0, s.fail(err)
 		}
-		if s.headerBytes, s.payloadBytes = 0, 0; kind != frameProbe {
+		if kind != frameProbe {
 			return kind, nil
 		}
 		s.acceptOffer(*buffer)
 	}
-}
-
-// fill reads the part of buffer that follows filledBytes, which it advances.
-func (s *directStream) fill(buffer []byte, filledBytes *int) error {
-	count, err := io.ReadFull(s.connection, buffer[*filledBytes:])
-	if *filledBytes += count; err == nil || errors.Is(err, nonblocking.ErrNoInput) {
-		return err
-	}
-	return s.fail(err)
 }
 
 // receiveMessage decodes the next message. At the peer's last frame it returns the result of handleEnd.

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,11 +11,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/nonblocking"
 )
 
-// idleStallCheckInterval bounds a stall on a node that sends nothing. Each send checks too.
-const idleStallCheckInterval = 200 * time.Millisecond
+const (
+	// idleStallCheckInterval bounds a stall on a node that sends nothing. Each send checks too.
+	idleStallCheckInterval = 200 * time.Millisecond
+	// A read that takes minIdleReadDuration has waited for its frame.
+	minIdleReadDuration = 100 * time.Microsecond
+)
 
 // inboundLink is the receiving end of a shared link. One goroutine at a time reads it and runs the handlers of its
 // records. If a handler stalls, another goroutine continues with the next record.
@@ -24,17 +26,11 @@ type inboundLink struct {
 	multiplexer *Multiplexer
 	stream      *directStream
 	result      chan error
-	// isInLoop is set before the first reader starts. Without it, the reader waits for input.
-	isInLoop bool
 
 	mutex sync.Mutex
 	// readerNumber identifies the current reader.
 	readerNumber uint64
-	// isReading is set while there is one. Only a link in the loop is ever without. hasInput is set if the loop has
-	// reported input since the reader last began to read.
-	isReading, hasInput bool
-	// frame belongs to the reader. records is its undelivered rest.
-	frame   *[]byte
+	// records is the rest of the current frame.
 	records []byte
 	// deliveryTime is when the reader took its current record or began its tasks, or zero while it reads.
 	deliveryTime time.Time
@@ -45,7 +41,7 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 	if err := stream.sendFrame(frameMessage, binary.LittleEndian.AppendUint64(make([]byte, frameHeaderSize), m.id)); err != nil {
 		return err
 	}
-	link := &inboundLink{multiplexer: m, stream: stream, result: make(chan error, 1), isReading: true, frame: new([]byte)}
+	link := &inboundLink{multiplexer: m, stream: stream, result: make(chan error, 1)}
 	m.mutex.Lock()
 	m.inboundLinks = append(m.inboundLinks, link)
 	m.mutex.Unlock()
@@ -54,7 +50,6 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 		defer m.mutex.Unlock()
 		m.inboundLinks = slices.DeleteFunc(m.inboundLinks, func(other *inboundLink) bool { return other == link })
 	}()
-	link.isInLoop = m.loop.Adopt(stream.socket, link.handleInput) == nil
 	go link.runReader(0)
 	ticker := clock.NewTicker(idleStallCheckInterval)
 	defer ticker.Stop()
@@ -62,8 +57,6 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 		select {
 		case err := <-link.result:
 			return err
-		case <-stream.ctx.Done():
-			return stream.getEndReason()
 		case <-ticker.C:
 			ticker.Advance()
 			link.replaceStalledReader(time.Now())
@@ -71,66 +64,45 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 	}
 }
 
-// handleInput makes the caller the link's reader, unless it has one.
-func (l *inboundLink) handleInput() {
-	l.mutex.Lock()
-	wasReading, number := l.isReading, l.readerNumber
-	l.isReading, l.hasInput = true, true
-	l.mutex.Unlock()
-	if !wasReading {
-		l.runReader(number)
-	}
-}
-
-// runReader returns when the link has failed, has another reader, or has no input and is in the loop.
 func (l *inboundLink) runReader(number uint64) {
-	for startTime := time.Now(); ; {
-		frame, hasRecords := l.beginRead(number)
-		var err error
-		switch {
-		case frame == nil:
+	// A successor may still use the frame of a reader that it has replaced.
+	var frame []byte
+	for idleTime := time.Now(); ; {
+		err := l.handleFrame(number, time.Since(idleTime) > maxStallDuration)
+		if !l.finishFrame(number) {
 			return
-		case hasRecords && l.isInLoop && time.Since(startTime) > maxStallDuration:
-			// The link has a backlog, so other goroutines run the tasks.
-			cork := l.multiplexer.Cork()
-			err = l.deliverRecords(number)
-			cork.Release()
-		case hasRecords:
-			l.multiplexer.runWithTasks(func() { err = l.deliverRecords(number) })
-		default:
-			err = l.readFrame(frame)
 		}
-		if errors.Is(err, nonblocking.ErrNoInput) {
-			if l.stopReading() {
-				return
-			}
-		} else if err != nil {
-			select {
-			case l.result <- err:
-			default:
-			}
+		readTime := time.Now()
+		if err == nil {
+			err = l.readFrame(&frame)
+		}
+		if err != nil {
+			l.result <- err
 			return
+		}
+		if now := time.Now(); now.Sub(readTime) >= minIdleReadDuration {
+			idleTime = now
 		}
 	}
 }
 
-// beginRead returns a nil frame if the reader has been replaced.
-func (l *inboundLink) beginRead(number uint64) (frame *[]byte, hasRecords bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.readerNumber != number {
-		return nil, false
+// handleFrame leaves the tasks to other goroutines if the link has a backlog, since one processor may not suffice for both.
+func (l *inboundLink) handleFrame(number uint64, hasBacklog bool) error {
+	if !hasBacklog {
+		defer l.multiplexer.runTasks(l.multiplexer.addRunner())
 	}
-	l.deliveryTime, l.hasInput = time.Time{}, false
-	return l.frame, len(l.records) > 0
+	defer l.multiplexer.Cork().Release()
+	return l.deliverRecords(number)
 }
 
-// stopReading returns false if the last read may have missed input.
-func (l *inboundLink) stopReading() bool {
+// finishFrame returns false if the reader has been replaced.
+func (l *inboundLink) finishFrame(number uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isReading = l.hasInput
-	return !l.isReading
+	if l.readerNumber == number {
+		l.deliveryTime = time.Time{}
+	}
+	return l.readerNumber == number
 }
 
 func (l *inboundLink) readFrame(frame *[]byte) error {
@@ -176,8 +148,7 @@ func (l *inboundLink) replaceStalledReader(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.deliveryTime.IsZero() && now.Sub(l.deliveryTime) > maxStallDuration {
-		// The stalled handler may still use its frame.
-		l.readerNumber, l.deliveryTime, l.frame = l.readerNumber+1, time.Time{}, new([]byte)
+		l.readerNumber, l.deliveryTime = l.readerNumber+1, time.Time{}
 		go l.runReader(l.readerNumber)
 	}
 }

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// maxCorkDuration bounds how long a message waits for Cork.Release, so a blocked holder delays nobody for longer. If the
-	// event loop itself is blocked, this and maxStallDuration are enforced by the next send, or once the loop has another runner.
+	// maxCorkDuration bounds how long a message waits for Cork.Release, so a blocked holder delays nobody for longer.
 	maxCorkDuration = 400 * time.Microsecond
 	// maxStallDuration is how long a handler or task may keep its goroutine from other streams and tasks.
 	maxStallDuration = time.Millisecond
@@ -27,8 +26,6 @@ const (
 // inboundLink.mutex, inboxMutex or inbox.mutex.
 type Multiplexer struct {
 	pool *Pool
-	// loop reads the inbound links and serves the timers. It may be nil.
-	loop *nonblocking.Loop
 	// id tells this process from the node's earlier ones.
 	id uint64
 	// isServing is set once the node listener accepts links.
@@ -61,8 +58,7 @@ type Multiplexer struct {
 
 func newMultiplexer(pool *Pool) *Multiplexer {
 	m := &Multiplexer{pool: pool, id: rand.Uint64(), inboxes: map[uint64]*inbox{}, outboundLinks: map[linkKey]*outboundLink{}}
-	m.loop = nonblocking.NewLoop()
-	m.timer = m.loop.NewTimer(m.handleTimer)
+	m.timer = nonblocking.NewTimer(m.handleTimer)
 	return m
 }
 

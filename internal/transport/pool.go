@@ -112,7 +112,6 @@ func (p *Pool) Close() error {
 
 	p.cancel()
 	p.multiplexer.timer.Close()
-	p.multiplexer.loop.Close()
 	var errs []error
 	for _, connection := range connections {
 		errs = append(errs, connection.Close())

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/memory"
-	"github.com/tessaly/registry/internal/nonblocking"
 )
 
 // A frame's consequences, such as applying, releasing and proposing, cost less than waking a thread for each. So the
@@ -66,22 +65,6 @@ func (m *Multiplexer) startRunner(now time.Time) {
 	}(m.runnerGeneration)
 }
 
-// runWithTasks calls run under a cork, and then the tasks. The caller must be replaceable, since a task may block.
-func (m *Multiplexer) runWithTasks(run func()) {
-	generation, cork := m.addRunner(), m.Cork()
-	run()
-	cork.Release()
-	m.runTasks(generation)
-}
-
-// NewTimer is nonblocking.NewTimer. Where the node has an event loop, that calls expire and the tasks that it posts.
-func (m *Multiplexer) NewTimer(expire func()) nonblocking.Timer {
-	if m == nil || m.loop == nil {
-		return nonblocking.NewTimer(expire)
-	}
-	return m.loop.NewTimer(func() { m.runWithTasks(expire) })
-}
-
 // addRunner obliges the caller to pass the result to runTasks soon.
 func (m *Multiplexer) addRunner() (generation uint64) {
 	m.mutex.Lock()
@@ -131,7 +114,6 @@ func (m *Multiplexer) replaceStalledRunners() {
 	}
 	if now.After(m.nextStallCheck) {
 		m.nextStallCheck = now.Add(maxStallDuration / 2)
-		m.loop.CheckProgress(now)
 		for _, link := range m.inboundLinks {
 			link.replaceStalledReader(now)
 		}
