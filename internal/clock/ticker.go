@@ -3,7 +3,7 @@ package clock
 import "time"
 
 // WakeInterval is the period of the instants at which a process's periodic work is due. Waking an idle process costs more
-// than most of that work, so all of it shares the wake-ups. See journal/event-loop.md.
+// than most of that work, so all of it shares the wake-ups. See journal/write-wake-ups.md.
 const WakeInterval = 20 * time.Millisecond
 
 // wakeOrigin differs among processes, so that those of a cluster do not all send at once.

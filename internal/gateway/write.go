@@ -53,7 +53,7 @@ func (g *Gateway) write(
 var errMustWait = errors.New("the step must wait")
 
 // writeCall takes one request through writeSteps and sends it. It needs a goroutine of its own only from the first step
-// that waits, and none while its shards commit it. See journal/write-callbacks.md.
+// that waits, and none while its shards commit it. See journal/write-wake-ups.md.
 type writeCall struct {
 	writeSender
 	ctx        context.Context
