@@ -27,7 +27,9 @@ type Ticker struct {
 }
 
 // NewTicker returns a ticker whose receiver must call Advance at once after each tick.
-func NewTicker(interval time.Duration) Ticker { return Ticker{time.NewTicker(AlignDelay(interval)), interval} }
+func NewTicker(interval time.Duration) Ticker {
+	return Ticker{time.NewTicker(AlignDelay(interval)), interval}
+}
 
 // Advance schedules the next tick.
 func (t Ticker) Advance() {
