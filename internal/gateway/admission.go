@@ -40,11 +40,12 @@ func newRequestClass(name string, limitBytes int64, priority overload.Priority) 
 	return requestClass{name: name, memory: budget.New(name, limitBytes), priority: priority}
 }
 
-// admission bounds the memory and the CPUs that writes and reads take. It is safe for concurrent use.
+// admission bounds the memory and the CPUs that writes and reads take, and paces checks. It is safe for concurrent use.
 type admission struct {
 	refusedRequests            *prometheus.CounterVec
 	revocations, writes, reads requestClass
 	cpu                        *overload.Limiter
+	checks                     *overload.Pacer
 	largeRequests              cpushare.Share
 	// forwardedBytes is the part of writes that waits for a shard.
 	forwardedBytes atomic.Int64
@@ -56,6 +57,7 @@ func newAdmission() admission {
 		writes:      newRequestClass("writes", writeBudgetBytes, overload.PriorityNormal),
 		reads:       newRequestClass("reads", readBudgetBytes, overload.PriorityNormal),
 		cpu:         overload.NewLimiter(runtime.GOMAXPROCS(0)),
+		checks:      overload.NewPacer(),
 	}
 }
 

@@ -134,7 +134,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	sessionContext, cancelSessions := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelSessions()
 	var loaders, sessions sync.WaitGroup
-	loaders.Go(func() { g.admission.cpu.Run(ctx) })
+	loaders.Go(func() { g.admission.cpu.Run(ctx, g.admission.checks.ObserveDelay) })
+	loaders.Go(func() { g.admission.checks.Run(ctx) })
 	loaders.Go(func() { g.prober.run(ctx, &g.router) })
 	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
 	for _, loaded := range shards {

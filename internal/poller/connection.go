@@ -165,6 +165,13 @@ func (c *Connection) claimReader(claimant *runner, cause event) bool {
 	return true
 }
 
+// HasRunner reports whether ReleaseRunner would have an effect.
+func (c *Connection) HasRunner() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.runner != nil && c.runner.current.Load() == c
+}
+
 // ReleaseRunner passes the other connections to a new goroutine if they are waiting for this one's resume.
 func (c *Connection) ReleaseRunner() {
 	c.mutex.Lock()

@@ -2,7 +2,7 @@
 //
 // Go runs goroutines in arrival order, so thousands of runnable requests delay lease renewals and Raft
 // heartbeats until the cluster stops working. A Limiter parks the excess before it uses CPU, and refuses
-// what would wait long. journal/overload.md has the measurements.
+// what would wait long. A Pacer does the same for checks, and refuses none. journal/overload.md has the measurements.
 package overload
 
 import (
@@ -82,8 +82,8 @@ func NewLimiter(cpuCount int) *Limiter {
 	return &Limiter{minLimit: minLimit, limit: headroomFactor * minLimit}
 }
 
-// Run adapts the limit until ctx ends.
-func (l *Limiter) Run(ctx context.Context) {
+// Run adapts the limit until ctx ends. It also passes each scheduling delay to observeDelay.
+func (l *Limiter) Run(ctx context.Context, observeDelay func(time.Duration)) {
 	ticker := clock.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	var delays delayWindow
@@ -99,7 +99,9 @@ func (l *Limiter) Run(ctx context.Context) {
 		runtime.Gosched()
 		delay := time.Since(startTime)
 		l.setCPUCount(runtime.GOMAXPROCS(0))
-		l.observeDelay(delays.addSample(delay))
+		delay = delays.addSample(delay)
+		l.observeDelay(delay)
+		observeDelay(delay)
 	}
 }
 

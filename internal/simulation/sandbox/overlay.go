@@ -70,9 +70,9 @@ var standardLibraryPatches = []Patch{
 		"if trap == SYS_CLOCK_GETTIME && a1 != 0 && simulationReadClock(a2) { return 0, 0, 0 }"),
 	{"syscall/syscall_linux.go", "", "func simulationReadClock(result uintptr) bool"},
 
-	// No socket is opened, and no thread waits for one or for a kernel timer.
+	// No socket is opened, and no thread waits for one or for a kernel timer or a pipe.
 	insertAfter("syscall/syscall_linux.go", "func RawSyscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {",
-		"if trap == SYS_EPOLL_CREATE1 || trap == SYS_TIMERFD_CREATE { return 0, 0, ENOSYS };"),
+		"if trap == SYS_EPOLL_CREATE1 || trap == SYS_TIMERFD_CREATE || trap == SYS_PIPE2 { return 0, 0, ENOSYS };"),
 	insertAfter("net/dial.go", "func (d *Dialer) DialContext(ctx context.Context, network, address string) (Conn, error) {",
 		"if true { return simulationDial(ctx, address) }"),
 	insertAfter("net/dial.go", "func (lc *ListenConfig) Listen(ctx context.Context, network, address string) (Listener, error) {",

@@ -1,0 +1,40 @@
+package nonblocking
+
+import (
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// With one processor, a goroutine whose input has arrived runs only after a poll.
+func TestPollWaiterLetsAGoroutineWithInputRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var waiter PollWaiter
+	defer waiter.Close()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	received := make(chan struct{}, 1)
+	go func() {
+		for buffer := make([]byte, 1); ; received <- struct{}{} {
+			if _, err := reader.Read(buffer); err != nil {
+				return
+			}
+		}
+	}()
+	for range 100 {
+		waiter.Wait(0)
+		_, err := writer.Write([]byte{1})
+		require.NoError(t, err)
+		// The second wait lets the reader run that the first has made runnable. A preemption may cost a further one.
+		for range 10 {
+			waiter.Wait(time.Minute)
+		}
+		require.Len(t, received, 1)
+		<-received
+	}
+}
