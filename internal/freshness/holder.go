@@ -11,8 +11,9 @@ const (
 	cutOffTimeout = 850 * time.Millisecond
 	// maxOutstandingRequests bounds the grant requests, and the probes, that can still be matched with a reply.
 	maxOutstandingRequests = 1024
-	// A grant request or probe follows the last one after a spacingDivisor-th of the oldest unanswered one's age, or after
-	// maxSpacing. Their rate then falls as their latency rises, which grows by that part at most. See journal/quorum-barrier.md.
+	// Once the oldest unanswered grant request, or probe, is older than unspacedAge, the next follows the last one after a
+	// spacingDivisor-th of the excess, or after maxSpacing. Their rate then falls as their latency rises. See journal/probe-stream.md.
+	unspacedAge    = 4 * time.Millisecond
 	spacingDivisor = 8
 	maxSpacing     = 15 * time.Millisecond
 
@@ -152,7 +153,7 @@ func (h *Holder[Change]) extendLog(changes []SequencedChange[Change], through ui
 
 // isSpaced reports whether another request may follow the unanswered ones from oldest to newest.
 func (h *Holder[Change]) isSpaced(oldest, newest sentRequest) bool {
-	return h.latestTime-newest.sendTime.Monotonic >= min((h.latestTime-oldest.sendTime.Monotonic)/spacingDivisor, maxSpacing)
+	return h.latestTime-newest.sendTime.Monotonic >= min((h.latestTime-oldest.sendTime.Monotonic-unspacedAge)/spacingDivisor, maxSpacing)
 }
 
 func (h *Holder[Change]) observeTime(now Instant) { h.latestTime = max(h.latestTime, now.Monotonic) }

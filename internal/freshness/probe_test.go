@@ -100,8 +100,8 @@ func (l *probeLoad) run(duration, roundTrip time.Duration, isRefused bool) {
 func TestUnansweredRequestsLowerTheRateOfRequests(t *testing.T) {
 	load := newProbeLoad()
 	load.run(400*time.Millisecond, time.Hour, false)
-	require.LessOrEqual(t, load.probeCount, 55, "of 800 queries")
-	require.LessOrEqual(t, load.requestCount, 55)
+	require.LessOrEqual(t, load.probeCount, 60, "of 800 queries")
+	require.LessOrEqual(t, load.requestCount, 60)
 	probeCount := load.probeCount
 	load.run(300*time.Millisecond, time.Hour, false)
 	require.Equal(t, 20, load.probeCount-probeCount, "one probe per 15 ms")
@@ -111,7 +111,16 @@ func TestLongRoundTripIsNotPaidTwice(t *testing.T) {
 	load := newProbeLoad()
 	load.run(400*time.Millisecond, 32*time.Millisecond, false)
 	require.LessOrEqual(t, load.longestWait, (32+32/8)*time.Millisecond)
-	require.LessOrEqual(t, load.probeCount, 125, "about nine per round trip")
+	require.LessOrEqual(t, load.probeCount, 140, "about ten per round trip")
+}
+
+// A probe that is held back has no timer, so it would miss the gateway's next round.
+func TestUsualRoundTripHoldsNoProbeBack(t *testing.T) {
+	load := newProbeLoad()
+	load.run(10*time.Millisecond, 3*time.Millisecond, false)
+	load.now.Monotonic -= 450 * time.Microsecond
+	load.holder.Submit(load.now, 0, new(recordingQuery))
+	require.True(t, load.holder.NeedsProbe())
 }
 
 // With one voter down, the other's refusals leave every probe without a quorum.
