@@ -273,6 +273,7 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 			}
 		})
 	})
+	s.gateway.prober.sendIfDue(&s.gateway.router)
 	return nil
 }
 
