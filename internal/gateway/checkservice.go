@@ -273,7 +273,6 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 			}
 		})
 	})
-	s.gateway.prober.sendIfDue(&s.gateway.router)
 	return nil
 }
 

@@ -18,11 +18,6 @@ type prober struct {
 
 	mutex     sync.Mutex
 	scheduled []*shard
-
-	// roundMutex is held during a round, and guards the remaining fields.
-	roundMutex    sync.Mutex
-	nextRoundTime time.Time
-	shards        []*shard
 }
 
 // schedule may be called under a shard's lock.
@@ -44,6 +39,8 @@ func (p *prober) takeScheduled(spare []*shard) []*shard {
 
 // run sends rounds until ctx ends.
 func (p *prober) run(ctx context.Context, routes *router) {
+	var shards []*shard
+	probesByStore := make(map[uint64][]*nodepb.LogProbe)
 	// The runtime would round a sleep up to a millisecond whenever the process is idle.
 	spacingEnded := make(chan struct{}, 1)
 	spacingTimer := nonblocking.NewTimer(func() { sendSignal(spacingEnded) })
@@ -54,47 +51,22 @@ func (p *prober) run(ctx context.Context, routes *router) {
 		case <-ctx.Done():
 			return
 		}
-		for {
-			p.roundMutex.Lock()
-			delay := time.Until(p.nextRoundTime)
-			if delay <= 0 {
-				p.sendRound(routes)
+		shards = p.takeScheduled(shards)
+		startTime, placements := time.Now(), routes.options.Topology.Get().GetShards()
+		for _, scheduled := range shards {
+			// The topology only says whom to ask. The replies say who counts.
+			if probe := scheduled.createProbe(routes); probe != nil {
+				for _, storeID := range placements[scheduled.number].GetStoreIds() {
+					probesByStore[storeID] = append(probesByStore[storeID], probe)
+				}
 			}
-			p.roundMutex.Unlock()
-			if delay <= 0 {
-				break
-			}
-			spacingTimer.Reset(delay)
+		}
+		if len(probesByStore) > 0 {
+			spacing := sendProbes(routes.getSessions(), probesByStore)
+			clear(probesByStore)
+			spacingTimer.Reset(spacing - time.Since(startTime))
 			<-spacingEnded
 		}
-	}
-}
-
-// sendIfDue sends a round from a check's goroutine, in case that of run has not been woken yet.
-func (p *prober) sendIfDue(routes *router) {
-	if p.roundMutex.TryLock() {
-		defer p.roundMutex.Unlock()
-		if !time.Now().Before(p.nextRoundTime) {
-			p.sendRound(routes)
-		}
-	}
-}
-
-// sendRound requires p.roundMutex.
-func (p *prober) sendRound(routes *router) {
-	p.shards = p.takeScheduled(p.shards)
-	startTime, placements := time.Now(), routes.options.Topology.Get().GetShards()
-	probesByStore := make(map[uint64][]*nodepb.LogProbe)
-	for _, scheduled := range p.shards {
-		// The topology only says whom to ask. The replies say who counts.
-		if probe := scheduled.createProbe(routes); probe != nil {
-			for _, storeID := range placements[scheduled.number].GetStoreIds() {
-				probesByStore[storeID] = append(probesByStore[storeID], probe)
-			}
-		}
-	}
-	if len(probesByStore) > 0 {
-		p.nextRoundTime = startTime.Add(sendProbes(routes.getSessions(), probesByStore))
 	}
 }
 
