@@ -52,10 +52,15 @@ var mutants = []mutant{
 	{"rule 13, reply for another process accepted", "probe.go", "reply.Holder != h.id {", "false {"},
 	{"rule 13, report after a gap added to the log", "probe.go", "reply.After <= h.known {", "true {"},
 	{"rule 13, report of another term added to the log", "probe.go", "!reply.IsRefused && reply.LastTerm == h.term {", "!reply.IsRefused {"},
-	{"rule 13, unknown part of a log ignored", "probe.go", " || round.through == round.floor || round.through > h.known", ""},
+	{"rule 13, unknown part of a log ignored", "probe.go", "round.through == round.floor || round.through > h.known", "false"},
 	{"rule 13, one reply suffices", "probe.go", "count > len(voters)/2", "count > 0"},
 	{"rule 13, reported changes ignored", "probe.go", "h.base.Sequence, noFloor)", "noFloor, noFloor)"},
-	{"rule 13, pending changes ignored", "probe.go", "keys, 0, round.through)", "keys, 0, 0)"},
+	// The first condition alone only saves work. Without it, every round depends on the test of the pending changes.
+	{
+		"rule 13, pending changes ignored", "probe.go",
+		"round.through == round.floor || round.through > h.known {\n\t\treturn false\n\t}\n\tkeys := query.Read()\n\treturn h.changes.byKey.findBlockingSequence(query, keys, 0, round.through) == 0",
+		"round.through > h.known {\n\t\treturn false\n\t}\n\tkeys := query.Read()\n\treturn true",
+	},
 	{"rule 13, another term's entries omitted", "protocol.go", "if lastTerm == p.Term {", "if true {"},
 	{"rule 13, floor from a later term", "probe.go", "if reply.LastTerm > h.term {", "if false {"},
 	{"rule 16, witnessed lease is no confirmation", "grant.go", "h.witness.ConfirmTerm()", "h.witness.ReadTerm()"},

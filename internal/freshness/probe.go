@@ -144,11 +144,15 @@ func (h *Holder[Change]) tryAnyProof(candidate *waiter[Change]) bool {
 		return h.tryRead(candidate)
 	}
 	candidate.lowerFloor(round.floor)
-	if isCurrent := h.tryRead(candidate); isCurrent || !h.isSnapshotReleased() || round.through == round.floor || round.through > h.known {
-		return isCurrent
-	}
 	// Rule 13: the stream may never reach the end of another term's log, but its voter has reported the changes.
-	keys := candidate.query.Read()
-	return h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) == 0 &&
-		round.changes.findBlockingSequence(candidate.query, keys, h.base.Sequence, noFloor) == 0
+	return h.tryRead(candidate) || h.isSnapshotReleased() && h.tryReportedChanges(candidate.query, round)
+}
+
+func (h *Holder[Change]) tryReportedChanges(query Query[Change], round *probeRound[Change]) bool {
+	if round.through == round.floor || round.through > h.known {
+		return false
+	}
+	keys := query.Read()
+	return h.changes.byKey.findBlockingSequence(query, keys, 0, round.through) == 0 &&
+		round.changes.findBlockingSequence(query, keys, h.base.Sequence, noFloor) == 0
 }

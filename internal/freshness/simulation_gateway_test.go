@@ -146,6 +146,10 @@ func (g *simulatedGateway) subscribe(leader *simulatedLeader) {
 	if previous != nil && previous != leader && w.now < faultPhase-10*time.Second && w.random.IntN(4) == 0 {
 		g.isolatedUntil, g.isolatedWith = w.now+w.drawFaultDuration(), previous
 	}
+	// The previous leader may also announce itself again, once the gateway has received a part of the new log.
+	if previous != nil && previous.term < leader.term && w.now < faultPhase-10*time.Second && w.random.IntN(4) == 0 {
+		w.schedule(w.drawDuration(200*time.Millisecond), func() { g.execute(func() { g.subscribe(previous) }) })
+	}
 	g.leader = leader
 	g.requestRetransmission()
 	g.sendRequests()
