@@ -96,6 +96,10 @@ func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, g
 			names = append(names, node.Name)
 		}
 	}
+	if o.Callers.Protocol == ProtocolFleet {
+		// The fleet's callers cost as much as its servers, which therefore divide half of the cores.
+		coreCount = coreCount * 5 / 6
+	}
 	if o.Callers.Protocol == ProtocolAgent {
 		// The agents stand for other hosts, and divide three quarters of the cores with the nodes.
 		return names, coreCount * 3 / 4 / (len(names) + len(gateways))
@@ -118,7 +122,7 @@ func (t *Target) confineProcesses(options *Options, callers *CallerSet) (restore
 	if t.coreSets, err = assignCores(cores, nodes, dedicatedNames, coresPerNode); err != nil {
 		return nil, err
 	}
-	if options.CoresPerGateway == 0 {
+	if options.CoresPerGateway == 0 && options.Callers.Protocol != ProtocolFleet {
 		t.coreSets.separateGenerator(options.Restore != nil || options.Fault == FaultIsolateVault)
 	}
 	restore = func() error { return setOwnAffinity(cores) }
