@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -159,7 +158,7 @@ func TestOneCallerCannotExhaustTheMemoryOfCalls(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Environment: []string{fmt.Sprint("GOMEMLIMIT=", gatewayMemoryCap/2)}})
 	c.extendTimeout(longTestTimeout)
 	processID := c.getNode("a1").PID
-	if info, _ := debug.ReadBuildInfo(); !slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if !hasRaceDetector() {
 		require.NoError(t, unix.Prlimit(processID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: gatewayMemoryCap, Max: gatewayMemoryCap}, nil))
 	}
 	random := make([]byte, 1<<20)

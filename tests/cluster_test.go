@@ -23,6 +23,7 @@ const (
 	// keepClustersVariable keeps the directory of a failed test's cluster.
 	keepClustersVariable = "TESSALY_KEEP_FAILED_CLUSTERS"
 	logTailLineCount     = 40
+	maxProbationWait     = 15 * time.Second
 )
 
 // testCluster is a local cluster whose helper methods fail the test on an error.
@@ -53,7 +54,7 @@ func startClusterWithVault(t *testing.T, options devcluster.Options) *testCluste
 	c := &testCluster{Cluster: cluster, t: t, ctx: ctx, hasLeases: !options.DisableLeases}
 	c.operator = c.openClient(func(*client.Options) {})
 	if c.hasLeases {
-		c.waitForLeases()
+		c.waitForFirstLeases()
 	}
 	return c
 }
@@ -165,10 +166,32 @@ func (c *testCluster) waitForLeases() {
 func (c *testCluster) waitForLeasesOf(gateways ...string) {
 	c.t.Helper()
 	for _, name := range gateways {
+		c.waitUntil(func() error { return c.checkLeases(name) })
+	}
+}
+
+func (c *testCluster) checkLeases(gateway string) error {
+	status, err := c.GetNodeStatus(c.ctx, gateway)
+	if count := int(status.GetGateway().GetLeasedShardCount()); err == nil && count != c.Manifest().ShardCount {
+		return fmt.Errorf("node=%s: leased_shard_count=%d, expected %d", gateway, count, c.Manifest().ShardCount)
+	}
+	return err
+}
+
+// waitForFirstLeases is waitForLeases, except that it does not outwait probations: while the CPUs are saturated, stores
+// keep finding some gateway late. A test that needs the lease of one gateway waits for that itself.
+func (c *testCluster) waitForFirstLeases() {
+	c.t.Helper()
+	deadline := time.Now().Add(maxProbationWait)
+	hasProbation := func(store devcluster.Node) bool {
+		return c.readMetric(store.Name, "tessaly_store_gateways_on_probation") > 0
+	}
+	for _, name := range c.listGateways() {
 		c.waitUntil(func() error {
-			status, err := c.GetNodeStatus(c.ctx, name)
-			if count := int(status.GetGateway().GetLeasedShardCount()); err == nil && count != c.Manifest().ShardCount {
-				return fmt.Errorf("node=%s: leased_shard_count=%d, expected %d", name, count, c.Manifest().ShardCount)
+			err := c.checkLeases(name)
+			if err != nil && time.Now().After(deadline) && slices.ContainsFunc(c.ListNodes(devcluster.RoleStore), hasProbation) {
+				c.t.Logf("continuing during a probation: %v", err)
+				return nil
 			}
 			return err
 		})

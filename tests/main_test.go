@@ -7,6 +7,8 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -29,6 +31,11 @@ const (
 
 // clusterSlots bounds the number of clusters that run at once, and with it their CPU use and their fsyncs.
 var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/4, 2), 8))
+
+func hasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
 
 func TestMain(m *testing.M) {
 	if os.Getenv(runCommandVariable) != "" {

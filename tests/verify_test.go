@@ -2,8 +2,10 @@ package tests
 
 import (
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -30,25 +32,43 @@ func requireExercised(t *testing.T, report *verify.Report, names ...string) {
 func TestSeededFaults(t *testing.T) {
 	t.Parallel()
 	for name, arguments := range map[string]string{
-		"processes":       "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
-		"network":         "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
-		"disks":           "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
-		"older majority":  "--seed 4 --duration 3s --faults older-majority",
-		"replacements":    "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
+		"processes":      "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
+		"network":        "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
+		"disks":          "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
+		"older majority": "--seed 4 --duration 3s --faults older-majority",
+		"replacements":   "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
+		"membership":     "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
+	} {
+		t.Run(name, func(t *testing.T) { requireVerification(t, arguments) })
+	}
+}
+
+// TestSeededFaultsThatLoseWrites has the two longest runs of the short fault suite.
+func TestSeededFaultsThatLoseWrites(t *testing.T) {
+	arguments := map[string]string{
 		"forced recovery": "--seed 7 --duration 3s --faults force-recovery --gateways-per-zone 1",
 		"trusted disk":    "--seed 2 --duration 2s --faults trust-disk --gateways-per-zone 1",
-		"membership":      "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
-	} {
-		t.Run(name, func(t *testing.T) {
-			acquireClusterSlot(t)
-			var report verify.Report
-			commandRunner{t: t, ctx: t.Context()}.decodeJSON(&report, exitSuccess, append([]string{"verify"}, strings.Fields(arguments)...)...)
-			require.True(t, report.Passed)
-			require.NotEmpty(t, report.FaultCounts)
-			requireExercised(t, &report, checker.Durability, checker.Linearizability, checker.Revocation, checker.FalseInvalid,
-				checker.VaultCompleteness, checker.VaultImmutability, checker.RestoreResult, checker.Recovery)
-		})
 	}
+	runLongSubtests(t, slices.Collect(maps.Keys(arguments)), func(t *testing.T, name string) { requireVerification(t, arguments[name]) })
+}
+
+// getRecoveryTimeout is longer with the race detector, under which the load saturates the CPUs and a restore takes minutes.
+func getRecoveryTimeout() time.Duration {
+	if hasRaceDetector() {
+		return longTestTimeout
+	}
+	return verify.DefaultWaitTimeout
+}
+
+func requireVerification(t *testing.T, arguments string) {
+	acquireClusterSlot(t)
+	var report verify.Report
+	commandRunner{t: t, ctx: t.Context()}.decodeJSON(&report, exitSuccess,
+		append([]string{"verify", "--recovery-timeout", getRecoveryTimeout().String()}, strings.Fields(arguments)...)...)
+	require.True(t, report.Passed)
+	require.NotEmpty(t, report.FaultCounts)
+	requireExercised(t, &report, checker.Durability, checker.Linearizability, checker.Revocation, checker.FalseInvalid,
+		checker.VaultCompleteness, checker.VaultImmutability, checker.RestoreResult, checker.Recovery)
 }
 
 // TestRollingUpgradeProcedure runs the procedure of `verify --upgrade-from` with one executable on both sides, because a
@@ -58,7 +78,8 @@ func TestRollingUpgradeProcedure(t *testing.T) {
 	target, err := verify.BuildLocalTarget(cluster)
 	require.NoError(t, err)
 	recorded, err := verify.Record(t.Context(), verify.Options{
-		Target: target, Cluster: cluster, Duration: 4 * time.Second, IsUpgrade: true, FailoverTimeout: testTimeout, Progress: io.Discard,
+		Target: target, Cluster: cluster, Duration: 4 * time.Second, IsUpgrade: true, Progress: io.Discard,
+		FailoverTimeout: testTimeout, WaitTimeout: getRecoveryTimeout(),
 	})
 	require.NoError(t, err)
 	report := verify.BuildReport(recorded)
