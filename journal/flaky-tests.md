@@ -1,0 +1,46 @@
+# Making the whole suite pass every time
+
+## Problem
+
+CI had never passed as one run: each attempt failed another test once. A suite of over 1,000 tests, run twice, needs each to fail far less often than once in 1,000 runs.
+
+## Method
+
+Rerunning CI finds one failure in 20 minutes. Instead, nine 8-core virtual machines repeated the suites on the newest commit, most of them with more contention than CI has. Every failure was read.
+
+| Run | Cores per cluster (CI has 4) |
+|---|---|
+| `make test`, `make test-race` | 4 |
+| `make test` confined to two cores | 1 |
+| `tests` shuffled, with eight slots | 1 |
+| `tests` shuffled, with the race detector and four slots | 2 |
+| The other packages beside 16 or 48 busy loops, or with the race detector | |
+
+The first runs raised the number of slots through `GOMAXPROCS`. Every node inherits that variable, so they ran with 16 or 32 threads each, at load averages up to 185. Later runs replaced only the slot count.
+
+## Failures
+
+| Test | Cause | Fixed in |
+|---|---|---|
+| `TestPublicListenerBoundsItsInput` | The client sent a batch of 9 MiB. If it abandons such a slow attempt, the next gateway's rejection cannot settle the outcome. That is inferred: the log had only the reason. | The client, which now checks sizes before it sends |
+| `TestReplayIsExact` | [A draw for stopped timers](simulation.md#the-last-source-of-inexact-replays). Afterwards 700 seeds replayed exactly. | The simulator |
+| `TestReservedPortWasNotAssignedToAnotherProgram` | The machines' ephemeral ports began at 16384. | `loopback`, which reads the range |
+| `TestStoresAreReplacedUnderLoad` | `remove-node` failed with "not a member", evidently after an unanswered attempt had removed the node. | The command |
+| `TestDeadStoreIsReplacedUnderLoad` | The test failed a second zone while a voter still had the old configuration. The status omitted outgoing voters, and the test asked only the new voter. | The status and the test |
+| `TestClientReloadsItsAdminToken` | It revoked a token with which writes in flight had begun. | The test |
+| `TestStalledShardDoesNotStopAWriteStream` | 4,098 writes had to be read within a second, before the stalled leader stepped down. | The test. It still fails if a write keeps its stream's slot. |
+| `TestOneCallerCannotExhaustTheMemoryOfCalls` | Calls failed for other reasons before they filled a budget. Separately, garbage took the gateway to 1.7 of its 2 GiB on an idle machine, and beyond on a busy one. | The test: it repeats the load, and sets `GOMEMLIMIT` |
+| `TestNearlyFullDisksAreKeptForRevocations` | One write was accepted, most likely by a restarted leader that had not probed the other disks yet. | The test |
+| `TestAnonymousConnectionsDisplaceNoAuthenticatedCaller` | One listener was still accepting the flood when the other accepted the new caller. | The test |
+| `TestTokenImportCommand`, `TestLifeCycleEqualsModel`, the quota test | A repeated attempt reports tokens as existing, with a later commit time, or a refusal without its limit. | The tests |
+| The start of any cluster; `TestGatewayIsReplacedUnderLoad` | Under saturation some gateway is always on probation, so the wait for all leases never ended. | The tests |
+| `TestSeededFaults`, the varied restore benchmark | Timeouts with the race detector. One run took 145 s with four cores per cluster, and each wait had 120 s. | Longer timeouts, for the first only with the detector |
+
+Most have one of two forms. A test assumed that a request is sent once, although any pause of 200 ms makes the client repeat it. Or it observed one node, and assumed that the others knew the same.
+
+## The duration of CI
+
+With the race detector `tests` is bound by the CPUs: 3,718 s of cluster time at four cores each, so about eight minutes on 32 cores in any order. Only running fewer tests with the detector would change that, which costs coverage. Two changes cost none:
+
+- Parallel subtests queue behind all top-level tests, and five of the seven longest runs were subtests. They now start with the others.
+- The race build, the linter and the protobuf compiler fill their caches at the lowest priority during `make test`.
