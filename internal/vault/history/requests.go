@@ -24,25 +24,43 @@ func (r requestRow) getSize() int { return len(r.key) + len(r.value) + requestRo
 // registry.RequestRetention of the present. The index has none, so it reads those entries. It reads only the extent of
 // sequence, because an earlier one can end in writes that a recovery lost, whose repeat must take effect.
 func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, emit func(*Version) error) error {
+	rows, err := r.readRecentRequests(ctx, sequence)
+	if err != nil && ctx.Err() == nil {
+		// The rest of the state may be intact, and a recovery must not wait for these rows.
+		r.logger.Warn("could not read all recent request IDs, so a repeated write may take effect again", "error", err)
+	} else if err != nil {
+		return err
+	}
+	slices.SortFunc(rows, func(left, right requestRow) int { return bytes.Compare(left.key, right.key) })
+	for _, row := range slices.CompactFunc(rows, func(left, right requestRow) bool { return bytes.Equal(left.key, right.key) }) {
+		if err := emit(&Version{Key: row.key, Value: row.value, Size: len(row.value)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRecentRequests returns the rows in commit order. With an error, it returns those that it has read.
+func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64) ([]requestRow, error) {
 	extent := findExtent(r.GetState(), sequence)
 	if extent == nil {
-		return nil
+		return nil, nil
 	}
 	after, err := r.searchTime(extent.GetAfter().GetSequence(), sequence, r.options.Clock.Now().Add(-registry.RequestRetention).UnixNano())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var rows []requestRow
 	for byteCount := 0; after < sequence; {
 		entries, err := r.ReadEntries(ctx, after+1)
 		if err != nil {
-			return err
+			return rows, err
 		}
 		entries = entries[:min(uint64(len(entries)), sequence-after)]
 		for _, encoded := range entries {
 			entry, err := logentry.Decode(encoded)
 			if err != nil {
-				return err
+				return rows, err
 			}
 			for _, mutation := range entry.GetMutations() {
 				if mutation.GetType() == logentry.MutationType_MUTATION_TYPE_PUT && logentry.KindOf(mutation.GetKey()) == logentry.KindRequest {
@@ -55,11 +73,5 @@ func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, emit f
 			byteCount, rows[0] = byteCount-rows[0].getSize(), requestRow{}
 		}
 	}
-	slices.SortFunc(rows, func(left, right requestRow) int { return bytes.Compare(left.key, right.key) })
-	for _, row := range slices.CompactFunc(rows, func(left, right requestRow) bool { return bytes.Equal(left.key, right.key) }) {
-		if err := emit(&Version{Key: row.key, Value: row.value, Size: len(row.value)}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return rows, nil
 }
