@@ -141,6 +141,9 @@ func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.
 	case joinsEpoch:
 		return host.CreateReplica(group)
 	case m.isPendingSeed(placed) && !placed.Recovery.AwaitsVault && answers.canSeed(group, placed):
+		if placed.Recovery.Trusted && answers.hasNewerLog(group, m.options.Self.StoreId) {
+			return m.replaceSeed(ctx, group, placed)
+		}
 		_, err := m.seedGroup(group, placed, answers, nil)
 		return err
 	default:
