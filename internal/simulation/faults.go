@@ -260,20 +260,19 @@ func (r *run) slowDisk(target *server) func() {
 	return func() { target.Disk.SyncLatency = sandbox.DefaultSyncLatency }
 }
 
-func (r *run) setApplyDelay(target *server, delay time.Duration) {
-	r.callTestingService(target, func(ctx context.Context, service nodepb.TestingServiceClient) error {
-		_, err := service.SetFaults(ctx, &nodepb.SetFaultsRequest{ApplyDelay: new(int64(delay))})
-		return err
-	})
-}
-
 func (r *run) delayApply(target *server) func() {
+	setDelay := func(delay time.Duration) {
+		r.callTestingService(target, func(ctx context.Context, service nodepb.TestingServiceClient) error {
+			_, err := service.SetFaults(ctx, &nodepb.SetFaultsRequest{ApplyDelay: new(int64(delay))})
+			return err
+		})
+	}
 	delay := pick([]time.Duration{50 * time.Millisecond, time.Second, time.Minute, time.Minute})
 	r.logger.Info("delaying applies", "delay", delay)
-	r.setApplyDelay(target, delay)
+	setDelay(delay)
 	// The call could not reach a paused process, so it is repeated once all faults have ended.
-	r.repairs = append(r.repairs, func() { r.setApplyDelay(target, 0) })
-	return func() { r.setApplyDelay(target, 0) }
+	r.repairs = append(r.repairs, func() { setDelay(0) })
+	return func() { setDelay(0) }
 }
 
 func (r *run) transferLeadership(*server) func() {

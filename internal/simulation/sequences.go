@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/verify/history"
@@ -180,38 +182,50 @@ func (r *run) trustDuringMove() bool {
 	if !r.waitForRecovery() {
 		return false
 	}
-	defer r.recorder.Add(&history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDuringMoveFault}})
+	event := &history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDuringMoveFault}}
+	defer r.recorder.Add(event)
 	stores := shuffle(filter(r.servers, (*server).isStore))
 	returning := stores[:pick([]int{2, 2, 3})]
-	if hasChance(70) {
-		for _, lagging := range returning {
-			r.setApplyDelay(lagging, time.Minute)
-		}
-	}
 	r.drainStore(nil)
-	time.Sleep(drawDuration(0, 3*time.Second))
-	heal := doNothing
+	r.waitForNewLearner()
+	// Delays widen the intervals in which only some stores have logged or applied a change.
+	var ends []func()
+	for _, lagging := range returning {
+		ends = append(ends, pick([]func(*server) func(){r.slowDisk, r.delayLinks})(lagging))
+	}
+	time.Sleep(drawDuration(0, 2*time.Second))
 	if hasChance(70) {
-		heal = cutLinks(listLinksBetween(returning, r.selectOthers(returning)))
-		pauseForWrites()
+		ends = append(ends, cutLinks(listLinksBetween(returning, r.selectOthers(returning))))
+		time.Sleep(drawDuration(0, time.Second))
 	}
 	restart := r.takeDown(stores, (*server).CutPower)
-	heal()
+	combine(ends...)()
 	r.startServers(returning...)
 	time.Sleep(outageTime)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*commandTimeout)
 	defer cancel()
 	endpoint := returning[0].Listen.GRPCAddress
-	if hasChance(25) {
-		// The absent stores return during the command.
-		time.AfterFunc(drawDuration(0, 2*time.Second), restart)
+	if hasChance(50) {
+		// The absent stores return during the command, which waits a second for them in its plan and again before it starts.
+		time.AfterFunc(drawDuration(time.Second, 2*time.Second), restart)
 	}
+	// The interval is empty, so the checkers allow a quarantine but no loss.
+	event.Fault.Loss = &history.Interval{Start: math.MaxInt64, End: r.recorder.Now()}
 	_ = r.trustDisks(ctx, endpoint) // It may refuse.
 	pauseForWrites()
 	restart()
 	return r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
 		return pollUntilSuccess(ctx, func() error { return r.endQuarantine(ctx, endpoint) })
 	})
+}
+
+// waitForNewLearner returns once a shard has a learner, or after commandTimeout.
+func (r *run) waitForNewLearner() {
+	for deadline := time.Now().Add(commandTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if slices.ContainsFunc(slices.Concat(r.listReplicas()[1:]...), func(replica replicaStatus) bool { return len(replica.GetLearners()) > 0 }) {
+			return
+		}
+	}
 }
 
 // trustDisks runs the command on the node at endpoint, and ends any quarantine that results.
