@@ -68,15 +68,38 @@ the Go client's writes are unaffected by a clock step. Refusing all such writes 
 
 The first version of the test used the Go client, which repeated the held call on a new connection and so failed with the fix. That is a caller's repetition after 40 minutes.
 
+## Forward clock steps
+
+Request rows expired by commit time, so a step of 40 minutes expired them all, and a repeat a second later enabled a disabled account again.
+
+| Option | Verdict |
+|---|---|
+| The leader compares commit times with its monotonic clock | A write can precede the sweep that would notice, and a new leader has no earlier reading. |
+| Number the buckets by the watermark | A leader of the first release would not find them, and would sweep them. |
+| Read every bucket since the sweep's cursor | A step of a year gives 26,000 reads per write. |
+| **A row that lists the buckets in use** | Chosen. |
+
+A bucket leaves the list once the watermark has advanced by the retention since the bucket ended. The watermark is already a replicated clock that no step can advance.
+A write reads that row from the leader's cache, and one write per 20 minutes changes it. An outage no longer uses up the retention.
+
+## A rebuild
+
+The vault's index has no request rows, but its entries do. Indexing them would add a record per write for 14 days, for 16 minutes of use. So the vault reads the entries of the last 16 minutes when
+it sends a shard, after the documents. A rebuild that takes longer reads none. It reads only the newest extent: an earlier one can end in writes that a recovery lost, and their
+rows would report a repeat as committed. The first version failed the rebuild on an unreadable segment; it now logs that and continues.
+
+## A network path or a TCP proxy
+
+This was thought to need an attempt time. But TLS is end to end there, so a held write silences its connection, and the gateway closes a silent one: gRPC after 50 s, HTTP after at most
+250 s for an idle period, headers and a body. The retention covered 60 s of that, and now covers 300, which makes it 16 minutes. 80% of look-ups read two buckets instead of 60%.
+
 ## What remains
 
-An attempt without an attempt time that a proxy or the network holds while its gateway runs looks like a new request. A caller that itself repeats a write after
-more than 10 minutes, or a forward step of the cluster's clocks between two attempts, can also still apply it twice. So can an
-attempt that arrives during a forward step which is undone before its shard commits anything, and that its gateway then holds for over 12 minutes.
-
-No default closes the first case. The held attempt has the same bytes as a new request, and a request ID need not contain a time. Requiring an attempt time
+A proxy that terminates TLS can hold a write without an attempt time, and then send it on a new connection. It has the same bytes as a new request, and a request ID need not contain a time. Requiring an attempt time
 would refuse every caller that only has a generated stub or curl, and a revocation from a machine with a slow clock. Remembering IDs forever
-takes unbounded disk.
+takes unbounded disk. The same holds for a caller that itself repeats a write after more than 10 minutes, and for a path whose delay grows steadily without a silence.
+
+An attempt can also apply twice if it arrives during a forward step of the cluster's clocks, the step is undone before its shard commits anything, and its gateway then holds it for over 16 minutes.
 
 ## Tests
 
@@ -88,3 +111,5 @@ takes unbounded disk.
 | `TestArrivalTimeIgnoresTheCommitTimesOfOtherShards` | One arrival time per shard |
 | `TestLatestAcceptedAttemptReturnsTheFirstResults` | The longer retention |
 | `TestCallersWithWrongClocksCanRevoke` | The commit time in the arrival time |
+| `TestRequestIDOutlastsAForwardClockStep`, `TestForwardClockStepsExpireNoRequestID` | The list of buckets |
+| `TestRequestIDOutlastsARebuild` | The request rows from the vault |

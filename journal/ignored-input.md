@@ -40,3 +40,16 @@ The lifetime is truncated to a second. Otherwise the rounding of the expiry woul
 
 `token issue > file` left the mode to the umask, with a warning in the documents. The command now restricts a file that every user can read before it writes. A process that
 opened the file between the shell's creation and that moment keeps its access.
+
+## Unset fields in the APIs
+
+gRPC cannot tell an empty string from an absent one, so the command line's rule did not protect programs. All destructive calls were read for a field whose absence widens them.
+
+| Call | Unset field | Now |
+|---|---|---|
+| `OpenRestore` | The prefix or a bound: every name, or every name on one side | Needs `allow_unbounded_range`. The Go client checks that too, for gateways of the first release. |
+| `ForceVerification` | The name: every store | Needs `all_stores`. |
+| `ForceVerification` | Only the command line refused to go on without the vault | The server refuses unless `without_vault` is set. |
+| `RevokePrefix`, deletes, `AcceptLoss` | | Already refused, or without effect. No call deletes by prefix. |
+
+The flag is in the request and not in the specification, which stores and vaults of the first release keep and compare, and whose stored jobs must stay valid.

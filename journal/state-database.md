@@ -126,3 +126,10 @@ reopened database has the previous index. The vault's index has no blob files.
 
 Two panics remain possible on a full disk, by reading Pebble's code. A failed manifest write is fatal by design. A blob rewrite has no table, so its errors still reach Pebble. Returning
 them from the directory sync was rejected: Pebble skips that sync if a concurrent job has made one, and would then commit a truncated file.
+
+`TestFullDiskAtAnyManifestOrRewriteOperationLosesNothingDurable` settles what those panics cost. A child process fills the disk at each of 38 operations on a manifest, its marker or a
+rewritten file, with half of the failing write stored. Every time the database reopened with all durable rows, and no error called it corrupt, also on a disk that was still full.
+
+It found a third case. If the output of a rewrite cannot be created, Pebble tells only the listener for rewrites, and tries again at once: the child started 1.7 million goroutines in two minutes and never
+stopped. That listener now fails the database. A later failure of a rewrite still ends the process, but names the file and the cause instead of a nil pointer. Blocking the goroutine instead was
+rejected, because the shutdown would wait 30 s for it. Preallocating the output would keep the space that the rewrite is to free.

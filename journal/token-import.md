@@ -55,6 +55,34 @@ the account's shard proves the token valid. Gateways that were paused during the
 A check now needs both proofs, which it requests concurrently. The check measurements below predate this.
 `TestSecretStaysRevokedAfterARecoveryLostItsAlias` builds this state.
 
+## A second ID after a lost alias
+
+A recovery that lost an alias also let the secret be imported with another account or expiry. `TestSecretKeepsItsIDAfterARecoveryLostItsAlias` showed
+the consequence: a secret whose first ID was revoked, by a write that had survived, was valid again.
+
+| Option | Verdict |
+|---|---|
+| A revocation by ID also writes the tombstone | The tombstone is on the alias's shard, and is lost with it. Revocations of names and prefixes have no ID. |
+| Search the gateway's index by digest | It lacks deleted and swept tokens. |
+| Rebuild the aliases from the other shards at `recovery accept` | The acceptance would wait for every shard and scan 30 million rows, and `trust-disk` may have none. |
+| Refuse imports for two minutes after a recovery | Needed by any search, against an import in flight, but it depends on clocks. |
+| **A second, permanent row on the token's shard, and a search of all shards** | Chosen. The others were not built. |
+
+The row has the alias's key and value, but no gateway holds it. An import writes it with the token. So does the revocation of a never-issued ID, which may be
+that of an import with only an alias. The vault sends it back with the lost revocations, so an import that both shards lost keeps its ID too.
+
+A shard without an epoch cannot have lost an alias, and binds at once. One with an epoch answers that it needs a search, and binds when the gateway returns with that epoch.
+The search also leaves the epoch on each shard, which then refuses the token of an import that bound its alias earlier. Otherwise such a token could arrive after the search.
+
+Each import costs one more row. After a recovery a new secret costs one read on every shard, for good: 16 steps instead of 3 with 12 shards. Neither was timed.
+A restore across a gap also compares these rows, which are as many as the imported secrets.
+
+**Rotation.** The token's shard does not see a tombstone, so it rotated a token whose secret was revoked. A rejection by the gateway would break the repeat of a rotation that
+had committed. Revoking the ID along with every tombstone would make a revocation wait for all shards. So the gateway proves the alias of a token that its index
+does not know as native, and with a tombstone first revokes the ID. The shard's usual rule does the rest. While the alias's shard is quarantined, such a rotation is unavailable.
+
+`TestRevocationOfASecretNeedsTheShardOfItsAlias` covers the proof in a revocation by secret, and fails if that reads the index without one.
+
 ## Measurements
 
 One 32-core machine with a load average of 150 to 350 from other work; three nodes, three vault copies, 12 shards; 2 million tokens on 130,000 accounts with varied
@@ -74,8 +102,4 @@ and p99 was 23, 26, 12 and 13 ms against 25, 24, 13 and 32. The machine's load f
 
 ## Left open
 
-- A recovery that loses an alias while the account's shard keeps the token's revocation by ID lets an operator import the secret as another ID, after accepting the loss.
-  Reapplying the vault's aliases like its revocations would close this wherever the vault has them.
-- The account's shard does not see a tombstone, so it still rotates a token by ID whose alias was lost and whose secret was then revoked.
-- A revocation of a secret proves its alias too, at the cost of one round trip per request. Otherwise a gateway of the old epoch would revoke the old ID, and miss a second import with another account or expiry. That case is reasoned, and has no test.
 - A gateway's snapshot load grows the alias table step by step, instead of building it once as it does the token table.
