@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -55,22 +56,17 @@ func waitForNextStep(ctx context.Context) bool {
 // reformGroups retires every replica of an earlier epoch before it does anything that may wait.
 func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacement) (err error) {
 	var pendingVoters []uint64
-	witnesses := make([][]uint64, len(groups))
 	for group, placed := range groups {
 		m.retireReplica(uint32(group), placed)
 		if m.isPendingVoter(placed) {
 			pendingVoters = append(pendingVoters, placed.BootstrapStoreIds...)
 		}
-		witnesses[group] = m.listTrustWitnesses(uint32(group), placed)
 	}
-	answers, mismatched := m.inspectVoters(ctx, slices.Concat(pendingVoters, slices.Concat(witnesses...)))
+	answers, _ := m.inspectVoters(ctx, pendingVoters)
+	inspectStores := sync.OnceValue(func() survey { return m.inspectStores(ctx) })
 	for group, placed := range groups {
-		// A witness that is about to retire its replica would count as absent, and the shard would be quarantined.
-		if slices.ContainsFunc(witnesses[group], func(storeID uint64) bool { return mismatched.findStore(storeID) != nil }) {
-			continue
-		}
 		if mutex := &m.groupMutexes[group]; placed.Epoch != 0 && mutex.TryLock() {
-			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers); stepErr != nil {
+			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers, inspectStores); stepErr != nil {
 				err = errors.Join(err, fmt.Errorf("group=%d: %w", group, stepErr))
 			}
 			mutex.Unlock()
@@ -96,27 +92,22 @@ func (m *Manager) isPendingSeed(placed *nodepb.GroupPlacement) bool {
 	return placed.GetRecovery() != nil && placed.BootstrapStoreIds[0] == m.options.Self.StoreId
 }
 
-// inspectVoters separates the answer of a store with another topology version: it may not have retired its replicas yet, or may
+// inspectVoters leaves out, and counts, each store with another topology version: it may not have retired its replicas yet, or may
 // know that the recovery is over.
-func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (current, mismatched survey) {
+func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (answers survey, mismatchCount int) {
 	if len(storeIDs) == 0 {
-		return nil, nil
+		return nil, 0
 	}
 	version := m.options.Topology.Get().GetVersion()
-	answers, _ := m.inspectNodes(ctx, slices.Compact(placement.NameStores(m.options.Topology, storeIDs)))
-	for _, answer := range answers {
-		if answer.TopologyVersion == version {
-			current = append(current, answer)
-		} else {
-			mismatched = append(mismatched, answer)
-		}
-	}
-	return current, mismatched
+	answers, _ = m.inspectNodes(ctx, slices.Compact(placement.NameStores(m.options.Topology, storeIDs)))
+	answerCount := len(answers)
+	answers = slices.DeleteFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion != version })
+	return answers, answerCount - len(answers)
 }
 
 // reformGroup takes this store's next step for one group. A retired replica is kept until the new epoch has a state
 // elsewhere, because a repeated recovery may need it.
-func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers survey) error {
+func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers survey, inspectStores func() survey) error {
 	host := m.options.Store.Host()
 	joinsEpoch := m.isPendingVoter(placed) && answers.isSeeded(group, placed.Epoch)
 	if placed.Recovery == nil {
@@ -141,11 +132,7 @@ func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.
 	case joinsEpoch:
 		return host.CreateReplica(group)
 	case m.isPendingSeed(placed) && !placed.Recovery.AwaitsVault && answers.canSeed(group, placed):
-		if placed.Recovery.Trusted && answers.hasNewerLog(group, m.options.Self.StoreId) {
-			return m.replaceSeed(ctx, group, placed)
-		}
-		_, err := m.seedGroup(group, placed, answers, nil)
-		return err
+		return m.startSeed(ctx, group, placed, answers, inspectStores)
 	default:
 		return nil
 	}

@@ -160,53 +160,6 @@ func (s survey) listAwaitedVoters(group uint32, newest *nodepb.InspectedReplica)
 	return voters
 }
 
-// listTrustWitnesses returns the stores that the seed of a trusted epoch must ask besides the epoch's voters: none, unless
-// the earlier voters have a quorum without those, as they can while a replica moves.
-func (m *Manager) listTrustWitnesses(group uint32, placed *nodepb.GroupPlacement) []uint64 {
-	replica := m.options.Store.Host().Replica(group)
-	if !m.isPendingSeed(placed) || !placed.Recovery.Trusted || replica == nil || !replica.IsRetired() {
-		return nil
-	}
-	own := replica.InspectWithLog()
-	if !mayHaveCommitted(own, func(storeID uint64) bool { return !slices.Contains(placed.BootstrapStoreIds, storeID) }) {
-		return nil
-	}
-	return slices.Concat(listVoterSets(own)...)
-}
-
-// confirmsNewestLog reports whether the answers, which are from retired replicas, show that own has every committed entry.
-// An absent voter may have returned since the plan, and committed entries with another store.
-func (s survey) confirmsNewestLog(group uint32, own *nodepb.InspectedReplica) bool {
-	isAbsent := func(storeID uint64) bool { return s.findStore(storeID).GetReplicas()[group].GetAppliedIndex() == 0 }
-	return !mayHaveCommitted(own, isAbsent) && !getLastPosition(own).IsOlderThan(getLastPosition(s.findSurvivor(group).GetReplicas()[group]))
-}
-
-// hasNewerLog reports whether another store has a newer log of the group than storeID.
-func (s survey) hasNewerLog(group uint32, storeID uint64) bool {
-	return getLastPosition(s.findStore(storeID).GetReplicas()[group]).IsOlderThan(getLastPosition(s.findSurvivor(group).GetReplicas()[group]))
-}
-
-// replaceSeed gives a trusted group that this store has not seeded yet a further epoch, whose seed has the newest log. The
-// replicas that made the plan outdated are retired, so that log stays the newest.
-func (m *Manager) replaceSeed(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) error {
-	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan)}
-	if err := m.inspectMembers(ctx, a, 0); err != nil {
-		return err
-	}
-	if placement.ListGroups(a.topology)[group].GetEpoch() != placed.Epoch || !a.answers.hasNewerLog(group, m.options.Self.StoreId) {
-		return nil
-	}
-	survivor := a.answers.findSurvivor(group).Node
-	next, err := m.planTopology(a, placement.Recovery{
-		Reachable: a.members, KeepsPlacement: true, StartedBy: placed.Recovery.StartedBy,
-		Groups: map[uint32]placement.LostGroup{group: {SurvivorID: survivor.StoreId, IsTrusted: true}},
-	})
-	if err != nil {
-		return err
-	}
-	return m.startEpoch(ctx, a, next, "group", group, "newest_log", survivor.Name)
-}
-
 func (s survey) isVaultUnknown() bool {
 	return slices.ContainsFunc(s, (*nodepb.InspectGroupsResponse).GetExpectsVault) &&
 		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return len(answer.VaultPositions) > 0 })

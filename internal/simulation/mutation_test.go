@@ -100,6 +100,10 @@ var mutants = []mutant{
 		),
 	},
 	{
+		"a seed ignores a newer log", "trust-during-move", checker.Durability,
+		replace("recovery/seed.go", "if answers.hasNewerLog(group, own) {", "if false {"),
+	},
+	{
 		"trusted disk continues the history, and gateways compare only sequences", "trust-disk", checker.Revocation,
 		slices.Concat(
 			replace("node/clusterservice.go", "return s.node.recovery.TrustDisks(",

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/verify/history"
 )
 
@@ -176,7 +178,7 @@ func (r *run) trustOlderDisk() bool {
 	return isServing
 }
 
-// trustDuringMove reboots the stores while replicas move, and trusts the disks of those that return. They may lag in their logs
+// trustDuringMove stops the stores while replicas move, and trusts the disks of those that return. They may lag in their logs
 // and in their configurations, but no disk is an older copy. So the command must either refuse or lose nothing.
 func (r *run) trustDuringMove() bool {
 	if !r.waitForRecovery() {
@@ -186,6 +188,8 @@ func (r *run) trustDuringMove() bool {
 	defer r.recorder.Add(event)
 	stores := shuffle(filter(r.servers, (*server).isStore))
 	returning := stores[:pick([]int{2, 2, 3})]
+	// The first store by name installs the epoch.
+	slices.SortFunc(returning, func(left, right *server) int { return cmp.Compare(left.Name, right.Name) })
 	r.drainStore(nil)
 	r.waitForNewLearner()
 	// Delays widen the intervals in which only some stores have logged or applied a change.
@@ -198,16 +202,30 @@ func (r *run) trustDuringMove() bool {
 		ends = append(ends, cutLinks(listLinksBetween(returning, r.selectOthers(returning))))
 		time.Sleep(drawDuration(0, time.Second))
 	}
-	restart := r.takeDown(stores, (*server).CutPower)
+	if hasChance(50) {
+		r.takeDown(stores, (*server).CutPower)
+	}
+	returning[0].CutPower()
+	restart := r.takeDown(stores, (*server).Kill)
 	combine(ends...)()
 	r.startServers(returning...)
 	time.Sleep(outageTime)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*commandTimeout)
 	defer cancel()
 	endpoint := returning[0].Listen.GRPCAddress
-	if hasChance(50) {
+	switch rand.IntN(3) {
+	case 0:
 		// The absent stores return during the command, which waits a second for them in its plan and again before it starts.
 		time.AfterFunc(drawDuration(time.Second, 2*time.Second), restart)
+	case 1:
+		// They return while only one store knows of the epoch, so the others can still commit in the earlier one.
+		go func() {
+			if r.waitForEpoch(ctx, returning[0]) {
+				defer cutLinks(r.listServerLinks(returning[0]))()
+				restart()
+				time.Sleep(drawDuration(time.Second, 3*time.Second))
+			}
+		}()
 	}
 	// The interval is empty, so the checkers allow a quarantine but no loss.
 	event.Fault.Loss = &history.Interval{Start: math.MaxInt64, End: r.recorder.Now()}
@@ -217,6 +235,17 @@ func (r *run) trustDuringMove() bool {
 	return r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
 		return pollUntilSuccess(ctx, func() error { return r.endQuarantine(ctx, endpoint) })
 	})
+}
+
+// waitForEpoch reports whether the store's topology has got the version of an epoch before ctx ended.
+func (r *run) waitForEpoch(ctx context.Context, store *server) bool {
+	for ; ctx.Err() == nil; time.Sleep(pollInterval / 5) {
+		status, _ := tessalyv1.NewClusterServiceClient(r.connections[store]).GetNodeStatus(ctx, new(tessalyv1.GetNodeStatusRequest))
+		if status.GetTopologyVersion() > math.MaxUint32 {
+			return true
+		}
+	}
+	return false
 }
 
 // waitForNewLearner returns once a shard has a learner, or after commandTimeout.
