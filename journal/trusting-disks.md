@@ -47,8 +47,30 @@ A restart can take the state machine back to an earlier configuration, so the re
 configuration's two sets, and the command then counted by the earlier voters. The record now keeps both sets.
 
 The test for that showed a second fault. The reachable stores were trusted unless the absent ones were a joint quorum. But a majority of one set suffices to commit
-before the leader applies the joint configuration, or after it has left it. Such a group now needs a forced recovery. A change that is in the
-newest log, but that its store has never applied, is still not counted.
+before the leader applies the joint configuration, or after it has left it. Such a group now needs a forced recovery.
+
+A leader can also have applied a change that the newest reachable log only stores. With voters 1, 2, 3 becoming 1, 2, 4, stores 2 and 3 then look like a majority, while 1 and 4
+have committed alone. An inspection now folds the log's unapplied changes into voter sets, and the trusted stores must meet a majority of each. That suffices: the first committed entry
+that the newest log lacks was committed under a configuration from before it, which is in that log. An unreadable log trusts nothing. The same sets end a second fault: if only a
+logged new voter was down, verification waited for it, and the command found nothing to do.
+
+## A store that returns during the command
+
+The simulation's fault `trust-during-move` stops the stores while replicas move, and trusts those that return. No disk is older, so it allows a quarantine but no loss. It was written
+for the unapplied change, and does not reach it: without that rule, 1,522 seeds of three versions of the fault passed, because a store applies a change within milliseconds of learning of its commit. Unit tests cover that rule.
+
+It found another loss, in 1 of 717 seeds. An absent voter returned after the plan, and committed with a store that had not yet learned of the epoch. The seed saw the newer log and
+quarantined the shard, but continued from its own, so the acceptance lost writes that a reachable store had.
+
+| Option | Verdict |
+|---|---|
+| Retire the replicas first, and plan afterwards | A second phase for the operator's call, which a crash would leave with stopped groups. Not built. |
+| The seed copies the missing entries | A new call, and a snapshot if they are truncated. Not built. |
+| **The seed starts a further epoch with the newest log as its seed** | Chosen. It is a repeated recovery, and retired logs cannot grow. |
+
+The first version did that only for a shard without contradicting evidence, and asked only the earlier voters. Once the fault cut off the node that installs the epoch, it failed in 2 of 48 seeds: one shard had
+been contradicted by a gateway, and one group had changed its voters meanwhile. Now any seed whose voters do not meet every earlier majority asks all stores. That includes a forced recovery without the vault, and
+costs it up to a second if a lost machine does not refuse connections.
 
 ## Divergence
 
