@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"reflect"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -26,6 +27,8 @@ type metrics struct {
 	// refusedByBacklog is the series of refusedRequests for the writes to a slow shard.
 	refusedByBacklog prometheus.Counter
 	denials          *denialCounter
+	// recentCheckCount stops growing at minRecentCheckCount, so that busy cores only read it.
+	recentCheckCount atomic.Int64
 }
 
 func newMetrics(gateway *Gateway) *metrics {
@@ -91,7 +94,18 @@ func newMetrics(gateway *Gateway) *metrics {
 	return created
 }
 
+// minRecentCheckCount tells a service's checks from an operator's.
+const minRecentCheckCount = 10
+
+// HasRecentChecks reports whether the gateway has answered minRecentCheckCount checks since the last call.
+func (g *Gateway) HasRecentChecks() bool {
+	return g.metrics.recentCheckCount.Swap(0) >= minRecentCheckCount
+}
+
 func (m *metrics) countChecks(responses ...*tessalyv1.CheckResponse) {
+	if m.recentCheckCount.Load() < minRecentCheckCount {
+		m.recentCheckCount.Add(int64(len(responses)))
+	}
 	var counts resultCounts
 	for _, response := range responses {
 		counts[response.GetResult()]++

@@ -57,10 +57,11 @@ func (n *node) isOutOfSpace() bool {
 func (n *node) buildStoreOptions() store.Options {
 	lease := n.config.Lease
 	options := store.Options{
-		DataDirectory:  n.config.DataDirectory,
-		ClusterID:      n.credentials.Identity().ClusterID,
-		Topology:       n.topology,
-		IdentifyCaller: n.credentials.IdentifyCaller,
+		DataDirectory:   n.config.DataDirectory,
+		ClusterID:       n.credentials.Identity().ClusterID,
+		Topology:        n.topology,
+		IdentifyCaller:  n.credentials.IdentifyCaller,
+		HasRecentChecks: func() bool { return n.gateway != nil && n.gateway.HasRecentChecks() },
 		OpenMetadataStateMachine: func(*multiraft.Replica) (multiraft.StateMachine, error) {
 			return placement.OpenMetadataState(n.topology, n.directory.locate(metadataFileName))
 		},

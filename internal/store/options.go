@@ -61,6 +61,8 @@ type Options struct {
 	// has used half of it. IsLowOnSpace reports whether this store's disk is using its reserve. Neither may block.
 	GetSpaceShortage func(group uint32) (isShort, isOut bool)
 	IsLowOnSpace     func() bool
+	// HasRecentChecks, if set, is that of the gateway in this process. Background work yields to its checks.
+	HasRecentChecks func() bool
 	// CacheBytes is the size of the block cache. Up to four memtables of MemTableBytes are taken from it.
 	CacheBytes    int64
 	MemTableBytes int64

@@ -211,7 +211,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.stop(cmp.Or(s.host.Run(s.running), errStopped)) })
 	group.Go(func() { s.hub.Run(s.running) })
-	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded) })
+	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded, s.options.HasRecentChecks) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
 	group.Go(s.runScrub)
 	group.Go(s.runReclamation)

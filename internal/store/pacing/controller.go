@@ -2,8 +2,8 @@
 //
 // It watches two latencies. That of small writes rises with a queue at any replica's disk, link or CPU. That of
 // the Go scheduler is what a check in the same process waits for, and exists without writes too. Each is compared
-// with its own level before the work began, so no setting depends on the hardware. See
-// journal/background-pacing.md.
+// with its own level before the work began, so no setting depends on the hardware. While the process answers checks, a
+// single long wait for a processor counts too. See journal/background-pacing.md.
 package pacing
 
 import (
@@ -67,8 +67,10 @@ func (c *Controller) RecordWrite(latency time.Duration) {
 }
 
 // Run samples the latencies until ctx ends. While isOverloaded returns true, every rate falls, down to a fixed share
-// of its minimum.
-func (c *Controller) Run(ctx context.Context, isOverloaded func() bool) {
+// of its minimum. hasRecentChecks may be nil, and is called once per sample.
+func (c *Controller) Run(ctx context.Context, isOverloaded, hasRecentChecks func() bool) {
+	probe := newWakeupProbe(c.readClock)
+	defer probe.timer.Close()
 	ticker := clock.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	histogram := []metrics.Sample{{Name: schedulerMetric}}
@@ -79,17 +81,22 @@ func (c *Controller) Run(ctx context.Context, isOverloaded func() bool) {
 		case <-ticker.C:
 			ticker.Advance()
 			metrics.Read(histogram)
-			c.adjustRates(sumLatencies(histogram[0].Value.Float64Histogram()), isOverloaded())
+			wereChecksDelayed := probe.takeSample(hasRecentChecks != nil && hasRecentChecks() && !c.isIdle())
+			c.adjustRates(sumLatencies(histogram[0].Value.Float64Histogram()), wereChecksDelayed, isOverloaded())
 		}
 	}
 }
 
-func (c *Controller) adjustRates(scheduler totals, isOverloaded bool) {
-	isIdle := !slices.ContainsFunc(c.pacers, func(pacer *Pacer) bool { return !pacer.isIdle() })
+func (c *Controller) isIdle() bool {
+	return !slices.ContainsFunc(c.pacers, func(pacer *Pacer) bool { return !pacer.isIdle() })
+}
+
+func (c *Controller) adjustRates(scheduler totals, wereChecksDelayed, isOverloaded bool) {
+	isIdle := c.isIdle()
 	writes := totals{count: c.writeCount.Load(), sum: time.Duration(c.writeNanoseconds.Load())}
 	slowdown := Slowdown{Writes: c.writes.addSample(writes, isIdle), Scheduler: c.scheduler.addSample(scheduler, isIdle)}
 	for _, pacer := range c.pacers {
-		pacer.adjustRate(slowdown, isOverloaded)
+		pacer.adjustRate(slowdown, wereChecksDelayed, isOverloaded)
 	}
 }
 

@@ -84,7 +84,7 @@ func (p *Pacer) isIdle() bool {
 
 // adjustRate raises the rate only while it is the limit, so that it stays near the actual throughput and a
 // decrease takes effect at once.
-func (p *Pacer) adjustRate(slowdown Slowdown, isOverloaded bool) {
+func (p *Pacer) adjustRate(slowdown Slowdown, wereChecksDelayed, isOverloaded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -99,7 +99,7 @@ func (p *Pacer) adjustRate(slowdown Slowdown, isOverloaded bool) {
 	case p.rate < p.minRate:
 		// A jump to the minimum would repeat the overload.
 		p.rate = min(p.rate*rateIncrease, p.minRate)
-	case slowdown.exceeds(p.toleratedSlowdown):
+	case slowdown.exceeds(p.toleratedSlowdown) || wereChecksDelayed:
 		p.rate = max(p.rate*rateDecrease, p.minRate)
 	case p.hasDelayed:
 		p.rate = max(min(p.rate*rateIncrease, maxBytesPerSecond), p.minRate)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime/metrics"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,11 +19,11 @@ const (
 
 // simulation is a controller with one pacer on a virtual clock.
 type simulation struct {
-	now          time.Duration
-	controller   *Controller
-	pacer        *Pacer
-	scheduler    totals
-	isOverloaded bool
+	now                             time.Duration
+	controller                      *Controller
+	pacer                           *Pacer
+	scheduler                       totals
+	wereChecksDelayed, isOverloaded bool
 }
 
 func newSimulation() *simulation {
@@ -44,7 +45,7 @@ func (s *simulation) run(duration time.Duration, offeredRate float64, observe fu
 		}
 		s.now, total = max(s.now, end), total+rate*sampleInterval.Seconds()
 		observe(rate)
-		s.controller.adjustRates(s.scheduler, s.isOverloaded)
+		s.controller.adjustRates(s.scheduler, s.wereChecksDelayed, s.isOverloaded)
 	}
 	return total / duration.Seconds()
 }
@@ -174,4 +175,27 @@ func TestMaxDelayBoundsAWaitAndReservesNothing(t *testing.T) {
 func TestSumLatenciesAcceptsInfiniteBounds(t *testing.T) {
 	histogram := &metrics.Float64Histogram{Counts: []uint64{1, 2, 3}, Buckets: []float64{math.Inf(-1), 0.5, 2, math.Inf(1)}}
 	require.Equal(t, totals{count: 6, sum: 7 * time.Second}, sumLatencies(histogram))
+}
+
+func TestDelayedChecksSlowWorkWhateverTheMeanLatencies(t *testing.T) {
+	s := newSimulation()
+	rate := s.run(20*time.Second, math.Inf(1), func(rate float64) { s.wereChecksDelayed = rate > 3*testMinRate })
+	require.InEpsilon(t, 2.7*testMinRate, rate, 0.15)
+}
+
+func TestProbeReportsALateWakeupOnce(t *testing.T) {
+	var now atomic.Int64
+	probe := newWakeupProbe(func() time.Duration { return time.Duration(now.Load()) })
+	defer probe.timer.Close()
+	advanceClock := func(duration time.Duration) {
+		expected := now.Add(int64(duration)) + int64(probeInterval)
+		require.Eventually(t, func() bool { return probe.dueTime.Load() == expected }, time.Minute, time.Millisecond)
+	}
+	require.False(t, probe.takeSample(true))
+	advanceClock(probeInterval + maxWakeupDelay)
+	require.False(t, probe.takeSample(true))
+	advanceClock(probeInterval + 2*maxWakeupDelay)
+	require.True(t, probe.takeSample(true))
+	require.False(t, probe.takeSample(false))
+	require.Zero(t, probe.dueTime.Load())
 }
