@@ -112,3 +112,9 @@ failure of the 53rd was kept. Its history showed this order, within one forced r
 the recovery as usual, and no reachable machine knew of the revocation. So the checker was wrong, and the guarantees omitted the case. Now a token whose issue
 may have committed after the command is held to the revocations outside the interval only. One whose repeated issue returns an older commit time is still held to all. The saved
 history passes, with 2 of its 7,265 observations removed. The lost log may have had this cause or another.
+
+## An operator who interrupted every approval
+
+A run of 30 minutes stopped injecting faults after 17, at its 15th recovery. `verify` killed each command after 10 s. By then, on a machine with a load average of 55, `recovery approve` needed
+longer than that to copy a shard, so it began again until the 2 minutes were over. The quarantine then stayed, and the final read waited for its own limit of 32 minutes.
+Commands now have the whole `--recovery-timeout`, and a run that has already failed waits only that long for each final step.

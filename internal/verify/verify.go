@@ -132,10 +132,14 @@ func (r *run) finish(ctx context.Context) error {
 		// Verification reads all history, which takes too long on a cluster in production.
 		steps = append(steps, r.injector.WaitUntilHealthy, r.load.VerifyVault)
 	}
+	// Reading every record takes time in proportion to the load. A run that has already failed does not wait that long.
+	timeout := r.WaitTimeout
+	if !r.injector.HasStalled() {
+		timeout += r.Duration
+	}
 	for _, step := range steps {
 		event := &history.Event{Kind: history.AwaitRecovery, Start: r.recorder.Now()}
-		// Reading every record takes time in proportion to the load.
-		stepCtx, cancel := context.WithTimeout(ctx, r.WaitTimeout+r.Duration)
+		stepCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := step(stepCtx)
 		cancel()
 		if r.recorder.AddResult(event, err); err != nil {

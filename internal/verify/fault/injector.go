@@ -65,6 +65,7 @@ type Injector struct {
 	// remaining is the time left for faults when the current episode began.
 	remaining   time.Duration
 	isRecovered bool
+	hasStalled  bool
 	logOffsets  map[string]int64
 	// nodeWithFullDisk is allowed to exit.
 	nodeWithFullDisk string
@@ -230,8 +231,12 @@ func (i *Injector) recordWait(ctx context.Context, kind history.Kind, wait func(
 	event := &history.Event{Kind: kind, Start: i.Recorder.Now()}
 	err := wait(ctx)
 	i.Recorder.AddResult(event, err)
+	i.hasStalled = i.hasStalled || err != nil
 	return err
 }
+
+// HasStalled reports whether a wait for the cluster has failed, which fails the run.
+func (i *Injector) HasStalled() bool { return i.hasStalled }
 
 // listNodes returns the nodes of a role in a zone, or in all zones if zone is empty.
 func (i *Injector) listNodes(role devcluster.Role, zone string) (names []string) {

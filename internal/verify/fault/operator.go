@@ -25,6 +25,9 @@ const (
 
 // runCommand runs the cluster's command line with both operators' profiles, and decodes its output unless that is nil.
 func (i *Injector) runCommand(ctx context.Context, output any, arguments ...string) error {
+	// A command limits its own requests. An approval also copies every shard, and starts again if it is interrupted.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.WaitTimeout)
+	defer cancel()
 	command := exec.CommandContext(ctx, i.Cluster.Manifest().Binary, append([]string{"--json", "--yes",
 		"--config", i.Cluster.ClientConfigFile(), "--vault-config", i.Cluster.VaultClientConfigFile()}, arguments...)...)
 	var stdout bytes.Buffer
