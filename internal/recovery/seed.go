@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"time"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/placement"
@@ -10,8 +11,8 @@ import (
 // A plan can be outdated by the time the replicas are retired: an absent store may have returned, and committed entries with
 // stores that had not learned of the epoch. So a seed compares the logs again. See journal/trusting-disks.md.
 
-// maxSpreadSteps bounds a seed's wait for a store that answers but has another topology.
-const maxSpreadSteps = 5
+// storeWaitTimeout bounds a seed's wait for stores that may have a newer log. It outlasts the delay before a reconnection.
+const storeWaitTimeout = 3 * time.Second
 
 // startSeed seeds a group whose voters have all answered, unless another store has a newer log. inspectStores is called
 // only if those answers do not rule that out.
@@ -30,16 +31,24 @@ func (m *Manager) startSeed(ctx context.Context, group uint32, placed *nodepb.Gr
 	return err
 }
 
-// inspectStores returns the answers of the stores that have this node's topology, and so have retired their replicas.
+// inspectStores returns the answers of the stores that have this node's topology, and so have retired their replicas. It
+// waits briefly for those with another topology, and for the absent stores in the placement of a group that this one seeds.
 func (m *Manager) inspectStores(ctx context.Context) survey {
-	var storeIDs []uint64
-	for _, node := range m.options.Topology.Get().GetNodes() {
+	var storeIDs, awaitedIDs []uint64
+	current := m.options.Topology.Get()
+	for _, placed := range placement.ListGroups(current) {
+		if m.isPendingSeed(placed) {
+			awaitedIDs = append(awaitedIDs, placed.StoreIds...)
+		}
+	}
+	for _, node := range current.GetNodes() {
 		if node.StoreId != 0 {
 			storeIDs = append(storeIDs, node.StoreId)
 		}
 	}
-	for step := 1; ; step++ {
-		if answers, mismatchCount := m.inspectVoters(ctx, storeIDs); mismatchCount == 0 || step == maxSpreadSteps || !waitForNextStep(ctx) {
+	for start := time.Now(); ; {
+		answers, mismatchCount := m.inspectVoters(ctx, storeIDs)
+		if mismatchCount == 0 && answers.hasAnswered(awaitedIDs) || time.Since(start) > storeWaitTimeout || !waitForNextStep(ctx) {
 			return answers
 		}
 	}
@@ -53,7 +62,7 @@ func (s survey) hasNewerLog(group uint32, own *nodepb.InspectedReplica) bool {
 // confirmsNewestLog reports whether the answers, which are from retired replicas, show that own has every committed entry.
 func (s survey) confirmsNewestLog(group uint32, own *nodepb.InspectedReplica) bool {
 	isAbsent := func(storeID uint64) bool { return s.findStore(storeID).GetReplicas()[group].GetAppliedIndex() == 0 }
-	return !mayHaveCommitted(own, isAbsent) && !s.hasNewerLog(group, own)
+	return own.AppliedIndex > 0 && !mayHaveCommitted(own, isAbsent) && !s.hasNewerLog(group, own)
 }
 
 // replaceSeed gives a group that this store has not seeded a further epoch, whose seed has the newest log of answers.

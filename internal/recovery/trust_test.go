@@ -77,6 +77,7 @@ func TestSeedTrustsItsLogOnlyWithAStoppedStoreOfEveryQuorum(t *testing.T) {
 	own := buildReplica(9)
 	assert.True(t, buildSurvey(own, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
 	assert.False(t, buildSurvey(own, nil, buildReplica(10)).confirmsNewestLog(testGroup, own))
+	assert.False(t, buildSurvey(nil, nil).confirmsNewestLog(testGroup, new(nodepb.InspectedReplica)))
 	assert.False(t, buildSurvey(own, nil, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
 }
 
