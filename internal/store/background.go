@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	"github.com/tessaly/registry/internal/store/pacing"
@@ -11,8 +12,9 @@ var (
 	// A restore ends an incident, so it may slow live traffic more than the vault's catch-up may. Its entries share
 	// each fsync with the writes, which therefore slow down long before checks do.
 	restoreSlowdown = pacing.Slowdown{Writes: 4, Scheduler: 1.5}
-	importSlowdown  = pacing.Slowdown{Writes: 1.5, Scheduler: 1.5}
 	catchUpSlowdown = pacing.Slowdown{Writes: 1.1, Scheduler: 1.1}
+	// An import yields only to checks and writes. It raises the scheduler's latency by itself, even with nothing to delay.
+	importSlowdown = pacing.Slowdown{Writes: 1.5, Scheduler: math.Inf(1)}
 )
 
 const (
