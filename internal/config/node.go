@@ -107,7 +107,7 @@ type Vault struct {
 	Expected bool `toml:"expected"`
 	// BacklogBudget bounds the log that is kept for that reason.
 	BacklogBudget ByteSize `toml:"backlog_budget"`
-	// MinimumRestoreRate is what a store applies of a restore in a second, unless it is overloaded.
+	// MinimumRestoreRate is what a store applies of a restore in a second, unless it is overloaded. Zero follows its cores.
 	MinimumRestoreRate ByteSize `toml:"minimum_restore_rate"`
 }
 
@@ -165,7 +165,7 @@ func DefaultNode() Node {
 			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MinimumFreeSpace: GiB,
 			FlushInterval: Duration{30 * time.Second}, MaxTokenLifetime: Duration{90 * 24 * time.Hour},
 		},
-		Vault: Vault{BacklogBudget: 32 * GiB, MinimumRestoreRate: 32 * MiB},
+		Vault: Vault{BacklogBudget: 32 * GiB},
 
 		Placement: Placement{ReplaceStoreAfter: Duration{5 * time.Minute}},
 	}
@@ -264,8 +264,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("vault.backlog_budget=%s, expected at least 1MiB", n.Vault.BacklogBudget)
 	case n.Store.MinimumFreeSpace != 0 && n.Store.MinimumFreeSpace < MiB:
 		return fmt.Errorf("store.minimum_free_space=%s, expected 0 or at least 1MiB", n.Store.MinimumFreeSpace)
-	case n.Vault.MinimumRestoreRate < 16*MiB:
-		return fmt.Errorf("vault.minimum_restore_rate=%s, expected at least 16MiB", n.Vault.MinimumRestoreRate)
+	case n.Vault.MinimumRestoreRate != 0 && n.Vault.MinimumRestoreRate < 16*MiB:
+		return fmt.Errorf("vault.minimum_restore_rate=%s, expected 0 or at least 16MiB", n.Vault.MinimumRestoreRate)
 	case n.Raft.SnapshotRate < 64*KiB:
 		return fmt.Errorf("raft.snapshot_rate=%s, expected at least 64KiB", n.Raft.SnapshotRate)
 	case n.Lease.Margin.Duration <= clock.MaxSkew:

@@ -3,6 +3,7 @@ package store
 import (
 	"iter"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/tessaly/registry/internal/store/pacing"
@@ -20,6 +21,9 @@ var (
 const (
 	// minCatchUpRate is in bytes per second. Under load, minCatchUpSpeed is the higher minimum.
 	minCatchUpRate = 4 << 20
+	// defaultMinRestoreRate and minImportRate apply from fullRateCoreCount cores on.
+	defaultMinRestoreRate = 32 << 20
+	fullRateCoreCount     = 4
 	// minImportRate is about 8,000 tokens per second, each of which takes three steps.
 	minImportRate = 48 << 20
 	// stepCostBytes is the work for a step of a restore or import apart from its bytes: its reads, its rows on every
@@ -44,9 +48,14 @@ func newBackgroundPacing(options *Options) backgroundPacing {
 	return backgroundPacing{
 		controller: controller,
 		restore:    controller.AddPacer(options.MinRestoreRate, restoreSlowdown),
-		imports:    controller.AddPacer(minImportRate, importSlowdown),
+		imports:    controller.AddPacer(scaleMinRate(minImportRate, runtime.GOMAXPROCS(0)), importSlowdown),
 		catchUp:    controller.AddPacer(minCatchUpRate, catchUpSlowdown),
 	}
+}
+
+// scaleMinRate lowers fullRate by up to half on a small store, which that rate would leave no CPU time to renew leases.
+func scaleMinRate(fullRate int64, coreCount int) int64 {
+	return max(fullRate*int64(min(coreCount, fullRateCoreCount))/fullRateCoreCount, fullRate/2)
 }
 
 // recordTask reports the time from a task's admission to its result.

@@ -37,13 +37,13 @@ func TestRestoreYieldsToAnApplyBacklogAndStillProgresses(t *testing.T) {
 		response, err := vault.ApplyRestoreSteps(newContext(t), &nodepb.ApplyRestoreStepsRequest{JobId: testJobID, Steps: steps})
 		require.NoError(t, err)
 		require.Equal(t, steps[len(steps)-1].GetAccount(), response.GetJobs()[0].GetCursorAccount())
-		return leader.store.pacing.restore.GetRate() < DefaultMinRestoreRate/4
+		return leader.store.pacing.restore.GetRate() < float64(leader.store.options.MinRestoreRate)/4
 	})
 	leader.write(buildRevokeToken(issued.GetTokenId()))
 
 	leader.store.SetApplyDelay(0)
 	waitUntil(t, "the overload has ended", func() bool {
-		return !leader.store.host.IsOverloaded() && leader.store.pacing.restore.GetRate() >= DefaultMinRestoreRate
+		return !leader.store.host.IsOverloaded() && leader.store.pacing.restore.GetRate() >= float64(leader.store.options.MinRestoreRate)
 	})
 }
 
@@ -100,4 +100,10 @@ func newPacedFeed(headTime time.Duration, batchesPerSecond int64) *feedStream {
 
 func encodeBatch(commitTime time.Duration) [][]byte {
 	return [][]byte{logentry.Encode(&logentry.Entry{Sequence: 1, CommitTime: int64(commitTime)})}
+}
+
+func TestDefaultMinimumRestoreRateFollowsTheCores(t *testing.T) {
+	for coreCount, expected := range map[int]int64{1: 16 << 20, 2: 16 << 20, 3: 24 << 20, 64: 32 << 20} {
+		require.Equal(t, expected, scaleMinRate(defaultMinRestoreRate, coreCount), "core_count=%d", coreCount)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +27,6 @@ const (
 	DefaultFlushInterval = 30 * time.Second
 	// DefaultBacklogBudgetBytes holds 30 minutes of 6,000 writes per second with 3 KB documents.
 	DefaultBacklogBudgetBytes = 32 << 30
-	DefaultMinRestoreRate     = 32 << 20
 )
 
 // Options configures a Store. The fields through Raft are required.
@@ -87,7 +87,7 @@ func (o *Options) normalize() error {
 			o.ArchiveCopyCount, o.BacklogBudgetBytes, o.CacheBytes, o.MemTableBytes, o.FlushInterval)
 	}
 	o.BacklogBudgetBytes = cmp.Or(o.BacklogBudgetBytes, DefaultBacklogBudgetBytes)
-	o.MinRestoreRate = cmp.Or(max(o.MinRestoreRate, 0), DefaultMinRestoreRate)
+	o.MinRestoreRate = cmp.Or(max(o.MinRestoreRate, 0), scaleMinRate(defaultMinRestoreRate, runtime.GOMAXPROCS(0)))
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, DefaultMemTableBytes)
 	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
