@@ -1,12 +1,16 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
 
 // MaxArchiveDelay is the time within which the vault promises to have a committed entry.
 const MaxArchiveDelay = 30 * time.Second
+
+// maxImportArchiveDelay is the delay from which imports slow down, so that the vault stays within MaxArchiveDelay.
+const maxImportArchiveDelay = 5 * time.Second
 
 // archiveLag tells whether a replica has an entry that no vault copy has archived within MaxArchiveDelay. It uses the
 // monotonic clock, so wrong commit times hide nothing.
@@ -21,12 +25,17 @@ type commitSample struct {
 	sequence uint64
 }
 
-func (l *archiveLag) update(now time.Duration, committedSequence, archivedSequence uint64) {
+// update returns a lower bound for the age of the oldest entry that is not archived.
+func (l *archiveLag) update(now time.Duration, committedSequence, archivedSequence uint64) (delay time.Duration) {
 	l.samples = append(l.samples, commitSample{now, committedSequence})
 	for len(l.samples) > 1 && now-l.samples[1].time >= MaxArchiveDelay {
 		l.samples = l.samples[1:]
 	}
-	l.isOverdue.Store(now-l.samples[0].time >= MaxArchiveDelay && archivedSequence < l.samples[0].sequence)
+	if index := slices.IndexFunc(l.samples, func(sample commitSample) bool { return archivedSequence < sample.sequence }); index >= 0 {
+		delay = now - l.samples[index].time
+	}
+	l.isOverdue.Store(delay >= MaxArchiveDelay)
+	return delay
 }
 
 // ListUnarchivedShards returns the shards with an entry that no vault copy has acknowledged to this store within

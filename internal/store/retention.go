@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -159,9 +160,12 @@ func (s *Store) advanceTruncationLimits() {
 		budgetBytes = s.options.BacklogBudgetBytes
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
+	var archiveDelay time.Duration
+	defer func() { s.pacing.imports.SetRestrained(archiveDelay >= maxImportArchiveDelay) }()
 	for _, replica := range s.listReplicas() {
 		if s.options.ArchiveCopyCount > 0 {
-			replica.retention.lag.update(s.options.Clock.Monotonic(), replica.committed.Load().GetPosition().GetSequence(), s.archive.findArchivedSequence(replica.shard, 1))
+			committed, archived := replica.committed.Load().GetPosition().GetSequence(), s.archive.findArchivedSequence(replica.shard, 1)
+			archiveDelay = max(archiveDelay, replica.retention.lag.update(s.options.Clock.Monotonic(), committed, archived))
 		}
 		replica.proposals.removeBefore(replica.getFirstIndex())
 		if err := errors.Join(replica.trimSavedEntries(), replica.advanceTruncationLimit(s.getLogBudget())); err != nil && s.running.Err() == nil {

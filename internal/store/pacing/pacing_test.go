@@ -199,3 +199,12 @@ func TestProbeReportsALateWakeupOnce(t *testing.T) {
 	require.False(t, probe.takeSample(false))
 	require.Zero(t, probe.dueTime.Load())
 }
+
+func TestRestrainedWorkKeepsItsMinimumRateUntilItIsReleased(t *testing.T) {
+	s := newSimulation()
+	for _, isRestrained := range []bool{false, true, false} {
+		s.pacer.SetRestrained(isRestrained)
+		s.run(2*time.Second, math.Inf(1), func(float64) {})
+		require.Equal(t, isRestrained, s.pacer.GetRate() == testMinRate)
+	}
+}
