@@ -236,5 +236,15 @@ func (l *Log) QueuedBytes() int64 { return l.queue.bytes.Load() }
 // SyncLatency returns the recent durations of writing and syncing a frame.
 func (l *Log) SyncLatency() SyncLatency { return l.latency.getLatency() }
 
-// SetSyncDelay adds delay to every later fsync. It is a fault injection hook.
+// SetSyncDelay adds delay to every fsync, including one that is being delayed. It is a fault injection hook.
 func (l *Log) SetSyncDelay(delay time.Duration) { l.syncDelay.Store(int64(delay)) }
+
+func (l *Log) waitForSyncDelay() {
+	const pollInterval = 100 * time.Millisecond
+	for elapsed := time.Duration(0); ; elapsed += pollInterval {
+		remaining := time.Duration(l.syncDelay.Load()) - elapsed
+		if time.Sleep(min(remaining, pollInterval)); remaining <= pollInterval {
+			return
+		}
+	}
+}

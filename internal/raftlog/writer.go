@@ -3,7 +3,6 @@ package raftlog
 import (
 	"fmt"
 	"slices"
-	"time"
 )
 
 // cachedWrite is the entry cache's unit of eviction.
@@ -153,7 +152,7 @@ func (w *writer) syncFrame() error {
 	l, s := w.log, w.active
 	sequence, offset := l.sequence.Load()+1, w.encoder.frameOffset
 	encoded, blocks := w.encoder.finishFrame(sequence)
-	time.Sleep(time.Duration(l.syncDelay.Load()))
+	l.waitForSyncDelay()
 	if err := s.writer.writeBlocks(blocks, offset); err != nil {
 		return err
 	}
