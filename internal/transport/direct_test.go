@@ -96,24 +96,28 @@ func TestSlowClientReceivesEveryMessageOfAnEndedCall(t *testing.T) {
 	require.Equal(t, io.EOF, stream.RecvMsg(new(wrapperspb.BytesValue)))
 }
 
+// An end that does not receive for three seconds fails the stream, and large allocations are slow under the race detector.
+// So this test is not parallel, and builds its messages first.
 func TestDirectStreamKeepsOrderAndContents(t *testing.T) {
-	t.Parallel()
+	var contents [][]byte
+	for index, size := range []int{0, 1, 16 << 10, 9 << 20, 3, 9 << 20, 300 << 10, 5} {
+		contents = append(contents, bytes.Repeat([]byte{byte(index)}, size))
+	}
 	cluster := pkitest.NewCluster(t)
 	// The wrapped listener's connections have no file descriptor.
 	for _, listener := range []net.Listener{listenLocally(t), &lossyListener{Listener: listenLocally(t)}} {
 		_, results := serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, echoMessages)
 		stream := openDirectStream(t.Context(), t, dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener))
-		sizes := []int{0, 1, 16 << 10, 9 << 20, 3, 9 << 20, 300 << 10, 5}
 		go func() {
-			for index, size := range sizes {
-				_ = stream.SendMsg(wrapperspb.Bytes(bytes.Repeat([]byte{byte(index)}, size))) // RecvMsg reports a failure.
+			for _, content := range contents {
+				_ = stream.SendMsg(wrapperspb.Bytes(content)) // RecvMsg reports a failure.
 			}
 			_ = stream.CloseSend()
 		}()
 		var message wrapperspb.BytesValue
-		for index, size := range sizes {
+		for index, content := range contents {
 			require.NoError(t, stream.RecvMsg(&message))
-			require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), message.GetValue()), "index=%d", index)
+			require.True(t, bytes.Equal(content, message.GetValue()), "index=%d", index)
 		}
 		require.Equal(t, io.EOF, stream.RecvMsg(&message))
 		require.NoError(t, <-results)
