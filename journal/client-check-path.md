@@ -13,7 +13,7 @@ The client must also leave a paused gateway quickly, without a timer per check.
 - Callers do not send inline, although that would save a goroutine hand-off: `SendMsg` blocks on flow control when a
   gateway is paused, and `CheckAsync` must not block.
 - One scan every 10 ms does timeouts and hedging. Only a hedged check allocates its completion flag.
-- The response decoder splits the outer message itself, so it allocates per message instead of per result.
+- The response decoder splits the outer message itself, so it allocates per message instead of per result. It was [later deleted](library-replacements.md).
 
 ## Measurements
 

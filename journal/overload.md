@@ -132,7 +132,7 @@ Floods of checks at one gateway on one core, beside 300 writes/s, one 5 s run ea
 What remains:
 
 - A gateway does not refuse a single check for lack of CPU, because a refusal costs as much as the answer. Such callers
-  are slowed by their connections, and each busy connection lengthens the run queue, as the last row shows.
+  are slowed by their connections, and each busy connection lengthened the run queue, as the last row shows, until checks were [paced](#pacing-checks).
 - The generator revokes only tokens that it has replaced, so refused issues lower its rate of revocations.
   `TestFloodsFailNoRevocationAndEndByThemselves` therefore has 300 callers that do nothing but revoke.
 - Up to 0.8% of the failed writes take over 2 s to fail, since a refused write may wait for a retry and then in the queue again.
@@ -238,3 +238,37 @@ Sequential revocations beside 15 batches of 10,000 creations on one shard, three
 
 Parts are cut by count and not by size, because a retry must split the same way after a change of the compressor. So 256
 large documents are still one entry of up to 8 MiB.
+
+## Pacing checks
+
+A flood of checks did not fail a revocation, but delayed it by 0.25 to 1.1 s. Go polls the network only on a processor that has run out of work, or else every 10 ms. While checks
+occupy every processor, each of a revocation's messages waits for that, and then behind the goroutines of thousands of connections. Only the poller avoided it, by leaving one processor free.
+
+| Option | Verdict |
+|---|---|
+| Refuse checks | Not built. A refusal costs as much as an answer. |
+| A semaphore of one less than the processors | Not built. It halves the peak of two cores, and a slot must be released before every wait of any handler. |
+| `runtime.Gosched` after each batch | Not built. The runtime takes the global queue before it polls. |
+| Admit checks in rounds, with a poll between rounds | Chosen: `overload.Pacer`. It needs no release, and wastes no idle processor. |
+
+A round admits an estimated 0.5 ms of work per processor. The next starts when the runtime has delivered a byte that the pacer wrote to a pipe, which proves a poll, or after 2 ms, so that a flood of writes cannot
+starve checks. The pacing starts when the limiter's scheduling delay reaches 2 ms, and lasts while checks take an eighth of the processors. Otherwise it costs a check one atomic load.
+
+One gateway with a store on an 8-vCPU machine, saturated by a closed loop beside 300 writes/s. The pacing was switched every 2 s; the ranges are those of six seconds each.
+
+| Callers | Cores | Revocation p99 without, ms | With | Thousand checks/s without | With |
+|---|---|---|---|---|---|
+| HTTP, 3,333 connections | 2 | 173 to 235 | 30 to 44 | 23 to 28 | 18 to 23 |
+| The same | 3 | 106 to 201 | 37 to 52 | 31 to 38 | 27 to 31 |
+| Fleet, 3,333 connections | 2 | 114 to 180 | 48 to 71 | 21 to 28 | 22 to 24 |
+| The same, in the poller | 3 | 11 to 17 | 8 to 22 | 28 to 32 | 27 to 32 |
+| Go client | 1 | 44 to 63 | 18 to 25 | 218 to 318 | 172 to 278 |
+| The same | 2 | 15 to 25 | 17 to 24 | 759 to 1,000 | 710 to 1,079 |
+
+The price is up to a fifth of the checks of a saturated gateway. The likely reason is that writes and renewals are served at once, instead of in large batches. An open loop of 1 million
+checks/s from the Go client at one core, with the first version, had a revocation p99 of 717, 520 and 1,106 ms without the pacing, and 47, 34 and 90 ms with it, in alternating runs.
+
+Wrong guesses:
+
+- **One estimate for all requests.** An HTTP check costs twice a gRPC one, so its rounds outlasted the timeout, and the queue moved back into the scheduler: 84 to 117 ms.
+- **A kernel timer as the proof of a poll, and rounds that repay a large batch's excess.** The processor probably fell asleep before each expiry. One core lost over a third of its checks.
