@@ -15,6 +15,8 @@ import (
 const (
 	// maxRatePerLoop keeps a loop's thread two thirds busy at 33 µs per check.
 	maxRatePerLoop = 20_000
+	// coresPerPeakLoop leaves cores to the other callers' loops.
+	coresPerPeakLoop = 4
 	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
 	maxSendsBetweenPolls = 8
 	// redialDelay follows a failed dial.
@@ -75,7 +77,7 @@ type loopConnection struct {
 func countLoops(options PoolOptions) int {
 	count := divideRoundingUp(options.CheckRate, maxRatePerLoop)
 	if options.CheckRate == Peak {
-		count = divideRoundingUp(runtime.GOMAXPROCS(0), 2*coresPerPeakSender)
+		count = divideRoundingUp(runtime.GOMAXPROCS(0), coresPerPeakLoop)
 	}
 	return min(max(count, 1), options.ConnectionCount)
 }

@@ -24,7 +24,7 @@ const (
 	// maxInFlightChecks is the limit of one sender: what it schedules in RequestTimeout.
 	maxInFlightChecks = 2 * maxRatePerSender
 	// coresPerPeakSender leaves cores for the goroutines that send and complete a sender's checks.
-	coresPerPeakSender = 4
+	coresPerPeakSender = 2
 )
 
 var errTooManyChecks = fmt.Errorf("not sent: in_flight_count=%d", maxInFlightChecks)

@@ -12,9 +12,6 @@ import (
 // maxEventCount bounds the answers that an eventLoop reads before it sends the checks that are due.
 const maxEventCount = 8
 
-// maxRawWait is the longest wait for which a loop keeps its processor. Giving it up costs more than such a wait.
-const maxRawWait = 500 * time.Microsecond
-
 // eventSet reports readable sockets. It is level-triggered, and forgets a socket when that is closed.
 type eventSet struct {
 	descriptor int
@@ -54,10 +51,6 @@ func (s *eventSet) wait(timeout time.Duration) []int {
 func (s *eventSet) invokeWait(timeout time.Duration) (int, unix.Errno) {
 	// The call takes 64-bit fields on every architecture.
 	interval := [2]int64{int64(timeout / time.Second), int64(timeout % time.Second)}
-	if timeout <= maxRawWait {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.events)), maxEventCount, uintptr(unsafe.Pointer(&interval)), 0, 0)
-		return int(count), errno
-	}
 	count, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.events)), maxEventCount, uintptr(unsafe.Pointer(&interval)), 0, 0)
 	return int(count), errno
 }
