@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"github.com/tessaly/registry/internal/x"
 	"io"
 	"time"
 
@@ -83,9 +82,6 @@ func (s *checkStream) serveCall(ctx context.Context) (hasAnswered bool, err erro
 		}
 		if err != nil {
 			return hasAnswered, err
-		}
-		if x.Client {
-			x.Count.Add(int64(len(response.CheckIds)))
 		}
 		now := s.client.readElapsed()
 		for start := 0; start < len(response.CheckIds); start += answersPerLock {

@@ -74,7 +74,6 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 			mux.ServeHTTP(response, request)
 		}
 	}))
-	server.Handler = xwrap(server.Handler)
 	return nil
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"github.com/tessaly/registry/internal/x"
 	"time"
 
 	"github.com/tessaly/registry/internal/transport/grpcserver"
@@ -18,7 +17,7 @@ const (
 // paceChecks precedes the checks of one request or message, whose context is ctx. It keeps the connection's reader during
 // a wait, so that the backlog stays with the caller. The poller's runners never wait: they limit themselves.
 func (g *Gateway) paceChecks(ctx context.Context, work time.Duration) {
-	if pacer := g.admission.checks; !x.On('g') && pacer.IsPacing() && !grpcserver.IsOnRunner(ctx) {
+	if pacer := g.admission.checks; pacer.IsPacing() && !grpcserver.IsOnRunner(ctx) {
 		pacer.Wait(work)
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/tessaly/registry/internal/x"
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -29,7 +28,7 @@ type parsedToken struct {
 
 // begin precedes the calls of tryNow for a batch.
 func (p *batchPrefetcher) begin(shards []*shard, tokens []string) {
-	if p.parsed = p.parsed[:0]; x.On('n') || len(shards) == 0 || len(tokens) < minPrefetchedPerShard*len(shards) {
+	if p.parsed = p.parsed[:0]; len(shards) == 0 || len(tokens) < minPrefetchedPerShard*len(shards) {
 		return
 	}
 	p.idsByShard = slices.Grow(p.idsByShard[:0], len(shards))[:len(shards)]

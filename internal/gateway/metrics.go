@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/tessaly/registry/internal/x"
 	"reflect"
 	"sync/atomic"
 
@@ -106,9 +105,6 @@ func (g *Gateway) HasRecentChecks() bool {
 func (m *metrics) countChecks(responses ...*tessalyv1.CheckResponse) {
 	if m.recentCheckCount.Load() < minRecentCheckCount {
 		m.recentCheckCount.Add(int64(len(responses)))
-	}
-	if !x.Client {
-		x.Count.Add(int64(len(responses)))
 	}
 	var counts resultCounts
 	for _, response := range responses {

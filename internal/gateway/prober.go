@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"github.com/tessaly/registry/internal/x"
 	"sync"
 	"time"
 
@@ -74,7 +73,7 @@ func (p *prober) run(ctx context.Context, routes *router) {
 // sendProbes sends one round, and returns the time from its start to the next. The local store answers while the others'
 // requests are under way.
 func sendProbes(sessions map[uint64]*session, probesByStore map[uint64][]*nodepb.LogProbe) (spacing time.Duration) {
-	spacing = xSpacing
+	spacing = requestSpacing
 	for _, isLocal := range []bool{false, true} {
 		for storeID, probes := range probesByStore {
 			if target := sessions[storeID]; target != nil && target.probes.isLocal() == isLocal {
@@ -85,5 +84,3 @@ func sendProbes(sessions map[uint64]*session, probesByStore map[uint64][]*nodepb
 	}
 	return spacing
 }
-
-var xSpacing = time.Duration(x.Int("XSPACING", 500)) * time.Microsecond

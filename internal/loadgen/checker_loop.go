@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/x"
 	"iter"
 	"math/rand/v2"
 	"net"
@@ -71,13 +70,12 @@ type loopConnection struct {
 	// check is nil if none is in flight.
 	check        *Check
 	requestCount uint64
-	tx           int64
 	// reader is set while a read waits for the rest of an answer.
 	reader *answerReader
 }
 
 func countLoops(options PoolOptions) int {
-	count := divideRoundingUp(options.CheckRate, x.Int("XLOOP", maxRatePerLoop))
+	count := divideRoundingUp(options.CheckRate, maxRatePerLoop)
 	if options.CheckRate == Peak {
 		count = divideRoundingUp(runtime.GOMAXPROCS(0), coresPerPeakLoop)
 	}
@@ -218,7 +216,6 @@ func (l *eventLoop) trySend(check *Check) bool {
 	var err error
 	if l.buffer, err = connection.session.AppendRequests(l.buffer[:0], l.batch[:]); err == nil {
 		check.RecordSend()
-		connection.tx = time.Now().UnixNano()
 		_, err = connection.socket.Write(l.buffer)
 	}
 	if err != nil {
@@ -295,9 +292,6 @@ func (l *eventLoop) readAnswer(connection *loopConnection) {
 		l.closeConnection(connection, fmt.Errorf("request_index=%d has an answer but is not pending", reader.requestIndex))
 	default:
 		connection.check, l.idle = nil, append(l.idle, connection)
-		if xStamp {
-			check.lag = time.Duration(max(connection.socket.transport.rx-connection.tx, 0))
-		}
 		check.Complete(reader.answer)
 	}
 }

@@ -6,12 +6,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/x"
 	"io"
 	"net"
 	"os"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -52,7 +50,6 @@ type detachableSocket struct {
 	descriptor int
 	// isReadable is set by an event, and cleared by a read that has emptied the socket.
 	isReadable bool
-	rx         int64
 	// waitForInput returns true after the next event, or false if the reader must give up.
 	waitForInput func() bool
 }
@@ -74,9 +71,6 @@ func (s *detachableSocket) detach() error {
 		return fmt.Errorf("duplicate a socket's descriptor: %w", errors.Join(err, duplicateErr))
 	}
 	s.isDetached = true
-	if xStamp {
-		unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-	}
 	return s.Conn.Close()
 }
 
@@ -85,7 +79,7 @@ func (s *detachableSocket) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	for s.isReadable || s.waitForInput() {
-		count, err := s.read(buffer)
+		count, err := nonblocking.Read(uintptr(s.descriptor), buffer)
 		switch s.isReadable = count == len(buffer); {
 		case count > 0:
 			return count, nil
@@ -116,21 +110,4 @@ func (s *detachableSocket) Close() error {
 		return s.Conn.Close()
 	}
 	return unix.Close(s.descriptor)
-}
-
-var xStamp = x.Int("XSTAMP", 0) == 1
-
-func (s *detachableSocket) read(buffer []byte) (int, error) {
-	if !xStamp {
-		return nonblocking.Read(uintptr(s.descriptor), buffer)
-	}
-	var control [4]int64
-	v := unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}
-	m := unix.Msghdr{Iov: &v, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control)), Controllen: 32}
-	n, _, e := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&m)), 0)
-	if e != 0 {
-		return 0, e
-	}
-	s.rx = control[2]*1e9 + control[3]
-	return int(n), nil
 }

@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"errors"
-	"github.com/tessaly/registry/internal/x"
 	"os"
 	"time"
 	"unsafe"
@@ -16,7 +15,6 @@ const maxEventCount = 8
 // eventSet reports readable sockets. It is level-triggered, and forgets a socket when that is closed.
 type eventSet struct {
 	descriptor int
-	n          int
 	events     [maxEventCount]unix.EpollEvent
 	indexes    [maxEventCount]int
 }
@@ -40,16 +38,6 @@ func (s *eventSet) add(descriptor, index int) error {
 
 // wait returns the indexes of readable sockets. A signal may end it early.
 func (s *eventSet) wait(timeout time.Duration) []int {
-	if s.n++; s.n%32 == 0 {
-		var ns uint64
-		if x.On('l') {
-			ns = 100000
-		}
-		unix.SchedSetAttr(0, &unix.SchedAttr{Flags: unix.SCHED_FLAG_KEEP_POLICY, Runtime: ns}, 0)
-	}
-	if x.On('y') && timeout < time.Millisecond {
-		timeout = 0
-	}
 	count, errno := s.invokeWait(timeout)
 	if errno != 0 {
 		return nil

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/transport/codec"
-	"github.com/tessaly/registry/internal/x"
 	"net/http"
 	"sync"
 	"time"
@@ -80,16 +78,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
 
 	servers.start("node listener", func(context.Context) error { return nodeServer.Serve(n.nodeListener) })
-	servers.start("gRPC listener", func(context.Context) error {
-		if x.Int("XGRPC", 0) == 1 {
-			s := grpc.NewServer(grpc.Creds(n.credentials.TransportCredentials(n.credentials.PublicServerConfig())), grpc.ForceServerCodecV2(codec.Codec{}), grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(1<<20), grpc.ReadBufferSize(16<<10), grpc.WriteBufferSize(16<<10), grpc.NumStreamWorkers(256), grpc.MaxRecvMsgSize(9<<20))
-			tessalyv1.RegisterClusterServiceServer(s, &clusterService{node: n})
-			n.gateway.RegisterServices(s)
-			go func() { <-front.ctx.Done(); s.Stop() }()
-			return s.Serve(n.grpcListener)
-		}
-		return publicServer.Serve(n.grpcListener)
-	})
+	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(n.grpcListener) })
 	servers.start("HTTP listener", func(context.Context) error {
 		return httpServer.ServeTLS(connlimit.Listener{Listener: nonblocking.Listener{Listener: n.httpListener}, Limiter: n.connections}, "", "")
 	})

@@ -3,7 +3,6 @@
 package nonblocking
 
 import (
-	"github.com/tessaly/registry/internal/x"
 	"syscall"
 	"unsafe"
 )
@@ -17,13 +16,6 @@ func write(fileDescriptor int, data []byte) (int, error) {
 }
 
 func invokeRaw(number uintptr, fileDescriptor int, buffer []byte) (int, error) {
-	if x.On('r') {
-		c, _, e := syscall.Syscall(number, uintptr(fileDescriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-		if e != 0 {
-			return 0, e
-		}
-		return int(c), nil
-	}
 	//nolint:gosec // The kernel accesses at most len(buffer) bytes.
 	count, _, errno := syscall.RawSyscall(number, uintptr(fileDescriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
 	if errno != 0 {

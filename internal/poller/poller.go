@@ -11,8 +11,6 @@ package poller
 import (
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/x"
-	"golang.org/x/sys/unix"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -49,7 +47,6 @@ type Poller struct {
 
 	// postedMutex guards posted, the file descriptors of the paused connections that have a task, oldest first.
 	postedMutex sync.Mutex
-	tid         int
 	posted      []int
 }
 
@@ -164,9 +161,7 @@ func (r *runner) run() {
 		connection := r.poller.connections[next.fileDescriptor]
 		r.poller.mutex.RUnlock()
 		if connection != nil && connection.claimReader(r, next) {
-			if !x.On('p') {
-				connection.workingSet.load()
-			}
+			connection.workingSet.load()
 			connection.resume()
 			if !r.current.CompareAndSwap(connection, nil) {
 				return
@@ -186,16 +181,6 @@ func (r *runner) collectEvents() bool {
 	for mayWait := false; ; mayWait = true {
 		if mayWait {
 			p.isWaiting.Store(true)
-			if x.On('s') {
-				if t := unix.Gettid(); t != p.tid {
-					slice(p.tid, 0)
-					slice(t, 100000)
-					p.tid = t
-				}
-			} else if p.tid != 0 {
-				slice(p.tid, 0)
-				p.tid = 0
-			}
 		}
 		events, isInterrupted := p.takePosted(r.batch[:0]), false
 		if len(events) == 0 {
@@ -205,7 +190,7 @@ func (r *runner) collectEvents() bool {
 			p.isWaiting.Store(false)
 			p.scheduleProbe()
 		}
-		r.unserved, r.isSaturated = events, (len(events) == batchSize || x.On('b') && len(events) >= 3) && !p.addRunner() && len(events) == batchSize
+		r.unserved, r.isSaturated = events, len(events) == batchSize && !p.addRunner()
 		if len(events) > 0 {
 			return true
 		}
@@ -241,9 +226,4 @@ func (p *Poller) addRunner() (isStarted bool) {
 		p.start((&runner{poller: p}).run)
 	}
 	return isStarted
-}
-func slice(tid int, ns uint64) {
-	if tid != 0 {
-		_ = unix.SchedSetAttr(tid, &unix.SchedAttr{Flags: unix.SCHED_FLAG_KEEP_POLICY, Runtime: ns}, 0)
-	}
 }

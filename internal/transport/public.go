@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/tessaly/registry/internal/x"
 	"time"
 
 	"github.com/tessaly/registry/internal/pki"
@@ -29,7 +28,7 @@ func NewPublicServer(credentials *pki.Credentials, limiter *connlimit.Limiter, i
 	return grpcserver.New(grpcserver.Options{
 		Credentials: credentials.TransportCredentials(credentials.PublicServerConfig()), InlineMethods: inlineMethods,
 		MaxStreams: MaxPublicStreams, MaxHeaderBytes: maxPublicHeaderBytes, MaxRequestBytes: maxPublicRequestBytes,
-		StreamWindow: publicStreamWindow, ConnectionWindow: connectionWindow, Limiter: limiter, MinPolledConnections: x.Int("XPOLL", minPolledConnections),
+		StreamWindow: publicStreamWindow, ConnectionWindow: connectionWindow, Limiter: limiter, MinPolledConnections: minPolledConnections,
 		HandshakeTimeout: handshakeTimeout, KeepaliveTimeout: publicKeepaliveTimeout,
 	})
 }

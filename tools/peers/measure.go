@@ -60,7 +60,6 @@ func measureChecks(ctx context.Context, o *options) error {
 		return err
 	}
 	sum := result.Series().Slice(warmUp, warmUp+o.duration).Sum()
-fmt.Fprintln(os.Stderr, "wire", sum.SchedulingLag.PercentileMilliseconds(50), sum.SchedulingLag.PercentileMilliseconds(99))
 	answerCount := float64(sum.CheckLatency.Count() - sum.FailedCheckCount)
 	return printJSON(map[string]any{
 		"checks_per_second": math.Round(answerCount / o.duration.Seconds()), "failed_count": sum.FailedCheckCount,

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/x"
 	"os"
 	"runtime"
 	"slices"
@@ -72,7 +71,6 @@ func assignCores(cores []int, nodes []devcluster.Node, dedicatedNames []string, 
 func (a coreAssignment) separateGenerator(isVaultBusy bool) {
 	shared := a[generatorName]
 	otherCount := (2*len(shared) + 4) / 5
-	otherCount = x.Int("XOTHER", otherCount)
 	proxyCount := otherCount / 2
 	if isVaultBusy {
 		proxyCount = 0
@@ -106,7 +104,7 @@ func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, g
 		// The agents stand for other hosts, and divide three quarters of the cores with the nodes.
 		return names, coreCount * 3 / 4 / (len(names) + len(gateways))
 	}
-	return names, x.Int("XNODE", computeLiveNodeCoreCount(coreCount, o.Cluster))
+	return names, computeLiveNodeCoreCount(coreCount, o.Cluster)
 }
 
 // confineProcesses sets t.coreSets as options select, and applies it. restore gives the current process
@@ -124,7 +122,7 @@ func (t *Target) confineProcesses(options *Options, callers *CallerSet) (restore
 	if t.coreSets, err = assignCores(cores, nodes, dedicatedNames, coresPerNode); err != nil {
 		return nil, err
 	}
-	if options.CoresPerGateway == 0 && (options.Callers.Protocol != ProtocolFleet || x.Int("XOTHER", 0) > 0) {
+	if options.CoresPerGateway == 0 && options.Callers.Protocol != ProtocolFleet {
 		t.coreSets.separateGenerator(options.Restore != nil || options.Fault == FaultIsolateVault)
 	}
 	restore = func() error { return setOwnAffinity(cores) }
@@ -156,9 +154,6 @@ func setOwnAffinity(cores []int) error {
 	err := setProcessAffinity(os.Getpid(), cores)
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.SetDefaultGOMAXPROCS()
-		if n := x.Int("XGP", 0); n > 0 {
-			runtime.GOMAXPROCS(n)
-		}
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package benchmark
 import (
 	"context"
 	"fmt"
-	"github.com/tessaly/registry/internal/x"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,9 +58,6 @@ func (m *measurement) run(ctx context.Context, model *loadgen.Model) (*Report, e
 	if !options.StartTime.IsZero() && time.Until(options.StartTime) < 0 {
 		return nil, fmt.Errorf("start_at=%s passed before this worker was ready", options.StartTime.Format(time.RFC3339))
 	}
-	if n := int64(x.Int("XALIGN", 0)); n > 0 {
-		options.StartTime = time.Unix(((time.Now().Add(options.WarmUp+50*time.Millisecond).Unix())/n+1)*n, 0).Add(-options.WarmUp)
-	}
 	var err error
 	if m.load, err = loadgen.Start(model, workload, m.callers.Callers, options.StartTime); err != nil {
 		return nil, err
@@ -86,7 +82,7 @@ func (m *measurement) observePeriods(ctx context.Context) error {
 		}
 		m.load.StopWrites()
 		close(m.measuredDone)
-		if workload := m.options.Workload; workload.WriteRate == 0 || workload.CheckRate == 0 || x.Int("XSHORT", 0) == 1 {
+		if workload := m.options.Workload; workload.WriteRate == 0 || workload.CheckRate == 0 {
 			return nil
 		}
 		m.checkOnly.start = m.measured.end + settleDuration

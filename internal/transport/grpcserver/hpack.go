@@ -3,8 +3,6 @@ package grpcserver
 import (
 	"bytes"
 	"encoding/binary"
-	"github.com/tessaly/registry/internal/x"
-	"unsafe"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -54,25 +52,11 @@ type hpackDecoder struct {
 	// dataStart is the position of data[0].
 	dataStart uint32
 	maxSize   int
-	library   *hpack.Decoder
-	emit      func(field) error
 }
 
 // decode passes each field of a complete block to emit, and stops at emit's first error. A field is valid
 // only during that call. scratch is temporary memory.
 func (d *hpackDecoder) decode(block []byte, scratch *bytes.Buffer, emit func(field) error) error {
-	if xLibrary {
-		if d.library == nil {
-			d.library = hpack.NewDecoder(4096, func(f hpack.HeaderField) {
-				d.emit(field{unsafe.Slice(unsafe.StringData(f.Name), len(f.Name)), unsafe.Slice(unsafe.StringData(f.Value), len(f.Value))})
-			})
-		}
-		d.emit = emit
-		if _, err := d.library.Write(block); err != nil {
-			return err
-		}
-		return d.library.Close()
-	}
 	input := hpackInput{remainder: block, scratch: scratch}
 	for len(input.remainder) > 0 && input.remainder[0]>>5 == sizeUpdatePattern>>5 {
 		size := input.readInteger(5)
@@ -208,5 +192,3 @@ func appendString(block []byte, text string) []byte {
 	}
 	return append(binary.AppendUvarint(append(block, maxPrefix), uint64(len(text)-maxPrefix)), text...)
 }
-
-var xLibrary = x.Int("XHPACK", 0) == 1

@@ -26,11 +26,6 @@ var rejectionCodes = map[string]codes.Code{"401": codes.Unauthenticated, "403": 
 // Receive returns the next encoded message, which belongs to the caller. After the last one it returns io.EOF
 // if the server's status is OK, and otherwise the cause of the call's end.
 func (s *Stream) Receive() ([]byte, error) {
-	if xLibrary {
-		var d []byte
-		err := s.library.RecvMsg(&d)
-		return d, err
-	}
 	for {
 		if message, isComplete := s.takeMessage(); isComplete {
 			return message, nil

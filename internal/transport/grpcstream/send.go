@@ -18,10 +18,6 @@ func (s *Stream) IsWritable() bool {
 
 // Send encodes a protobuf message and writes as much of it as it can. Receive reports a failure.
 func (s *Stream) Send(message any) {
-	if xLibrary {
-		s.library.SendMsg(message)
-		return
-	}
 	s.writeFrames(func() error {
 		encoded, err := codec.AppendMessage(append(s.unsent.AvailableBuffer(), make([]byte, messagePrefixBytes)...), message)
 		if err == nil {

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"google.golang.org/grpc"
 	"net"
 	"sync"
 	"time"
@@ -57,7 +56,6 @@ type Options struct {
 // Stream is one call. Any goroutine may send. One goroutine must keep calling Receive, which also answers the
 // server's control frames.
 type Stream struct {
-	library grpc.ClientStream
 	options Options
 	// ctx ends with the call. Its cause is the call's result.
 	ctx    context.Context
@@ -82,9 +80,6 @@ type Stream struct {
 
 // Open connects and starts the call, which ends at the latest with ctx. Its errors are gRPC statuses.
 func Open(ctx context.Context, options Options) (*Stream, error) {
-	if xLibrary {
-		return openLibrary(ctx, options)
-	}
 	s := &Stream{options: options, connectionWindow: initialWindow, streamWindow: initialWindow, streamWindowSetting: initialWindow}
 	if err := s.connect(ctx); err != nil {
 		return nil, status.Errorf(codes.Unavailable, "connect to address=%s: %v", options.Address, err)
