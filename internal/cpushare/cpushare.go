@@ -5,7 +5,6 @@
 package cpushare
 
 import (
-	"github.com/tessaly/registry/internal/xprobe"
 	"runtime"
 	"sync"
 )
@@ -25,7 +24,6 @@ type Share struct {
 func (s *Share) Acquire() {
 	// The limit is not fixed, because GOMAXPROCS follows the process's CPU affinity and cgroup.
 	slotCount := (runtime.GOMAXPROCS(0) + processorsPerSlot - 1) / processorsPerSlot
-	slotCount = xprobe.Env("XSLOT", slotCount)
 	turn := make(chan struct{})
 	s.mutex.Lock()
 	s.waiters = append(s.waiters, turn)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"github.com/tessaly/registry/internal/xprobe"
 	"io"
 	"slices"
 	"sync"
@@ -249,8 +248,6 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 		return err
 	}
 	sendTime := request.GetSendTimeUnixNanos()
-	xprobe.Record("arr", time.Duration(batch.arrival.Wall-sendTime), len(request.GetTokens()))
-	defer func(t time.Time, n int) { xprobe.Record("svc", time.Since(t), n) }(time.Now(), len(request.GetTokens()))
 	attempt := tokenAttemptPool.Get().(*tokenAttempt)
 	defer tokenAttemptPool.Put(attempt)
 	access, isDecided, err := attempt.tryAuthorizeChecks(s.caller, batch.arrival, sendTime)
@@ -263,7 +260,6 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 		return err
 	}
 	waiting := batch
-	xprobe.Record("noauth", 0, len(request.GetTokens()))
 	waiting.request = &tessalyv1.CheckStreamRequest{FirstCheckId: request.GetFirstCheckId(), SendTimeUnixNanos: sendTime}
 	waiting.request.Tokens, request.Tokens = request.GetTokens(), nil
 	waiting.request.Scopes, request.Scopes = request.GetScopes(), nil
@@ -315,7 +311,6 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 			buffers.check.submit(func(finished *check) {
 				defer reference.addReferences(-1)
 				requirement.Apply(finished.response)
-				xprobe.Record("wait", time.Duration(time.Now().UnixNano()-finished.arrival.Wall), 1)
 				s.addDelayedResult(checkID, finished.response)
 			})
 			continue

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"github.com/tessaly/registry/internal/xprobe"
 	"time"
 
 	"github.com/tessaly/registry/internal/clock"
@@ -28,7 +27,6 @@ func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, mess
 		s.reloadLocked(message.GetDiverged())
 		return err
 	}
-	defer xprobe.Since("lock", time.Now())
 	s.observeTime(messageTime)
 	received := s.holder.Received()
 	s.holder.Receive(freshness.Update[*index.Change]{

@@ -1,10 +1,8 @@
 package store
 
 import (
-	"github.com/tessaly/registry/internal/xprobe"
 	"iter"
 	"math"
-	"os"
 	"runtime"
 	"time"
 
@@ -45,18 +43,11 @@ type backgroundPacing struct {
 	restore, imports, catchUp *pacing.Pacer
 }
 
-func newBackgroundPacing(options *Options) (xresult backgroundPacing) {
+func newBackgroundPacing(options *Options) backgroundPacing {
 	controller := pacing.NewController(options.Clock.Monotonic)
-	defer func() {
-		xprobe.Rate = xresult.restore.GetRate
-		if os.Getenv("XIMP") != "" {
-			xprobe.Rate = xresult.imports.GetRate
-		}
-		xprobe.Start()
-	}()
 	return backgroundPacing{
 		controller: controller,
-		restore:    controller.AddPacer(int64(xprobe.Env("XRES", 32))<<20, restoreSlowdown),
+		restore:    controller.AddPacer(options.MinRestoreRate, restoreSlowdown),
 		imports:    controller.AddPacer(scaleMinRate(minImportRate, runtime.GOMAXPROCS(0)), importSlowdown),
 		catchUp:    controller.AddPacer(minCatchUpRate, catchUpSlowdown),
 	}
@@ -76,7 +67,7 @@ func (p *backgroundPacing) recordTask(task *Task, latency time.Duration) {
 
 // splitForPacing yields consecutive parts of steps, for one entry each. Empty steps are one empty part.
 func splitForPacing[Step interface{ SizeVT() int }](steps []Step, pacer *pacing.Pacer) iter.Seq[[]Step] {
-	targetCost := min(max(int(pacer.GetRate()*float64(xprobe.Env("XPART", 2000))/1e6), minPartCost), maxPartCost)
+	targetCost := min(max(int(pacer.GetRate()*partInterval.Seconds()), minPartCost), maxPartCost)
 	return func(yield func([]Step) bool) {
 		first, cost := 0, 0
 		for index, step := range steps {

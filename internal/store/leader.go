@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"github.com/tessaly/registry/internal/cpushare"
-	"github.com/tessaly/registry/internal/xprobe"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -178,7 +176,6 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
 	if l.overlay.ByteCount() < maxInFlightBytes[PriorityWrite] && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
 		l.replica.recordServingTime()
 	}
-	defer xprobe.Since("eval", time.Now())
 	proposal := &draft{position: l.position}
 	for next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt); next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetBytes-proposal.byteCount) {
 		proposal.takenCount++
@@ -269,9 +266,6 @@ func (l *leader) evaluateTask(proposal *draft, task *Task, quota registry.Quota)
 		Random:     rand.Uint64,
 		Limits:     l.options.Limits,
 		Quota:      quota,
-	}
-	if task.Pacer != nil {
-		defer cpushare.Long()()
 	}
 	if outcome, err = task.Evaluate(l.overlay.NewReader(l.view), environment); err != nil {
 		return registry.Outcome{}, err

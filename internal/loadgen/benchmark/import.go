@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/xprobe"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -59,12 +58,10 @@ func (r *importRun) run(ctx context.Context, origin time.Time) error {
 	command := exec.CommandContext(ctx, executable, "token", "import", "-", "--config", r.profileFile)
 	command.Stdin, command.Stderr = reader, r.options.Progress
 	r.options.printProgress("importing %d tokens", r.options.ImportTokenCount)
-	xprobe.Mark("bulk")
 	r.startOffset = time.Since(origin)
 	if output, err := command.Output(); err != nil {
 		return errors.Join(fmt.Errorf("run token import: %w", err), errors.New(string(output)))
 	}
-	xprobe.Mark("end")
 	r.endOffset, r.cpuTime = time.Since(origin), command.ProcessState.UserTime()+command.ProcessState.SystemTime()
 	return nil
 }

@@ -3,7 +3,6 @@ package benchmark
 import (
 	"context"
 	"fmt"
-	"github.com/tessaly/registry/internal/xprobe"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -83,7 +82,7 @@ func (m *measurement) observePeriods(ctx context.Context) error {
 		}
 		m.load.StopWrites()
 		close(m.measuredDone)
-		if workload := m.options.Workload; workload.WriteRate == 0 || workload.CheckRate == 0 || xprobe.Env("XFAST", 0) > 0 {
+		if workload := m.options.Workload; workload.WriteRate == 0 || workload.CheckRate == 0 {
 			return nil
 		}
 		m.checkOnly.start = m.measured.end + settleDuration
@@ -105,7 +104,6 @@ func (m *measurement) observePeriods(ctx context.Context) error {
 
 // runProcedure runs the restore, the import or the vault outage, if the options have one.
 func (m *measurement) runProcedure(ctx context.Context) (err error) {
-	xprobe.Mark("start")
 	ctx, cancel := context.WithTimeout(ctx, 2*MaxDuration)
 	defer cancel()
 	switch {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/xprobe"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -169,13 +168,11 @@ func (r *restoreRun) run(ctx context.Context, origin time.Time) error {
 	defer stopWatch()
 
 	r.options.printProgress("restoring %s to %s", r.prefix, r.incident.TargetTime().Format(time.RFC3339Nano))
-	xprobe.Mark("bulk")
 	r.startOffset = time.Since(origin)
 	job, err := r.restoreRange(ctx)
 	if err != nil {
 		return err
 	}
-	xprobe.Mark("end")
 	r.endOffset = time.Since(origin)
 	r.figures.RestoredBytes = job.GetReport().GetRestoredBytes()
 	r.figures.RestoredAccountCount = job.GetReport().GetAccountsRecreated() + job.GetReport().GetAccountsReverted()
@@ -247,7 +244,7 @@ func (r *restoreRun) measureDisk(ctx context.Context) error {
 	if r.target.cluster != nil {
 		directory = cmp.Or(directory, r.target.cluster.Directory())
 	}
-	if xprobe.Env("XFAST", 0) > 0 || directory == "" || r.options.Restore.Bytes == 0 || r.options.Restore.OverwriteUnderLoad {
+	if directory == "" || r.options.Restore.Bytes == 0 || r.options.Restore.OverwriteUnderLoad {
 		return nil
 	}
 	r.options.printProgress("measuring the sequential write limit of %s", directory)

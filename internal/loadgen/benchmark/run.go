@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/xprobe"
 	"maps"
 	"os"
 	"time"
@@ -161,7 +160,7 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 	if report, err = m.run(ctx, model); err != nil {
 		return report, err
 	}
-	if m.restore != nil && xprobe.Env("XFAST", 0) == 0 {
+	if m.restore != nil {
 		if err := m.restore.verify(ctx); err != nil {
 			return report, err
 		}

@@ -2,7 +2,6 @@ package pacing
 
 import (
 	"context"
-	"github.com/tessaly/registry/internal/xprobe"
 	"math"
 	"sync"
 	"time"
@@ -110,7 +109,7 @@ func (p *Pacer) adjustRate(slowdown Slowdown, wereChecksDelayed, isOverloaded bo
 		p.rate = min(p.rate*rateIncrease, p.minRate)
 	case slowdown.exceeds(p.toleratedSlowdown) || wereChecksDelayed || p.isRestrained:
 		p.rate = max(p.rate*rateDecrease, p.minRate)
-	case p.hasDelayed && xprobe.Env("XFIX", 0) == 0:
+	case p.hasDelayed:
 		p.rate = max(min(p.rate*rateIncrease, maxBytesPerSecond), p.minRate)
 	}
 	p.hasDelayed = false

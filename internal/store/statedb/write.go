@@ -5,10 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/tessaly/registry/internal/cpushare"
-	"github.com/tessaly/registry/internal/xprobe"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,9 +28,7 @@ func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.Ap
 	if byteCount >= minLargeWriteBytes {
 		db.largeWrites.Acquire()
 		defer db.largeWrites.Release()
-		defer cpushare.Long()()
 	}
-	defer xprobe.Since("apply", time.Now())
 	batch := db.pebble.NewBatchWithSize(byteCount, pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
 	mutations = sortMutations(mutations)
 	err := fillBatch(batch, shard, mutations, applied)
