@@ -90,5 +90,6 @@ An epoch took its number and its first commit time from one node's clock. Both n
 - A store outside the epoch's voters copies every shard again when it returns, even if its history is a prefix of the epoch's.
 - Entries that the vault had not pulled when the epoch began are in its next image, but their seconds cannot be restored.
 
-One of 1,557 further seeds asked those stores in the instant after a partition had healed, before it had reconnected. The seed now waits up to 3 s for the absent stores of its placement.
+Two of 3,043 further seeds failed. In the one that was read, the seed asked those stores just after a partition had healed, before it had reconnected. The seed now waits up to 3 s for the absent stores of its placement.
 If the only stores with the newer log stay unreachable, the shard is quarantined, as in a forced recovery.
+After that, 2,500 seeds of this fault and 1,714 of the default mix passed. Without the replacement of the seed, 10 of 100 fail.
