@@ -19,7 +19,7 @@ if it was the limit. A restore tolerated 1.5 at first, and latency never takes i
 and its minimum is relative: seven seconds of history per second, so ten minutes of backlog take at most 100 s at any write
 rate that the machines can archive that fast.
 
-The leader splits a batch into entries, one in flight per shard. Several batches in flight were not needed: the unpaced
+At first the leader split a batch into entries, one in flight per shard. Several batches in flight were not needed: the unpaced
 runs below already queue for something that all shards share.
 
 ## Measurements
@@ -112,3 +112,76 @@ the 40 GB restore took 152 s, but that run was not repeated, and the gain was no
 | 1.5 | 80, 80, 88 | 16.1, 6.7, 4.0 | 71, 35, 32 |
 
 In the two quieter pairs, a restore is a third faster, and revocations take 1.8 times as long meanwhile. Neither setting meets the check target.
+
+## What delays a check during bulk work
+
+An unpaced import under the standard load had a check p99 of 309 ms. Histograms in the servers split each check into the time until its goroutine reads it
+(*arrival*), its service, and a wait for a grant or release. All runs: 32 vCPUs, 6 per node, varied data, 200,000 to 300,000 tokens, standard rates, `bench check --import-tokens` or
+`bench restore`. The tables of this section are single runs of 3 to 8 s, in which the vCPUs waited up to 20 s for their host. Latencies are p99 in milliseconds.
+
+| At `2f7d8ba` | Cores per node | Check | Arrival | Checks that wait | Without a lease |
+|---|---|---|---|---|---|
+| No bulk work | 2.4 | 1.7 to 2.3 in a restore's last second | 0.7 | 0.9% | 0 |
+| Import, 53,000/s | 5.0 | 309 | 290 | 30% | 28% |
+| Restore of documents, 72 MB/s | 3.8 | 11.9 | 6.3 | 3.1% | 0 |
+| The same on tmpfs | 4.0 | 14.2 | 8.9 | 2.1% | 0 |
+| Restore of 300,000 deleted accounts in 5.4 s | 4.3 | 25.7 | 25 | 1.7% | 0 |
+
+- **The wait for a processor is the cause.** The Go scheduler polls the network only on a processor without work, or every 10 ms, and takes from its global queue once per 61 time slices.
+  In a trace of an import, all six processors were taken for a third of the time, in spans of over 1 ms. Lease renewals waited too, and the barrier path then cost more CPU.
+- **The pacer could not see it.** A goroutine whose socket nobody has polled is not runnable. The runtime reported a p99 of 1.3 ms while arrivals took 25.
+- **Not the disk**, contrary to the earlier guess: tmpfs changed nothing. Not the index's lock, held for under 1 ms at p99, nor the collector, which marked for 2 to 3% of the time.
+- **Pending changes come second.** Writes take twice as long, so 2 to 3% of the checks wait for one, 4 to 5 ms in the median.
+
+| Change | Reason |
+|---|---|
+| Imports are background work with their own pacer | They had none. |
+| A restore's parts follow each other in the log without waiting for a release, and hold 2 ms of the rate | A part's size was rate times latency, so a slow commit made larger entries and slower commits. |
+| A third of the processors at most write large batches to Pebble, and as many compress large requests | All shards' batches are due together. The p99 of one write fell from 15 to 1.6–2.7 ms, with the smaller parts. |
+| While the process answers checks, a timer expires through the network poller every millisecond. One wake-up that is 2 ms late lowers the rate. | It measures the arrival delay. |
+
+With the first three and fixed rates, the tail follows the cores in use:
+
+| Work, and rate per store | Result | Cores per node | Check p99 | With `GOMAXPROCS` 9 | With 12, and time slices of 20 ms for bulk threads |
+|---|---|---|---|---|---|
+| Import, 48 MiB/s | 21,000/s | 3.5 | 5.6; 360 with a host wait of 60 s | 7.3 | |
+| Import, 110 MiB/s | 45,000/s | 4.4 | 47, traced | 109 | 20 |
+| The same in parts of 0.6 ms, one batch at a time | 44,000/s | 4.6 | 134 | | |
+| Documents, 32 MiB/s | 60 MB/s | 3.7 | 7.8, traced | 17, with a host wait of 39 s | |
+| Documents, 64 MiB/s | 94 MB/s | 3.7 | 11.3 | | 10.9 |
+| Deleted accounts, 32 MiB/s | 31,000/s | 4.3 | | 10.4 | |
+| Deleted accounts, 80 MiB/s | 60,000/s | 4.4 | 97, traced | 34 | |
+
+**The second design** leaves priorities to the kernel: more processors than cores, and bulk threads that any other preempts. It is the commit "Try more processors and long time slices
+for bulk work", with the histograms. It keeps the leases at high rates, but reached the target nowhere, and more processors than a cgroup's quota invite throttling. Smaller parts were worse,
+because each proposal has a fixed cost.
+
+### Result
+
+`e717d11` against the commit "Slow background work when a wake-up is late while checks are served", alternating. The latter has other changes too, and a generator that builds documents on
+fewer cores. Without bulk work it had a check p99 of 3.8 ms and a revocation p99 of 20 ms in one run. The host was busy: the vCPUs waited 559, 3 and 76 s in the older runs, and 241, 22 and 71 s in the newer. No request failed.
+
+```sh
+tessaly bench check --dataset varied --tokens 200000 --warm-up 4s --duration 1s --import-tokens 160000   # or --restore-bytes 1GiB
+```
+
+| | Before | After |
+|---|---|---|
+| Import: tokens/s | 19,000; 79,000; 68,000 | 24,000; 27,000; 29,000 |
+| Import: check p99 | 352; 64; 97 | 7.0; 6.4; 5.8 |
+| Import: revocation p99 | 393; 82; 125 | 25; 28; 18 |
+| Restore of 1 GiB: seconds | 10.1; 5.2; 5.6 | 6.2; 6.1; 6.8 |
+| Restore: check p99 | 338; 17.9; 28.3 | 21.6; 14.4; 22.9 |
+| Restore: revocation p99 | 258; 70; 87 | 63; 62; 67 |
+| Overwrite: check p99 | 815; 60; 106 | 63; 37; 39 |
+
+The import is within twice that normal run, but not within twice the 2.9 ms of the [baseline](baseline.md#varied-data). The restore misses the target. Its seconds here include the end of the
+overwrite and the flushes after it. At its minimum rate it adds 1.2 cores to a node's 2.5, and a profile has no large part: sockets and TLS about 25%, scheduling 12%, copying 8%, SHA-256 6%, flushes 6%.
+On six cores, either the rate or the tail can be had. `vault.minimum_restore_rate` chooses.
+
+The overwrite is ordinary batches, which nothing paces. `Task.Pacer` could do that, but a batch that is delayed beyond the client's 2 s is sent again. That was not built.
+
+### An import on an idle cluster
+
+With the scheduler's mean latency as a signal, an import without any traffic stayed at 28,000 tokens/s on a busy machine: its own work raised that latency. Without the signal it reached 125,000/s (1.2 million
+tokens, one run each). So an import yields only to late wake-ups, to slow writes, and to a vault that is 5 s behind. A gateway in a process of its own sends no signal.

@@ -100,6 +100,35 @@ An alias takes 30.8 bytes of gateway memory (target 40). Parsing and both look-u
 ones, alternating, with 2 million of each. At 150,000 checks/s through the Go client, the servers' CPU per check was 9.0, 14.0, 19.3 and 30.6 µs against 10.5, 11.9, 14.1 and 21.9,
 and p99 was 23, 26, 12 and 13 ms against 25, 24, 13 and 32. The machine's load fell throughout and each imported run came second, so that neither shows nor refutes the 20% target.
 
+## Imported against native checks
+
+`bench check --imported` imports every checked token. Alternating runs on varied data, native first; p99 in milliseconds, and the servers' CPU per check in µs. No answer was wrong.
+
+| Machine and load | Native p99 | Imported p99 | Native CPU | Imported CPU |
+|---|---|---|---|---|
+| 32 vCPUs, 200,000 tokens, 180,000/s for 3 s | 1.05; 1.50; 0.88 | 13.3; 0.71; 0.80 | 12.4; 12.6; 11.9 | 15.8; 12.6; 12.9 |
+| 8 vCPUs for everything, 1 million of each, 60,000/s for 6 s | 9.0; 7.6; 7.7 | 8.0; 7.6; 7.8 | 44.0; 26.4; 24.6 | 28.2; 26.1; 28.1 |
+| The same on the barrier path | 10.9; 11.7; 11.3 | 25.7; 12.2; 13.9 | 41.3; 45.3; 42.3 | 45.7; 44.6; 48.7 |
+| The same with 1,000 writes/s, on the lease path | 12.9; 21.4; 15.9 | 17.2; 19.8; 20.2 | 29.2; 38.5; 27.3 | 27.0; 26.8; 28.1 |
+| 8 vCPUs, unary gRPC, 20,000/s | 0.80; 0.95; 2.48 | 0.88; 1.78; 1.39 | 75.0; 74.5; 82.4 | 78.9; 81.9; 83.2 |
+
+The medians of CPU are within 10% everywhere. The p99 is within 20% on the lease path without writes. On the barrier path and with writes its median is 23 and 24% higher, and with unary calls
+46%, but the runs of one variant differ by more than that, so these are not settled. With writes, each replacement of a token is an import of three steps. In the run with 13.3 ms the host was busy and the generator
+lagged by 4.4 ms. A native check takes one branch for imports, the test of its prefix.
+
+## The cost of an import
+
+On 8 vCPUs with the vault, 2 million varied tokens took 171 µs each on the three live nodes, 61 µs on the vault and 10 µs in the command, and 9.5 GB. Point reads were 41% of a node's CPU. The guess that they
+would slow down with the size was mostly wrong: without the vault, 7 million went from 37,000/s to about 31,000/s, with a state of 150 bytes per token.
+
+Five of the ten reads were for revocations by name and tombstones, which are rare, and took 15% of a node's CPU. The leader's filter for absent rows now answers them; that gain was not timed by itself.
+Validating against the gateway's index would save the first step, and was not built. [Pacing](background-pacing.md#what-delays-a-check-during-bulk-work) has the effect on checks.
+
+## As a user
+
+Of 72 variants of a CSV and a JSON Lines file, and 48 of a list of revocations, none was misread. `account import` refused lone carriage returns, and now shares the reader. A killed import had printed no line to resume from, and
+an interrupted one blamed a gateway. 100,003 maliciously revoked tokens were listed in 6.6 s. Their reissue was killed after 1 s and repeated in 2.7 s, which left one secret for each.
+
 ## Left open
 
 - A gateway's snapshot load grows the alias table step by step, instead of building it once as it does the token table.
