@@ -117,11 +117,11 @@ In the two quieter pairs, a restore is a third faster, and revocations take 1.8 
 
 An unpaced import under the standard load had a check p99 of 309 ms. Histograms in the servers split each check into the time until its goroutine reads it
 (*arrival*), its service, and a wait for a grant or release. All runs: 32 vCPUs, 6 per node, varied data, 200,000 to 300,000 tokens, standard rates, `bench check --import-tokens` or
-`bench restore`. The tables of this section are single runs of 3 to 8 s, in which the vCPUs waited up to 20 s for their host. Latencies are p99 in milliseconds.
+`bench restore`. The tables of this section are single runs of 3 to 8 s, in which the vCPUs waited up to 20 s for their host. Only the first table is of a build with cgo. Latencies are p99 in milliseconds.
 
 | At `2f7d8ba` | Cores per node | Check | Arrival | Checks that wait | Without a lease |
 |---|---|---|---|---|---|
-| No bulk work | 2.4 | 1.7 to 2.3 in a restore's last second | 0.7 | 0.9% | 0 |
+| No bulk work | 2.4 | 1.7 to 3.1 in a restore's last second | 0.7 | 0.9% | 0 |
 | Import, 53,000/s | 5.0 | 309 | 290 | 30% | 28% |
 | Restore of documents, 72 MB/s | 3.8 | 11.9 | 6.3 | 3.1% | 0 |
 | The same on tmpfs | 4.0 | 14.2 | 8.9 | 2.1% | 0 |
@@ -176,7 +176,7 @@ tessaly bench check --dataset varied --tokens 200000 --warm-up 4s --duration 1s 
 | Overwrite: check p99 | 815; 60; 106 | 63; 37; 39 |
 
 The import is within twice that normal run, but not within twice the 2.9 ms of the [baseline](baseline.md#varied-data). The restore misses the target. Its seconds here include the end of the
-overwrite and the flushes after it. At its minimum rate it adds 1.2 cores to a node's 2.5, and a profile has no large part: sockets and TLS about 25%, scheduling 12%, copying 8%, SHA-256 6%, flushes 6%.
+overwrite and the flushes after it. At its minimum rate it adds 1.2 cores to a node's 2.5, and a profile has no large part: TLS with its sockets 17%, scheduling 12%, copying 8%, SHA-256 6%, flushes 6%.
 On six cores, either the rate or the tail can be had. `vault.minimum_restore_rate` chooses.
 
 The overwrite is ordinary batches, which nothing paces. `Task.Pacer` could do that, but a batch that is delayed beyond the client's 2 s is sent again. That was not built.

@@ -168,6 +168,13 @@ revocation p99 of 111 ms. Both targets are still missed, and the gain in rate co
 | Harness: 2 cores for the proxy alone, 6 for the vault, 6 for the generator | 111 against 131 MB/s, and a check p99 of 14 against 10 ms. |
 | Direct streams for the feed | Not built. Both ends must keep reading, whereas the vault stops to apply back pressure. |
 
+## Varied documents
+
+In one run at 95 MB/s as stored, with little other load, a store used 2.4 cores and a vault node about 1.6. The vault's largest parts were SHA-256 (16%), reading documents (14%, of which
+opening the segment for each read is 5%), AES-GCM (11%) and indexing (10%). Varied documents shrink to about 40%, so 40 GB in 120 s is 135 MB/s as stored. By these figures that is about 2.3 cores per vault copy and at most 3.4 per
+zone of stores. With three stores, each would also send 225 MB/s: 90 to its followers and 135 to the vault. Those are calculations, and no code was changed for them. [Pacing](background-pacing.md#what-delays-a-check-during-bulk-work) has the
+latencies, and the parts that no longer wait for each other.
+
 ## Not tried
 
 - Reusing the plan's scan for the transfer.
