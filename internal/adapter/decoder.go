@@ -19,7 +19,7 @@ import (
 // or an empty intersection, and would select every account, every scope or an unconditional write.
 var restrictingFields = []protoreflect.FullName{
 	"tessaly.v1.CheckRequest.scope", "tessaly.v1.CheckRequest.audience",
-	"tessaly.v1.IssueTokenRequest.scopes", "tessaly.v1.IssueTokenRequest.revocations_per_minute",
+	"tessaly.v1.IssueTokenRequest.scopes", "tessaly.v1.IssueTokenRequest.revocations_per_minute", "tessaly.v1.ImportedToken.scopes",
 	"tessaly.v1.KeyRange.prefix", "tessaly.v1.KeyRange.start", "tessaly.v1.KeyRange.end",
 	"tessaly.v1.RestoreSpecification.changed_by_principal",
 }

@@ -29,6 +29,7 @@ func TestIgnoredInputIsRefused(t *testing.T) {
 		{http.MethodPatch, "/v1/accounts/a", `{"disabled": true, "expectedRevision": null}`, "expected_revision is zero"},
 		{http.MethodPost, "/v1/tokens", `{"account": "a", "ttl": "1s", "scopes": []}`, "scopes is zero or empty"},
 		{http.MethodPost, "/v1/check", `{"token": "a", "scope": ""}`, "scope is zero or empty"},
+		{http.MethodPost, "/v1/tokens:import", `{"tokens": [{"account": "a", "scopes": []}]}`, "scopes is zero or empty"},
 		{http.MethodPost, "/v1/batch", `{"operations": [{}, {"delete_account": {"name": "a", "expected_revision": "0"}}]}`, "expected_revision is zero"},
 		{http.MethodPost, "/v1/restores", `{"specification": {"range": {"prefix": ""}}}`, "prefix is zero or empty"},
 		{http.MethodPost, "/v1/tokens/first:revoke", `{"token_id": "second"}`, "token_id has different values"},

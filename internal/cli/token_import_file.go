@@ -339,6 +339,8 @@ func (l *tokenLine) parseFields(fields *tokenFields) (err error) {
 	}
 	if l.token.Scopes, err = parseList(fields[fieldScopes]); err != nil {
 		return fmt.Errorf("scopes: %w", err)
+	} else if len(l.token.Scopes) == 0 && fields[fieldScopes] != "" {
+		return errors.New("scopes is an empty list, but a token without scopes gets all of its account's: use null for that, or leave the token out")
 	}
 	if l.token.Audiences, err = parseList(fields[fieldAudiences]); err != nil {
 		return fmt.Errorf("audiences: %w", err)

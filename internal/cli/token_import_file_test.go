@@ -62,6 +62,8 @@ func TestBadTokenRecordIsReportedWithItsLine(t *testing.T) {
 		{`{"account": "a", "sha256": "$1"}` + "\n\n" + `{"account": "a", "sha256": "$2", "expires": 1}`, `unknown key "expires"`, 3},
 		{`{"account": "a", "sha256": "$1", "revoked": true, "revoked": false}`, "repeated", 1},
 		{`{"account": "a", "sha256": "$1", "expire_time": 1900000000}`, "JSON number", 1},
+		{`{"account": "a", "sha256": "$1", "scopes": []}`, "scopes is an empty list", 1},
+		{"account,sha256,scopes\na,$1,{}", "scopes is an empty list", 2},
 		{`{"account": "a", "sha256": "$1"} {}`, "one complete JSON object", 1},
 	} {
 		lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(example.content))))
