@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/dataset"
@@ -21,6 +23,7 @@ import (
 const (
 	billingPrefix       = "billing/"
 	billingAccountCount = 3000
+	readerCount         = 16
 	// The job damages one batch per deleteInterval.
 	batchSize           = 100
 	deleteInterval      = 60 * time.Millisecond
@@ -224,28 +227,38 @@ func (s *scenario) restoreAccounts(ctx context.Context) error {
 }
 
 func (s *scenario) checkRestoredTokens(ctx context.Context) error {
-	for account, issued := range s.recovery.tokens {
-		name := billingData.AccountName(account)
-		restored, err := s.gateways["a1"].GetAccount(ctx, name)
-		if err != nil {
-			return err
-		} else if !bytes.Equal(restored.Document, billingData.Document(uint64(account))) {
-			return fmt.Errorf("account=%s: the document of size=%d differs from that before the damage", name, len(restored.Document))
-		}
-		if account == 0 {
-			continue
-		}
-		result, err := s.checkUntilAnswered(ctx, "c1", issued.Token)
-		if err != nil {
-			return fmt.Errorf("check the token of account=%s: %w", name, err)
-		} else if !result.Valid || result.Account != name || !slices.Equal(result.Scopes, billingData.AccountScopes(account, 0)) {
-			return fmt.Errorf("check the token of account=%s: valid=%t account=%q scopes=%q reason=%s, expected valid with the account's scopes",
-				name, result.Valid, result.Account, result.Scopes, result.Reason)
-		}
+	readers, readContext := errgroup.WithContext(ctx)
+	readers.SetLimit(readerCount)
+	for account := range s.recovery.tokens {
+		readers.Go(func() error { return s.checkRestoredAccount(readContext, account) })
+	}
+	if err := readers.Wait(); err != nil {
+		return err
 	}
 	s.printObservation("all %d accounts are back, and every document is identical", billingAccountCount)
 	s.printObservation("the %d tokens that did not leak are valid again", billingAccountCount-1)
 	return s.verifyChecks(ctx, "leaked", s.recovery.tokens[0].Token, resultRevoked, "a1", "b1", "c1")
+}
+
+func (s *scenario) checkRestoredAccount(ctx context.Context, account int) error {
+	name := billingData.AccountName(account)
+	restored, err := s.gateways["a1"].GetAccount(ctx, name)
+	if err != nil {
+		return err
+	} else if !bytes.Equal(restored.Document, billingData.Document(uint64(account))) {
+		return fmt.Errorf("account=%s: the document of size=%d differs from that before the damage", name, len(restored.Document))
+	}
+	if account == 0 {
+		return nil
+	}
+	result, err := s.checkUntilAnswered(ctx, "c1", s.recovery.tokens[account].Token)
+	if err != nil {
+		return fmt.Errorf("check the token of account=%s: %w", name, err)
+	} else if !result.Valid || result.Account != name || !slices.Equal(result.Scopes, billingData.AccountScopes(account, 0)) {
+		return fmt.Errorf("check the token of account=%s: valid=%t account=%q scopes=%q reason=%s, expected valid with the account's scopes",
+			name, result.Valid, result.Account, result.Scopes, result.Reason)
+	}
+	return nil
 }
 
 func (s *scenario) checkVaultRefusal(ctx context.Context) error {
