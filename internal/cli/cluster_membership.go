@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -148,6 +149,9 @@ is added to the deny list of every node.`,
 	}
 }
 
+// topologyDelay bounds the time until every reachable node knows of a change of the membership.
+const topologyDelay = 10 * time.Second
+
 // removeMember also succeeds if an attempt without an answer has removed the node, so that a later one does not find it.
 func removeMember(ctx context.Context, cluster tessalyv1.ClusterServiceClient, name string) (*tessalyv1.ChangeMembershipResponse, error) {
 	before, err := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
@@ -155,11 +159,15 @@ func removeMember(ctx context.Context, cluster tessalyv1.ClusterServiceClient, n
 		return nil, err
 	}
 	response, err := cluster.RemoveNode(ctx, &tessalyv1.RemoveNodeRequest{Name: name})
-	if client.ReasonOf(err) == client.ReasonNotFound && findNodeStatus(before, name) != nil {
+	if client.ReasonOf(err) != client.ReasonNotFound || findNodeStatus(before, name) == nil {
+		return response, err
+	}
+	// The node that reports the status may learn of the removal later than the one that has answered.
+	for deadline := time.Now().Add(topologyDelay); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(statusPollInterval) {
 		after, statusErr := cluster.GetClusterStatus(ctx, &tessalyv1.GetClusterStatusRequest{})
 		if statusErr == nil && after.TopologyVersion > before.TopologyVersion && findNodeStatus(after, name) == nil {
 			return &tessalyv1.ChangeMembershipResponse{TopologyVersion: after.TopologyVersion}, nil
 		}
 	}
-	return response, err
+	return nil, err
 }

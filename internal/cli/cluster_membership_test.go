@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"testing"
 
@@ -15,15 +16,18 @@ import (
 // repeatingCluster removes its only member, and answers as it does to a repeated attempt.
 type repeatingCluster struct {
 	tessalyv1.ClusterServiceClient
-	status *tessalyv1.ClusterStatus
+	// status becomes nextStatus one call late, as on a node that learns of a change from the others.
+	status, nextStatus *tessalyv1.ClusterStatus
 }
 
 func (c *repeatingCluster) GetClusterStatus(context.Context, *tessalyv1.GetClusterStatusRequest, ...grpc.CallOption) (*tessalyv1.ClusterStatus, error) {
-	return c.status, nil
+	current := c.status
+	c.status = cmp.Or(c.nextStatus, current)
+	return current, nil
 }
 
 func (c *repeatingCluster) RemoveNode(context.Context, *tessalyv1.RemoveNodeRequest, ...grpc.CallOption) (*tessalyv1.ChangeMembershipResponse, error) {
-	c.status = &tessalyv1.ClusterStatus{TopologyVersion: c.status.TopologyVersion + 1}
+	c.nextStatus = &tessalyv1.ClusterStatus{TopologyVersion: c.status.TopologyVersion + 1}
 	return nil, apierror.New(client.ReasonNotFound, "not a member")
 }
 
