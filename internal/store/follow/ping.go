@@ -51,7 +51,7 @@ func (h *Hub) pingIfDue(lookahead time.Duration) time.Duration {
 	if now+lookahead < h.nextPingTime {
 		return h.nextPingTime - now
 	}
-	number, interval := h.probations.startRound(now), fanout.ComputeInterval(len(h.streams), runtime.GOMAXPROCS(0))
+	number, interval := h.probations.startRound(now, h.GetFanOutInterval()), fanout.ComputeInterval(len(h.streams), runtime.GOMAXPROCS(0))
 	for stream := range h.streams {
 		interval = max(interval, time.Duration(stream.fanOutInterval.Load()))
 	}

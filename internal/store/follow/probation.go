@@ -19,17 +19,17 @@ const (
 // lease costs only its own callers one round trip. Each store judges every gateway by its node name, whether or not it leads a
 // shard, so a verdict survives the gateway's restarts and a change of leader. It is safe for concurrent use.
 type probations struct {
-	mutex     sync.Mutex
-	round     uint64
-	roundTime time.Duration
-	gateways  map[string]*gatewayRecord
+	mutex                        sync.Mutex
+	round                        uint64
+	roundTime, previousRoundTime time.Duration
+	gateways                     map[string]*gatewayRecord
 }
 
 type gatewayRecord struct {
 	streamCount int
 	// isMeasured is false until the gateway has answered a ping on its current stream.
 	isMeasured bool
-	// Record.Delay is freshness.Never until the answer in the current round.
+	// Record.Delay is freshness.Never until an answer in the current round, to its ping or the one before.
 	probation.Record
 }
 
@@ -72,15 +72,20 @@ func (p *probations) recordAnswer(name string, round uint64, isBusy bool, now ti
 	if !record.isMeasured {
 		record.isMeasured, record.Delay = true, freshness.Never
 	}
-	if round == p.round {
+	switch round {
+	case p.round:
 		if record.Delay = now - p.roundTime; isBusy {
 			record.Delay = min(record.Delay, minLateDelay)
 		}
+	case p.round - 1:
+		// Pings that travel with the store's rounds can be closer than the delay that is tolerated.
+		record.Delay = now - p.previousRoundTime
 	}
 }
 
-// startRound judges the last round, and returns the number of the next.
-func (p *probations) startRound(now time.Duration) uint64 {
+// startRound judges the last round, and returns the number of the next. A write waits up to fanOutInterval for its round anyway,
+// so a gateway may be that much later: its checks would wait several intervals on the barrier path.
+func (p *probations) startRound(now, fanOutInterval time.Duration) uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	measured := make([]*probation.Record, 0, len(p.gateways))
@@ -91,11 +96,11 @@ func (p *probations) startRound(now time.Duration) uint64 {
 			delete(p.gateways, name)
 		}
 	}
-	probation.JudgeRound(now, minLateDelay, measured)
+	probation.JudgeRound(now, minLateDelay+fanOutInterval, measured)
 	for _, record := range measured {
 		record.Delay = freshness.Never
 	}
-	p.round, p.roundTime = p.round+1, now
+	p.round, p.roundTime, p.previousRoundTime = p.round+1, now, p.roundTime
 	return p.round
 }
 

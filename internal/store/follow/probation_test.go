@@ -14,7 +14,8 @@ type pingRounds struct {
 	probations
 	now time.Duration
 	// busyName is the gateway that reports itself as busy.
-	busyName string
+	busyName       string
+	fanOutInterval time.Duration
 }
 
 func newPingRounds(names ...string) *pingRounds {
@@ -28,7 +29,7 @@ func newPingRounds(names ...string) *pingRounds {
 // run lets each gateway answer after its delay. One without a delay does not answer.
 func (r *pingRounds) run(duration time.Duration, delays map[string]time.Duration) {
 	for end := r.now + duration; r.now < end; r.now += pingInterval {
-		round := r.startRound(r.now)
+		round := r.startRound(r.now, r.fanOutInterval)
 		for name, delay := range delays {
 			r.recordAnswer(name, round-uint64(delay/pingInterval), name == r.busyName, r.now+delay%pingInterval)
 		}
@@ -69,6 +70,15 @@ func TestBusyGatewayKeepsItsLeasesUnlessItMissesWholeRounds(t *testing.T) {
 	require.Empty(t, rounds.listNames(rounds.now))
 	rounds.run(time.Second, map[string]time.Duration{"a": 0, "b": 0, "c": 60 * time.Millisecond})
 	require.Equal(t, []string{"c"}, rounds.listNames(rounds.now))
+}
+
+func TestFanOutIntervalAddsToTheToleratedDelay(t *testing.T) {
+	for delay, expected := range map[time.Duration][]string{30 * time.Millisecond: nil, 45 * time.Millisecond: nil, 60 * time.Millisecond: {"c"}} {
+		rounds := newPingRounds("a", "b", "c")
+		rounds.fanOutInterval = 36 * time.Millisecond
+		rounds.run(10*time.Second, map[string]time.Duration{"a": 0, "b": 0, "c": delay})
+		require.Equal(t, expected, rounds.listNames(rounds.now), "delay=%s", delay)
+	}
 }
 
 func TestShortStallAndGracefulRestartAreNoFaults(t *testing.T) {
