@@ -36,6 +36,7 @@ changes, which covers 13 peers on 8 cores. With an interval:
 - Writes, their replies and awaited grants leave at once while they are rare, by a token bucket per peer, and otherwise wait too.
 
 No rule of the freshness protocol changes, since each of these is only a delay. The simulation runs on one processor, so all of its clusters use an interval.
+Probes later moved to a stream of their own, on which their rounds are two intervals apart.
 The price is latency: a write waits half an interval for its round, and up to two more on a busy pair.
 
 ## Rehearsal
@@ -58,3 +59,55 @@ After the first change, a third of the leases were missing on stores that were h
 clocks differed by 37 to 103 ms. A lease ends at the earlier of the gateway's and the leader's wall time plus 140 ms, so a gateway that is ahead loses that much of each lease.
 The 40 ms between renewals and a grant that waited 40 ms for a frame left nothing. A grant now waits for one interval at most, and all later runs
 first stepped the clocks to within about 2 ms, as NTP would. The first collapse ran with that skew too, which explains some of its missing leases but not its latency.
+
+## 30 gateways and 102 stores
+
+Every node had a machine of its own, with 204 shards, no vault and the default configuration, apart from the profiler's endpoint. Each gateway's machine, of 5 vCPUs, also ran the generator of the next gateway. Runs last 10 s,
+and latencies are in milliseconds. The share of leases is sampled from `tessaly_gateway_leased_shards` every 2 s. No answer was wrong.
+
+```sh
+tessaly bench check $WORKER --rate 180030 --write-rate 6018 --duration 10s --warm-up 3s
+tessaly bench write $WORKER --rate 59976 --check-rate 180030 --document-bytes 0 --duration 10s --warm-up 3s
+tessaly bench write $WORKER --rate 0 --concurrency $((256 * STORES)) --check-rate $((20 * STORES)) --document-bytes 0 ...    # with documents: 128 per store
+```
+
+### Leases
+
+| Stores | Load | Leases: mean, median gateway | Check p50 / p99 | Revocation p50 / p99 | Bare round trip p50 / p99 | Failed checks; writes | Median store: busy, stolen |
+|---|---|---|---|---|---|---|---|
+| 1 vCPU, `c64f96c`, 2 million tokens | Standard | 68%, 71% | 41 / 171 | 141 / 492 | 3.4 / 17 | 0; 6 | 67%, 24% |
+| The same | 60,000 small writes/s | 30%, 33% | 115 / 281 | 317 / 2,310 | 4.5 / 18 | 423; 7,160 | 68%, 30% |
+| The same with leases of 500 ms, 510,000 tokens | Standard | 88%, 99% | 4.9 / 307 | 101 / 602 | 3.2 / 59 | 4,204; 0 | 66%, 23% |
+| 2 vCPUs, `730fed6`, 510,000 tokens | Standard | 95%, 100% | 4.2 / 73 | 35 / 114 | 3.2 / 19 | 0; 0 | 47%, 1% |
+| The same | Standard | 92%, 100% | 4.1 / 76 | 35 / 114 | 3.1 / 19 | 0; 0 | 49%, 1% |
+| The same | 60,000 small writes/s | 69%, 99% | 12 / 142 | 72 / 223 | 5.7 / 39 | 0; 0 | 62%, 3% |
+
+**Not every gateway answered locally.** There were two causes.
+
+1. *A store of one vCPU is saturated by its packets.* Its process had 0.22 cores, and the rest went to the tunnel and the hypervisor. The rehearsal had understated that: with the gateways on two machines
+   a store's machine counted 8,300 segments per second, and with 30 it counted 14,000, probably because the tunnel batches per peer. Renewals then took longer than a lease. The longer lease isolates this: the stores were as busy, and the median
+   gateway held its leases. (One gateway's machine lost half of its time to its host in that run, and failed the checks.) With two vCPUs the default lease held.
+2. *Probation.* In the second standard run, 25 gateways held at least 99% of their leases, with a check p99 of 10 to 41 ms. The other five had machines with 6 to 14% of steal time, and the three
+   worst a bare round trip of 8 to 9 ms in the median. At ten times the writes, 11 gateways held 75% or less, with 5 to 30 ms. Their probation saved a write less than its wait for a round, and raised their check p99 to 80 to 230 ms.
+   Pings that travel with rounds 24 ms apart also counted any later answer as missing. The tolerated delay is now 10 ms plus the interval, and an answer to the previous ping counts with its true delay.
+   **That change is tested, but was not measured at this size.**
+
+Seven of the gateways had 8 vCPUs in the runs with the larger stores.
+
+### Writes
+
+Closed loops on the stores of one vCPU, at `c64f96c`. The six small clusters ran at the same time, after the large one, on its machines. So the runs did not alternate.
+
+| Gateways, stores | Small writes per second | With documents | The large cluster's share of linear: small; documents |
+|---|---|---|---|
+| 30, 102 | 79,400 (29 of 30 generators); 79,776; 70,371 | 33,192 | |
+| 30, 12 | 10,185; 10,948; 10,873; 11,487; 11,871 | 5,256; 5,875; 5,272 | **85%**; 74% |
+| 4, 12 | 33,059; 34,022; 30,101; 28,851; 25,578; 27,695 | 13,771; 13,093; 11,583 | 32%; 30% |
+
+With the same gateways at both sizes, as in the [first measurement](separate-machines.md#102-stores), the median of small writes meets the 80%, and the worst run has 76%. Up to 7,481 writes of a large run took over 2 s, and are not counted.
+Against a cluster with proportionally fewer gateways, scaling is far from linear: on these stores, 26 further gateways cost 63% of the peak. At saturation the large cluster held only a third of its leases.
+
+## What remains
+
+By the code, a pair still exchanges about 75 frames per second at the standard load, of which 16 are the idle streams' keep-alives, and each frame has a TCP acknowledgement of its own. One connection per pair for both
+directions would about halve the packets. Only a relay would make a store's cost independent of the number of gateways.
