@@ -194,7 +194,7 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 			return target.receiveUpdate(s, update, messageTime)
 		}),
 		dispatchByShard(s.gateway, message.GetGrants(), func(target *shard, grant *nodepb.Grant) error {
-			target.receiveGrant(grant, messageTime)
+			target.receiveGrant(s, grant, messageTime)
 			return nil
 		}),
 	)

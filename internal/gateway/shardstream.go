@@ -12,14 +12,20 @@ import (
 
 // This file translates between a shard's freshness.Holder and the messages of the Follow streams.
 
+// isSubscribedTo reports whether an update or grant from source is of the holder's term (rule 12). A store serves a subscription
+// in its current term, but announces a new one before any of its messages. It requires s.mutex.
+func (s *shard) isSubscribedTo(source *session) bool {
+	leader := s.leader.Load()
+	return leader != nil && leader.session == source && leader.isSubscribed
+}
+
 // receiveUpdate consumes a part of the validity stream.
 func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, messageTime clock.Interval) error {
 	changes, err := decodeChanges(message.GetChanges())
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A stream announces a new term before any of its updates.
-	if leader := s.leader.Load(); s.holder == nil || leader == nil || leader.session != source || !leader.isSubscribed {
+	if s.holder == nil || !s.isSubscribedTo(source) {
 		return nil
 	}
 	if err != nil || message.GetSnapshotRequired() {
@@ -61,8 +67,11 @@ func decodeChanges(encoded []byte) (decoded []freshness.SequencedChange[*index.C
 	return decoded, nil
 }
 
-func (s *shard) receiveGrant(message *nodepb.Grant, messageTime clock.Interval) {
+func (s *shard) receiveGrant(source *session, message *nodepb.Grant, messageTime clock.Interval) {
 	s.updateHolder(func() {
+		if !s.isSubscribedTo(source) {
+			return
+		}
 		s.observeTime(messageTime)
 		s.holder.ReceiveGrant(freshness.Grant{
 			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetRequestNumber(),

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// baseRecordingQuery records the position of the index from which it was answered.
+type baseRecordingQuery struct {
+	target        *shard
+	answeredBases []uint64
+}
+
+func (*baseRecordingQuery) Read() (dependencies freshness.Dependencies) { return dependencies }
+
+func (*baseRecordingQuery) IsAffectedBy(*index.Change) bool { return true }
+
+func (*baseRecordingQuery) Refuse() {}
+
+func (q *baseRecordingQuery) Answer(uint64) {
+	q.answeredBases = append(q.answeredBases, q.target.holder.Base().Sequence)
+}
+
+// A subscription names no term, so a store that was elected again answers that of term 1 with a grant of term 3.
+func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
+	const holderID, lastSequence = 7, 2
+	g := buildRefusingGateway(nil)
+	g.options.MajorityTime = g.majorityTime
+	target, leader, laggingVoter := g.getShards()[0], newSession(g, 1, "a"), newSession(g, 2, "b")
+	require.NoError(t, target.install(index.New(1), holderID, new(logentry.Position)))
+	t.Cleanup(target.unload)
+	announceTerm := func(term uint64) []*nodepb.Leadership { return []*nodepb.Leadership{{Term: term, Leading: true}} }
+	subscribeAndBuildGrant := func(sendTime time.Duration) []*nodepb.Grant {
+		message := new(nodepb.FollowRequest)
+		target.appendMessages(message, leader, freshness.Instant{Monotonic: sendTime}, true, false)
+		require.Len(t, message.GetGrantRequests(), 1)
+		return []*nodepb.Grant{{HolderId: holderID, RequestNumber: message.GetGrantRequests()[0].GetRequestNumber(), Sequence: lastSequence}}
+	}
+
+	require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Leaderships: announceTerm(1)}))
+	waiting := &baseRecordingQuery{target: target}
+	target.submit(freshness.Instant{Monotonic: time.Millisecond}, 0, waiting)
+	grants := subscribeAndBuildGrant(2 * time.Millisecond)
+	// These entries of term 1 never commit. Term 2 has replaced them, and released its own.
+	target.receiveProbeReply(laggingVoter, &nodepb.ProbeReply{HolderId: holderID, Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: lastSequence}, clock.Interval{})
+	require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Leaderships: announceTerm(3), Grants: grants}))
+	require.Empty(t, waiting.answeredBases)
+
+	require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{
+		Grants: subscribeAndBuildGrant(3 * time.Millisecond), Updates: []*nodepb.ShardUpdate{{ThroughSequence: lastSequence, ReleasedSequence: lastSequence}},
+	}))
+	require.Equal(t, []uint64{lastSequence}, waiting.answeredBases)
+}
