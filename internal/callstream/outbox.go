@@ -202,7 +202,7 @@ func (o *Outbox) Run(ctx context.Context, send func(message any) error) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if err := o.sendInTurn(); err != nil {
+		if err := o.sendWhenDue(); err != nil {
 			return err
 		}
 	}
@@ -214,7 +214,7 @@ func (o *Outbox) setSend(send func(message any) error) {
 	o.send = send
 }
 
-func (o *Outbox) sendInTurn() error {
+func (o *Outbox) sendWhenDue() error {
 	o.sendMutex.Lock()
 	defer o.sendMutex.Unlock()
 	now := time.Now()

@@ -43,11 +43,11 @@ func (o *Outbox) tryAdd(item Item) bool {
 
 // tryReserve requires o.mutex.
 func (o *Outbox) tryReserve(size int) bool {
-	hasTurn := o.unsentBytes <= maxUnsentBytes && o.waiters.Len() == 0
-	if hasTurn {
+	isAvailable := o.unsentBytes <= maxUnsentBytes && o.waiters.Len() == 0
+	if isAvailable {
 		o.unsentBytes += size
 	}
-	return hasTurn
+	return isAvailable
 }
 
 // reserveOrEnqueue returns nil if it has reserved size.

@@ -24,13 +24,13 @@ type Share struct {
 func (s *Share) Acquire() {
 	// The limit is not fixed, because GOMAXPROCS follows the process's CPU affinity and cgroup.
 	slotCount := (runtime.GOMAXPROCS(0) + processorsPerSlot - 1) / processorsPerSlot
-	turn := make(chan struct{})
+	admitted := make(chan struct{})
 	s.mutex.Lock()
-	s.waiters = append(s.waiters, turn)
+	s.waiters = append(s.waiters, admitted)
 	s.slotCount = slotCount
 	s.admitWaiters()
 	s.mutex.Unlock()
-	<-turn
+	<-admitted
 }
 
 // Release ends the computation of one call of Acquire.

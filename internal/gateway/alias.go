@@ -67,7 +67,7 @@ func (c *check) tryImportedNow(text string) bool {
 		return true
 	}
 	lookup := &aliasQuery{shard: c.shard, digest: digest}
-	if !c.shard.tryLease(c.arrival, c.sendTime, lookup) {
+	if !c.shard.tryAnswer(c.arrival, c.sendTime, lookup) {
 		c.id, c.awaitsAlias = digest.ID(), true
 		return false
 	}

@@ -71,7 +71,7 @@ func (c *check) tryID(id token.ID) bool {
 		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
 		return true
 	}
-	return c.shard.tryLease(c.arrival, c.sendTime, c)
+	return c.shard.tryAnswer(c.arrival, c.sendTime, c)
 }
 
 // submit continues a copy of the check for which tryNow returned false.

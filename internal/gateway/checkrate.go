@@ -24,7 +24,7 @@ type checkRateMeter struct {
 	wasBusy     bool
 }
 
-// isBusy returns the verdict on the last whole window. now is a monotonic time.
+// isBusy reports whether the rate reached the threshold in the last whole window. now is a monotonic time.
 func (m *checkRateMeter) isBusy(now time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

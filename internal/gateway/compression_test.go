@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLargeRequestsTakeTurnsAndOthersDoNotWait(t *testing.T) {
+func TestLargeRequestsShareTheCPUSlotsAndOthersDoNotWait(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		g := &Gateway{admission: newAdmission()}

@@ -188,8 +188,8 @@ func (s *shard) boundTimeLocked(arrival clock.Interval) clock.Interval {
 	return clock.Interval{Earliest: max(arrival.Earliest, s.messageTime.Earliest), Latest: max(arrival.Latest, s.messageTime.Latest)}
 }
 
-// tryLease is freshness.Holder.TryAnswer under the shard's lock.
-func (s *shard) tryLease(now freshness.Instant, sendTime int64, attempt query) bool {
+// tryAnswer is freshness.Holder.TryAnswer under the shard's lock.
+func (s *shard) tryAnswer(now freshness.Instant, sendTime int64, attempt query) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.holder != nil && s.holder.TryAnswer(now, sendTime, attempt)

@@ -76,8 +76,8 @@ type writeCall struct {
 }
 
 var writeSteps = [...]func(*writeCall) error{
-	(*writeCall).classify, (*writeCall).admit, (*writeCall).resolveReferences, (*writeCall).prepare, (*writeCall).chargeRevocations,
-	(*writeCall).checkRotatedSecrets,
+	(*writeCall).classifyRequest, (*writeCall).admitRequest, (*writeCall).resolveReferences, (*writeCall).prepareParts,
+	(*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets,
 }
 
 func (c *writeCall) run() {
@@ -108,7 +108,7 @@ func (c *writeCall) finish(results []*tessalyv1.WriteResult, err error) {
 	c.done(results, err)
 }
 
-func (c *writeCall) classify() (err error) {
+func (c *writeCall) classifyRequest() (err error) {
 	if err := registry.ValidateRequestID(c.requestID); err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (c *writeCall) classify() (err error) {
 	return err
 }
 
-func (c *writeCall) admit() (err error) {
+func (c *writeCall) admitRequest() (err error) {
 	if c.mayWait {
 		c.reserved, err = c.gateway.admission.admit(c.ctx, c.class, c.principal, c.size)
 	} else {
@@ -157,7 +157,7 @@ func (c *writeCall) resolveReferences() error {
 	return g.fillRotationLifetimes(c.ctx, c.principal, rotations)
 }
 
-func (c *writeCall) prepare() (err error) {
+func (c *writeCall) prepareParts() (err error) {
 	if c.isLarge() && !c.mayWait {
 		return errMustWait
 	}
@@ -271,7 +271,7 @@ func (s *writeSender) isLarge() bool {
 	return s.size >= minLargeRequestBytes && s.class != s.gateway.admission.revocations
 }
 
-// iterateForCompression yields the indexes of the request's operations. A large request takes turns with the others.
+// iterateForCompression yields the indexes of the request's operations. A large request releases its CPU slot after each chunk.
 func (s *writeSender) iterateForCompression(count int) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		share, isLarge := &s.gateway.admission.largeRequests, s.isLarge()
@@ -279,9 +279,9 @@ func (s *writeSender) iterateForCompression(count int) iter.Seq[int] {
 			share.Acquire()
 			defer share.Release()
 		}
-		turnLength := max(count*minLargeRequestBytes/max(s.size, 1), 1)
+		chunkLength := max(count*minLargeRequestBytes/max(s.size, 1), 1)
 		for index := 0; index < count && yield(index); index++ {
-			if isLarge && (index+1)%turnLength == 0 {
+			if isLarge && (index+1)%chunkLength == 0 {
 				share.Release()
 				share.Acquire()
 			}

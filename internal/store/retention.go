@@ -161,7 +161,7 @@ func (s *Store) advanceTruncationLimits() {
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
 	var archiveDelay time.Duration
-	defer func() { s.pacing.imports.SetRestrained(archiveDelay >= maxImportArchiveDelay) }()
+	defer func() { s.pacing.imports.SetThrottled(archiveDelay >= maxImportArchiveDelay) }()
 	for _, replica := range s.listReplicas() {
 		if s.options.ArchiveCopyCount > 0 {
 			committed, archived := replica.committed.Load().GetPosition().GetSequence(), s.archive.findArchivedSequence(replica.shard, 1)

@@ -35,15 +35,15 @@ type Pacer struct {
 	// nextTime is when the next reservation may start, and idleTime is when the last one stops counting as work.
 	nextTime, idleTime time.Duration
 	// hasDelayed is set if the rate has delayed a caller since the last sample.
-	hasDelayed   bool
-	isRestrained bool
+	hasDelayed  bool
+	isThrottled bool
 }
 
-// SetRestrained makes the rate fall to its minimum and stay there, or ends that.
-func (p *Pacer) SetRestrained(isRestrained bool) {
+// SetThrottled makes the rate fall to its minimum and stay there, or ends that.
+func (p *Pacer) SetThrottled(isThrottled bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isRestrained = isRestrained
+	p.isThrottled = isThrottled
 }
 
 // GetRate returns the current bytes per second.
@@ -107,7 +107,7 @@ func (p *Pacer) adjustRate(slowdown Slowdown, wereChecksDelayed, isOverloaded bo
 	case p.rate < p.minRate:
 		// A jump to the minimum would repeat the overload.
 		p.rate = min(p.rate*rateIncrease, p.minRate)
-	case slowdown.exceeds(p.toleratedSlowdown) || wereChecksDelayed || p.isRestrained:
+	case slowdown.exceeds(p.toleratedSlowdown) || wereChecksDelayed || p.isThrottled:
 		p.rate = max(p.rate*rateDecrease, p.minRate)
 	case p.hasDelayed:
 		p.rate = max(min(p.rate*rateIncrease, maxBytesPerSecond), p.minRate)

@@ -200,11 +200,11 @@ func TestProbeReportsALateWakeupOnce(t *testing.T) {
 	require.Zero(t, probe.dueTime.Load())
 }
 
-func TestRestrainedWorkKeepsItsMinimumRateUntilItIsReleased(t *testing.T) {
+func TestThrottledWorkKeepsItsMinimumRateUntilItIsReleased(t *testing.T) {
 	s := newSimulation()
-	for _, isRestrained := range []bool{false, true, false} {
-		s.pacer.SetRestrained(isRestrained)
+	for _, isThrottled := range []bool{false, true, false} {
+		s.pacer.SetThrottled(isThrottled)
 		s.run(2*time.Second, math.Inf(1), func(float64) {})
-		require.Equal(t, isRestrained, s.pacer.GetRate() == testMinRate)
+		require.Equal(t, isThrottled, s.pacer.GetRate() == testMinRate)
 	}
 }
