@@ -50,6 +50,63 @@ back only after the probation, which doubles. Reports go every 40 ms instead of 
 
 ## Results
 
+Latencies are in milliseconds. On one machine, callers reach every gateway without the delay between zones. A real caller that fails over to another zone pays 2 ms more, so with one gateway per zone, no p99 of all callers can be below that.
+
+### At the standard rates
+
+`bench check --tokens 600000 --failover --fault F --warm-up 4s --duration 11s` at `3889f86`, on 32 vCPUs. No request failed. The first release was not run beside these.
+
+| Fault | Longest write | All callers' check p99 | p99.9 | Other zones from 2 s on: check p99 (before the fault) | Their revocation p99 (before) |
+|---|---|---|---|---|---|
+| `kill-gateway` | 249; 241; 255 | **34**; 1.8; 1.7 | **66**; 4.7; 4.8 | 35 (2.0); 1.6 (1.1); 1.5 (1.2) | 109 (12.9); 12.2 (10.9); 12.0 (10.9) |
+| `flap-gateway` | 256; 258; 250 | 2.9; 3.2; 3.1 | 6.4; 8.6; 6.4 | 1.5 (1.5); 1.5 (1.2); 1.8 (1.4) | 12.9 (11.8); 12.2 (11.5); 12.9 (14.6) |
+
+In the round with 34 ms, the vCPUs waited 49 s for their host, and the generator's lag had a p99 of 6.6 ms. Most of its seconds were that slow, so the failover was not the cause, but a busy host is only the likely one.
+
+In the other two runs, the median second from 3 s after the kill had a p99 of 1.8 and 1.5 ms. So the failover adds at most 0.2 ms to the p99, and the rest is two nodes doing the work of three. That also explains flapping's 1.05 to 1.29 times for checks.
+
+### Every fault against the first release
+
+One machine of 8 vCPUs per fault ran whole clusters at 18,000 checks/s and 600 writes/s, with 300,000 tokens and no vault, alternating three times. Both used the present client, through `--server-binary`. The servers were at `1d560aa`, here and below with "Hold no probe back at a usual round trip".
+These machines have a check p99 of 1.5 to 8.7 ms without a fault. Each figure is the worst of three. No request failed, and no answer was wrong.
+
+| Fault | Longest write | At `67ce6ce` | Check p99 / p99.9 | At `67ce6ce` | Other zones' revocation p99, over that before the fault | At `67ce6ce` |
+|---|---|---|---|---|---|---|
+| `kill-zone` | 406 | 1,360 | 3.8 / 7.1 | 11.7 / 21 | 1.15 | 1.34 |
+| `isolate-zone` | 246 | 1,556 | 3.6 / 6.2 | 8.7 / 365 | 1.26 | 1.03 |
+| `kill-gateway` | 244 | 1,311 | 2.1 / 14 | 11.5 / 21 | 0.96 | 1.07 |
+| `pause-gateway` | 252 | 1,319 | 15.9 / 27 | 11.2 / 23 | 1.16 | 0.93 |
+| `isolate-gateway` | 266 | 1,384 | 10.3 / 44 | 14.0 / 29 | 1.11 | 1.16 |
+| `flap-gateway` | 252 | 1,057 | 5.2 / 24 | 18.8 / 28 | 1.22 | 65 |
+| `delay-node` | 266 | 262 | 5.6 / 14 | 11.8 / 36 | 1.88 | 12 |
+| `slow-disk` | 17 | 25 | 2.4 / 6.1 | 3.4 / 6.5 | 1.12 | 1.45 |
+
+The runs with 15.9 and 10.3 ms had 8.5 before the fault. The other two of `pause-gateway` gave 2.8 and 3.2, and those of `delay-node` 0.85 and 1.19 times.
+
+### Separate machines
+
+Three nodes of 8 vCPUs and three generators of 4, at the standard rates, with 600,000 tokens and no vault. That is about the highest load that two of these nodes hold, as the power loss shows; no higher one was tried. Runs last 10 s with the fault in
+the first 2 s, and the loss starts 2 s before them. A bare TCP round trip from each generator ran beside the load. Each commit used its own client, and they alternated, except in the last two rows. The clocks were first set to agree: they had differed by up to 42 ms, and a caller that is ahead loses that part of each lease.
+
+| Fault | Commit | Worst zone's check p99 | Its bare round trip's p99 | Longest write | Failed writes |
+|---|---|---|---|---|---|
+| None | `1d560aa`; `67ce6ce` | 23; 16 | 10; 7 | 85; 49 | 0 |
+| One node cut off | `1d560aa` | 22; 38; 68 | 8; 15; 27 | 375; 352; 430 | 0 |
+| | `67ce6ce` | 36; 158; 82 | 7; 37; 26 | 1,368; 1,491; 1,450 in the other zones | All of that zone's |
+| 5% of one node's packets lost; other zones | `1d560aa` | 20; 26; 21 | 7; 11; 10 | 53; 97; 95 | 0 |
+| | `67ce6ce` | 25; 23; 59 | 9; 10; 7 | 500; 668; 635 | 0 |
+| Power loss; other zones | `1d560aa` | 63; 37; 98 | 13; 7; 24 | **4,489; 4,096; 2,097** | **7,391; 3,778; 897** in all |
+| | `67ce6ce` | 24; 26; 32 | 10; 12; 15 | 1,294; 1,327; 1,376 | All of that zone's |
+| | `d66084e` | 53; 27; 22 | 14; 16; 15 | 541; 373; 508 | 0 |
+| One node cut off; other zones | `d66084e` | 39; 35; 32 | 15; 10; 15 | 369; 578; 295 | 0 |
+
+No check failed, and no answer was wrong. With the [packet loss](packet-loss.md), the other zones' revocation p99 was 34, 39 and 34, against 31 without it and 228, 528 and 385 at `67ce6ce`.
+
+At `1d560aa` the two survivors of a power loss could not commit 6,000 writes/s, while the first release only had to commit 4,000. `d66084e` [lets a link's reader hand over its tasks](probe-stream.md#changes), among other changes. From the power losses on, the third
+generator's machine was starved, with a lag of 54 to 471 ms at the 99th percentile. Its checks had a p99 of 133 to 289 ms, and 264 to 514 at `67ce6ce`; its longest write at `d66084e` took 885 ms.
+
+### The first measurements
+
 `bench check --failover --fault F --tokens 600000 --duration 13s --warm-up 5s --fault-at 3s` on a 32-core AMD EPYC virtual machine, for all callers over the 10 s after the fault, in milliseconds. The failed node
 is gateway and store unless stated. No check failed or was wrong in these runs.
 
@@ -75,9 +132,10 @@ Single earlier runs, with a warm-up of 2 s:
 | `flap-gateway` | 251 | 3.2 / 6.6 | 2.2 (1.8); 15.4 (9.7) |
 | `slow-disk` | 24 | 1.4 / 3.6 | 1.5 (2.1); 11.2 (10.9) |
 
-**One collapse is unexplained.** An earlier run of `isolate-gateway --gateways-per-zone 1` had a p99 of 12 ms before the fault, and from 6 s after it answered in seconds and failed 630,000 checks. It did not recur in four
-runs. To see whether early hedges feed an overload, the whole benchmark was confined to 8 cores without a fault. Check p99 was 20, 12 and 22 ms before and 9, 12 and 14 ms after, with the same CPU time. That load was
-still below the capacity, so it does not rule the cause out.
+**One collapse.** An earlier run of `isolate-gateway --gateways-per-zone 1` had a p99 of 12 ms before the fault, and from 6 s after it answered in seconds and failed 630,000 checks. It did not recur in four
+runs. The likely cause is the [growth of probe replies](quorum-barrier.md#a-collapse-on-separate-machines), which that code still had. The same fault was later run on 8 vCPUs at 30,000 to 180,000 checks/s. `df2ea91`, from that time,
+degraded in one of six runs, to a p99 of 1 s with 515 failed writes. Its gateway then spent 2.6 times as long on probe replies as on the validity stream, and at most 0.5 times in two other runs. No request failed in 36 runs of `27c2d81`, or in 39 of the present
+design, so the evidence is that one profile.
 
 The changes were not timed one by one. The separate gateway's cut involves no election, so its gain in the longest write is the client's and the health service's alone.
 

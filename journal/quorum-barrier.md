@@ -86,8 +86,8 @@ adds to the lag. Once grants are later than the 140 ms of a lease, all checks ta
 The variants did not alternate, and the last one's three changes were not measured separately. The first guesses were the client's hedges and the network's bandwidth. The lease count in the gateways' metrics
 pointed at the cause, and one clean run had wrongly suggested that the collapse was gone.
 
-The window has a cost: the surviving zones' check p99 was 9 to 15 ms in four runs, and 115 to 215 ms in four. Runs without a collapse had 11 to 56 ms before. The likely cause is a check that waits for the
-100 ms after a late probe, during the election. A shorter wait, or a window in bytes, is untried.
+The window has a cost: the surviving zones' check p99 was 9 to 15 ms in four runs, and 115 to 215 ms in four. Runs without a collapse had 11 to 56 ms before. The window's timer was suspected, but
+[the cause was another](probe-stream.md), and the window is gone.
 
 ## The simulations
 
