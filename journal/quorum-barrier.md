@@ -110,4 +110,4 @@ Each of those tests was seen to fail without its refusal. The two small buffers 
 
 A second reading of rules 12 to 16 found no stale answer, and one dependence that no rule states. A subscription names no term, so a store that has lost and regained the
 leadership serves it in the later term. That is safe only because the gateway has then received nothing in the earlier term: it subscribes twice to one term on one stream only
-after a reload, and each cause of a reload also ends the earlier subscription or its leader. A new cause must keep that, or subscriptions must name their term.
+after a reload, and each cause of a reload also ends the earlier subscription or its leader. A new cause must keep that, or subscriptions must name their term. Incremental probe replies [did break it](probe-stream.md#changes).
