@@ -1,6 +1,8 @@
 package loadgen
 
 import (
+	"errors"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 )
@@ -33,4 +35,18 @@ func (h *clientHandler) HandleCheck(result client.CheckResult, err error) {
 		answer.Result = tessalyv1.CheckResult_CHECK_RESULT_INVALID
 	}
 	(*Check)(h).Complete(answer)
+}
+
+// ClientGroup divides the senders of one caller among several Go clients, because one client's lock limits its rate.
+type ClientGroup []ClientChecker
+
+// StartCheck implements Checker.
+func (g ClientGroup) StartCheck(check *Check) { g[check.sender.indexInCaller%len(g)].StartCheck(check) }
+
+// Close closes every client.
+func (g ClientGroup) Close() (err error) {
+	for _, member := range g {
+		err = errors.Join(err, member.Close())
+	}
+	return err
 }

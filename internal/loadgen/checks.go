@@ -63,7 +63,9 @@ func (c *Check) Complete(answer Answer) {
 type checkSender struct {
 	load        *Load
 	callerIndex int
-	checker     Checker
+	// indexInCaller numbers the senders that share a checker.
+	indexInCaller int
+	checker       Checker
 	// loop is nil unless checker is an event loop, which the sender must then poll instead of sleeping or blocking.
 	loop     *eventLoop
 	rate     float64
@@ -101,7 +103,7 @@ func newCheckSenders(load *Load) []*checkSender {
 	for index := range senderCount {
 		checker := load.callers[index%callerCount].Checker
 		if pool, hasLoops := checker.(*loopChecker); !hasLoops {
-			addSender(index%callerCount, senderCount, checker)
+			addSender(index%callerCount, senderCount, checker).indexInCaller = index / callerCount
 		} else if index < callerCount {
 			for _, loop := range pool.loops {
 				addSender(index, callerCount*len(pool.loops), loop).loop = loop

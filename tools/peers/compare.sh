@@ -29,8 +29,8 @@ first_port=${FIRST_PORT:-17600}
 fixed_rate=30000
 fleet_connections=${FLEET_CONNECTIONS:-10000}
 fleet_rate=${FLEET_RATE:-180000}
-# The gateways of `tessaly bench check` have half of the cores under the fleet load.
-cores_per_gateway=$(($(nproc) / 6))
+# The gateways of `tessaly bench check` have three fifths of the cores.
+cores_per_gateway=$(($(nproc) / 5))
 last_core=$(($(nproc) - 1))
 expiry=$(($(date +%s) + 12 * 3600))
 directory=$(mktemp -d)

@@ -96,10 +96,6 @@ func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, g
 			names = append(names, node.Name)
 		}
 	}
-	if o.Callers.Protocol == ProtocolFleet {
-		// The fleet's callers cost as much as its servers, which therefore divide half of the cores.
-		coreCount = coreCount * 5 / 6
-	}
 	if o.Callers.Protocol == ProtocolAgent {
 		// The agents stand for other hosts, and divide three quarters of the cores with the nodes.
 		return names, coreCount * 3 / 4 / (len(names) + len(gateways))

@@ -25,7 +25,7 @@ func buildMachine(coreCount int) (cores []int, nodes []devcluster.Node) {
 func TestDefaultCoreSetsAreDisjoint(t *testing.T) {
 	cores, nodes := buildMachine(32)
 	_, fleetCoresPerNode := (&Options{Callers: CallerOptions{Protocol: ProtocolFleet}}).selectDedicatedNodes(32, nodes, nil)
-	require.Equal(t, 5, fleetCoresPerNode)
+	require.Equal(t, 6, fleetCoresPerNode)
 	_, coresPerAgent := (&Options{Callers: CallerOptions{Protocol: ProtocolAgent}}).selectDedicatedNodes(32, nodes, make([]*tessalyv1.Endpoint, 3))
 	require.Equal(t, 4, coresPerAgent)
 	names, coresPerNode := new(Options).selectDedicatedNodes(len(cores), nodes, nil)

@@ -26,6 +26,9 @@ var defaultConnectionsPerGateway = map[Protocol]int{
 // fleetConnectionCount is the default total of ProtocolFleet.
 const fleetConnectionCount = 10_000
 
+// peakClientsPerGateway Go clients share a closed loop, which one would limit to about 800,000 checks/s.
+const peakClientsPerGateway = 4
+
 // CallerSet has one caller for each gateway that receives traffic.
 type CallerSet struct {
 	// Callers is the argument for loadgen.Start. Callers[i] checks through Gateways[i].
@@ -150,8 +153,15 @@ func (s *CallerSet) openChecker(ctx context.Context, gateway *tessalyv1.Endpoint
 		s.agents = append(s.agents, agent)
 		return agent.openChecker(ctx, unary)
 	}
-	checker, err := client.New(clientOptions)
-	return loadgen.ClientChecker{Client: checker}, err
+	var group loadgen.ClientGroup
+	for len(group) == 0 || options.checkRate == loadgen.Peak && len(group) < peakClientsPerGateway {
+		member, err := client.New(clientOptions)
+		if err != nil {
+			return nil, errors.Join(err, group.Close())
+		}
+		group = append(group, loadgen.ClientChecker{Client: member})
+	}
+	return group, nil
 }
 
 // buildUnaryOptions returns the address and the identity for the gateway's HTTP listener if that is the protocol, and
