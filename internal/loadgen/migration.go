@@ -43,14 +43,22 @@ func (m *Migration) WriteCSV(output io.Writer) error {
 	expireTime := m.dataset.Expiry.Time().UTC().Format(time.DateTime) + "+00"
 	for position := 0; position < m.dataset.TokenCount && err == nil; position++ {
 		key, account := tokenKey{position: position}, m.records.getAccount(position, m.dataset.AccountCount)
-		_, err = fmt.Fprintf(writer, "%s,\\x%s,\"{%s}\",\"{%s}\",%s\n",
+		_, err = fmt.Fprintf(writer, "%s,\\x%s,%s,%s,%s\n",
 			m.records.buildAccountName(account), client.ComputeSHA256(buildImportedSecret(&m.dataset.SecretKey, key)),
-			strings.Join(m.records.appendTokenScopes(nil, account, key), ","), strings.Join(m.records.appendAudiences(nil, key), ","), expireTime)
+			formatArray(m.records.appendTokenScopes(nil, account, key)), formatArray(m.records.appendAudiences(nil, key)), expireTime)
 	}
 	if err != nil {
 		return err
 	}
 	return writer.Flush()
+}
+
+// formatArray returns a CSV cell, which is null for no values.
+func formatArray(values []string) string {
+	if len(values) == 0 {
+		return ""
+	}
+	return `"{` + strings.Join(values, ",") + `}"`
 }
 
 // Verify checks up to maxVerifiedImports evenly spaced secrets. It fails at the first answer that differs from the file.
