@@ -37,7 +37,8 @@ func (c *testCluster) openWriter(prefix string, limits client.IssueToken) *clien
 // Only c1 has the low limit, and the writer uses a1.
 func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 	const limit, account = 96 * config.MiB, "bulk/tokens"
-	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	// The leader must not change: a new one sweeps a deleted account early only once a write reports the index as near its limit.
+	c := startCluster(t, devcluster.Options{ShardCount: 1, ConfigOverrides: map[string]any{"raft.election_timeout": "10s"}})
 	c.extendTimeout(longTestTimeout)
 	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = limit })
 	readRatio := func(name string) float64 { return c.readMetric(name, "tessaly_gateway_index_limit_ratio") }
