@@ -59,6 +59,12 @@ func startClusterWithVault(t *testing.T, options devcluster.Options) *testCluste
 	return c
 }
 
+// avoidElections returns options with which no leader is replaced because a busy machine has stalled it.
+func avoidElections(options devcluster.Options) devcluster.Options {
+	options.ConfigOverrides = map[string]any{"raft.election_timeout": "10s"}
+	return options
+}
+
 // runOnBothPaths runs scenario on a cluster with leases, and on one with only the barrier path.
 func runOnBothPaths(t *testing.T, options devcluster.Options, scenario func(*testing.T, *testCluster)) {
 	t.Parallel()

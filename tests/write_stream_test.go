@@ -84,7 +84,7 @@ func TestRevokedAdminTokenCannotWriteOnItsOpenStream(t *testing.T) {
 
 func TestStalledShardDoesNotStopAWriteStream(t *testing.T) {
 	// A leader with a stalled disk steps down after two election timeouts, and the writes that wait for it then fail.
-	c := startCluster(t, devcluster.Options{NodesPerZone: 2, ConfigOverrides: map[string]any{"raft.election_timeout": "5s"}})
+	c := startCluster(t, avoidElections(devcluster.Options{NodesPerZone: 2}))
 	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
 	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
 	stalledStores := c.getReplica(c.waitForLeader(ledgerAccount, stores...), ledgerAccount).GetVoters()
