@@ -27,8 +27,8 @@ const (
 	// writeReplyInterval is the shortest average time between two messages with replies on one stream.
 	writeReplyInterval = 500 * time.Microsecond
 	// The connection's reader starts the writes of a message of up to maxInlineWriteBytes, in which each counts for
-	// inlineWriteOverheadBytes more. It may be the thread that polls every socket, so larger documents are compressed on workers.
-	maxInlineWriteBytes      = 8 << 10
+	// inlineWriteOverheadBytes more. That takes about 0.4 ms. The writes of a larger one start in parallel.
+	maxInlineWriteBytes      = 64 << 10
 	inlineWriteOverheadBytes = 1 << 10
 )
 
