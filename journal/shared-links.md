@@ -94,6 +94,8 @@ A second effect confused the measurements: the benchmark's preload can make a ga
 
 ## What remains
 
+[A later entry](write-wake-ups.md) follows up on this list.
+
 A profile with rounds upon the release is flat. The scheduler and the monitor thread take 25%, the link's readers with their tasks 31%, the gateway's goroutine per write 14% (compression 6%), the log 9%, the callers'
 streams 10%, and the state database 6%.
 

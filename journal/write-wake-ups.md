@@ -70,6 +70,30 @@ Separate runs could not resolve 3%, so an experimental binary changed its varian
 Two more runs on 32 vCPUs had a busy host. The cycle of 7 s was a mistake there: it is close to the period of the memtable's flushes, which may have fallen on the same variants.
 At 300 writes/s beside 9,000 checks/s, no single change moved the cores by more than 2%. Without checks, separate runs gave 1.20 cores against 1.39 before, in the mean of six pairs.
 
+**Check latency.** That run suggested that compressing on the reader delays checks, since it may occupy the only thread that polls. Three more runs, with the variants in random order and 7 s each, did not confirm it:
+
+| | Cores | Revocation p99, ms | Check p99, ms |
+|---|---|---|---|
+| The reader starts messages up to 64 KiB (chosen) | 5.89; 6.03; 5.89 | 11.2; 11.0; 10.8 | 1.07; 1.39; 1.15 |
+| Up to 8 KiB | 6.03; 6.42; 5.93 | 11.3; 11.5; 10.8 | 1.07; 1.32; 1.22 |
+| The switches above all off | 6.32; 6.84; 6.56 | 10.2; 10.7; 10.4 | 1.09; 1.26; 1.05 |
+
+So the changes together save 70 to 135 µs per write, and cost about 0.4 ms of revocation p99 and 0.1 ms of check p99. No single one was found to cause that. Fewer awake threads probably notice a frame later.
+
+**Against the first release,** in three alternating runs on 32 vCPUs, with the limit at 8 KiB. Each commit used its own benchmark and client, and no request failed. The low load is
+`--tokens 100000 --rate 9000 --write-rate 300 --warm-up 4s --duration 5s`.
+
+| | Target | After | `67ce6ce` |
+|---|---|---|---|
+| CPU per write at 6,000/s, µs | 350 | 635; 632; 671 | 751; 749; 812 |
+| Revocation p99 there, ms | 8 | 11.3; 11.3; 11.5 | 13.2; 12.5; 17.5 |
+| Check p99 there, ms | 1 | 1.31; 1.25; 1.44 | 1.36; 1.14; 2.10 |
+| Cores at the low load, with the vault | 0.7 | 1.72; 1.82; 1.89 | 1.65; 1.67; 1.80 |
+| Revocation p99 there, ms | 8 | 6.9; 7.1; 7.4 | 41.0; 42.2; 41.0 |
+
+The low load costs slightly more than in the first release, which renewed leases less often; the two were not separated. An idle cluster's gateways and stores take 0.35 cores, and 300 writes/s about 0.55 more. The rest is mostly checks that arrive
+one at a time, each with a wake-up, a read and a write. For revocations at 6,000/s, even rounds 1 ms apart leave 9.7 ms, for a core more: four crossings between zones and an fsync already take 5.8 ms at the median of a quiet cluster.
+
 ## What did not help
 
 **One event loop per node.** The runtime's poller starts a thread for each descriptor that became ready while it was busy, which caused a third of the futex wake-ups. So one goroutine read all
