@@ -32,4 +32,4 @@ before the fix. Grants now pass the same test as updates. A term in the subscrip
 | Pipelined restore parts | A part is queued in the same term after its predecessor entered the log, and none is evaluated after a rejection. |
 | The probes' stream | A store of the first release answers UNIMPLEMENTED, and the gateway falls back to grants. The removed fields were never released. |
 
-Not reviewed: the search for imported secrets after a recovery, the recovery of seeds, the poller's working sets, and the tests.
+Not reviewed: the search for imported secrets after a recovery, the recovery of seeds, and the tests.

@@ -37,8 +37,8 @@ type LocalStore interface {
 	ReadReleasedFloor(shard uint32, term uint64) uint64
 	// NewProbeResponder returns the handler of one ShardService.ProbeLogs call, which does not wait.
 	NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse
-	// OwesAcknowledgement reports whether the store is about to send another the acknowledgement of a log write.
-	OwesAcknowledgement(storeID uint64) bool
+	// HasPendingAcknowledgement reports whether the store is about to send another the acknowledgement of a log write.
+	HasPendingAcknowledgement(storeID uint64) bool
 	// StartWrite is ShardService.Write. It does not wait, and calls done once.
 	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
 }

@@ -103,7 +103,7 @@ func (s *sessionSender) computeMaxDelay(message *nodepb.FollowRequest) time.Dura
 		return 0
 	case len(message.GetAcknowledgements()) == 0:
 		return s.session.computeRequestDelay()
-	case local != nil && len(message.GetGrantRequests()) == 0 && local.OwesAcknowledgement(s.session.storeID):
+	case local != nil && len(message.GetGrantRequests()) == 0 && local.HasPendingAcknowledgement(s.session.storeID):
 		return maxAcknowledgementDelay
 	}
 	return 0

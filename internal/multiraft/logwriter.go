@@ -10,7 +10,7 @@ import (
 type storageAppend struct {
 	write     raftlog.Write
 	responses []*raftpb.Message
-	// Of a follower's entries, either isSpare is set, or leader.owedCount includes them.
+	// Of a follower's entries, either isSpare is set, or leader.pendingAcknowledgementCount includes them.
 	isSpare bool
 	leader  *peer
 }
@@ -57,10 +57,10 @@ func (w *logWriter) submitAppend(pending storageAppend) {
 	w.unsyncedWriteCount++
 	output, leaderID := &r.host.output, r.leadership.LeaderID
 	isAppend := !r.leadership.IsLeader && leaderID != 0 && len(pending.write.Entries) > 0
-	pending.isSpare = isAppend && output.expectsFrame() && r.configuration.isSpareFollower(leaderID, r.host.options.StoreID, r.host.isPromptFollower)
+	pending.isSpare = isAppend && output.expectsFrame() && r.configuration.isSpareFollower(leaderID, r.host.options.StoreID, r.host.isResponsiveFollower)
 	if isAppend && !pending.isSpare {
 		pending.leader = r.host.getPeer(leaderID)
-		pending.leader.owedCount.Add(1)
+		pending.leader.pendingAcknowledgementCount.Add(1)
 	}
 	if err := r.log.Stage(pending.write, func(err error) { w.finishAppend(pending, err) }); err != nil {
 		r.host.fail(err)
@@ -77,7 +77,7 @@ func (w *logWriter) submitAppend(pending storageAppend) {
 func (w *logWriter) finishAppend(finished storageAppend, err error) {
 	r := w.replica
 	if finished.leader != nil {
-		finished.leader.owedCount.Add(-1)
+		finished.leader.pendingAcknowledgementCount.Add(-1)
 	}
 	if err != nil {
 		r.host.fail(err)

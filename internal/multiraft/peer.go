@@ -34,8 +34,8 @@ type peer struct {
 	probation probation.Record
 	// incomingStreamCount counts the open SendMessages calls from the peer.
 	incomingStreamCount atomic.Int32
-	// owedCount counts the running log writes whose acknowledgement the peer waits for.
-	owedCount atomic.Int32
+	// pendingAcknowledgementCount counts the running log writes whose acknowledgement the peer waits for.
+	pendingAcknowledgementCount atomic.Int32
 	// isInspecting is set while an InspectReplicas call to the peer is running.
 	isInspecting atomic.Bool
 }

@@ -26,17 +26,17 @@ func (c Configuration) isSpareFollower(leader, self uint64, isUsable func(storeI
 	})
 }
 
-// isPromptFollower reports whether another store is likely to acknowledge an entry as soon as this one would.
-func (h *Host) isPromptFollower(storeID uint64) bool {
+// isResponsiveFollower reports whether another store is likely to acknowledge an entry as soon as this one would.
+func (h *Host) isResponsiveFollower(storeID uint64) bool {
 	report := h.getHealth(storeID)
 	return report != nil && time.Since(report.receiveTime) <= maxSpareReportTicks*h.tickInterval &&
 		!report.hasSlowLinks && !report.isLagging && report.syncLatency <= h.health.Load().syncLatency+maxSpareSyncLead
 }
 
-// OwesAcknowledgement reports whether a log write has started that this store will acknowledge to another at once.
-func (h *Host) OwesAcknowledgement(storeID uint64) bool {
+// HasPendingAcknowledgement reports whether a log write has started that this store will acknowledge to another at once.
+func (h *Host) HasPendingAcknowledgement(storeID uint64) bool {
 	h.peersMutex.RLock()
 	defer h.peersMutex.RUnlock()
 	found := h.peers[storeID]
-	return found != nil && found.owedCount.Load() > 0
+	return found != nil && found.pendingAcknowledgementCount.Load() > 0
 }

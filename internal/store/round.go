@@ -145,5 +145,7 @@ func (s *roundScheduler) runRound() {
 	})
 }
 
-// OwesAcknowledgement is multiraft.Host.OwesAcknowledgement.
-func (s *Store) OwesAcknowledgement(storeID uint64) bool { return s.host.OwesAcknowledgement(storeID) }
+// HasPendingAcknowledgement is multiraft.Host.HasPendingAcknowledgement.
+func (s *Store) HasPendingAcknowledgement(storeID uint64) bool {
+	return s.host.HasPendingAcknowledgement(storeID)
+}
