@@ -59,3 +59,23 @@ The median is a quarter. The tail follows the machine's other load, and the lag 
 
 On a quiet machine a check costs the generator 40 to 50 µs, not 30. Nine loops on 8 cores had a lag p99 of 274 ms, so a loop now sends 15,000 checks/s, and the servers get
 half of the cores. [Serving the fleet load](fleet-serving.md) has the runs.
+
+## A cheaper loop
+
+None of this makes the product faster.
+
+- A loop was bound to its thread, for the timer slack. The runtime preempts it every 10 ms, and a bound goroutine then resumes only after two other threads have run. Unbound, and with raw reads and writes, a check cost the generator
+  32 and 33 µs instead of 45 and 44 at 60,000/s. That pair also had two loops instead of four, which were too busy. At 20,000 checks/s per loop it costs 41 to 42 µs at the full load, and the generator needs 9 cores with the writes instead of 10.
+- 60% of the rest is the kernel, and 14% is one acknowledgement: a connection is idle for 55 ms, longer than TCP delays one.
+- HTTP callers use the loops too: 36 µs per check instead of 54 to 60.
+
+The lag is still most of the echo's p99. Switched every second on three 8-vCPU machines, at 20,000 checks/s with writes, the median of each second's lag p99 in ms:
+
+| Loop | Quiet host | Busy host | Very busy host |
+|---|---|---|---|
+| Sleeps (kept) | 0.9 | 1.8 | 10.8 |
+| Sleeps, and keeps its processor | 0.7 | 3.3 | 20 |
+| The same, with a 100 µs time slice | 1.1 | 4.6 | 10.4 |
+| Spins | 0.2 | 1.7 | 6.4 |
+
+So the lag is probably the host waking a halted vCPU. Spinning was not kept: on 32 vCPUs it took the median from 0.38 to 0.22 ms at half the load, but left the p99, and it takes a whole core per loop from a machine that is short of them.

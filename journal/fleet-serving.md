@@ -69,15 +69,92 @@ At half the rates the p99 is a tenth. The generator's lag is 0.04 to 0.06 ms in 
 | Go clients on the barrier path, standard rates | 3.5 | 6.8 | 31 |
 
 The rounds of probes are now spaced by a kernel timer. On a saturated machine, where threads never sleep, the same HTTP load cost 77 µs, so about half of its cost is wake-ups.
-`net/http` starts a goroutine per request that watches the socket, and then interrupts it, and has no option against that. Reaching 80 µs probably needs an HTTP/1.1 server on the poller, which was not built.
+`net/http` starts a goroutine per request that watches the socket, and then interrupts it, and has no option against that. Reaching 80 µs probably needs an HTTP/1.1 server on the poller, which was not built. [It would not](#http-second-round).
+
+## Step 3: the cache misses of a connection
+
+In a profile the gateway's own code was flat: dozens of functions with about 1% each, on their first access to a connection's state. A walk of that state found 30 objects and 90 cache lines, half
+of them in `crypto/tls`. By a connection's next check, 55 ms later, all have left the caches, and the reader misses them one after another.
+
+A runner now loads a list of those lines in one loop before it resumes the reader, so the misses overlap (`poller.WorkingSet`). The fields of `crypto/tls` are found by name through reflection, and a test fails if
+Go renames one. The first version walked every pointer, which would race with other goroutines. One gateway on an 8-vCPU machine, 45,000 checks/s on 3,333 connections, switched every second for 45 s: 48.2 µs without, **45.1** with.
+The first version gained 2.4 and 3.4 µs in two such runs. [The index's nil checks](peak-checks.md) were a further miss per entry; their gain on this load was not measured.
+
+## Whose tail it is
+
+The generator's lag hides the gateway's latency. So an experiment also took the time from the generator's `write` to the kernel's receive timestamp of the answer, here called the *response time*. The commit "Add switches for the
+experiments on the check path" has it (`XSTAMP`), and the variants below.
+
+```sh
+tessaly bench check --protocol fleet --dataset varied --tokens 600000 --warm-up 5s --duration 4s
+```
+
+Three alternating rounds on one 32-vCPU machine, whose vCPUs waited 137, 32 and 9 s for the host. No answer was wrong. The timestamps cost some CPU in every row but the last two.
+
+| Servers | p99, ms | Response time p99 | Generator's lag p99 | CPU per check, µs | Failed checks |
+|---|---|---|---|---|---|
+| 6 cores per node, now the default | Timeout; 29.6; 24.7 | 80; 10.2; 20.1 | 1,004; 25.9; 15.5 | 49.9; 46.1; 47.5 | 22,305; 0; 0 |
+| 5 cores per node | Timeout; timeout; 38.9 | 109; 91; 37.6 | 1,004; 1,004; 12.3 | | 49,834; 35,594; 0 |
+| TLS echo, 6 cores each | 14.9; 9.4; 6.2 | 2.1; 0.41; 0.33 | 12.1; 8.6; 5.6 | 34.1; 35.1; 34.3 | 0 |
+| `67ce6ce`, 5 cores, no required scopes, 300,000 tokens (one run) | 97 | | | | 0 |
+| PostgreSQL on 18 cores, 10,000 connections, no writes (one run) | Timeout, at 108,000/s | | | 121 | 217,687 |
+
+So the target is missed, and the total CPU per check is what it was on the earlier machine. Two experiments isolate the cause:
+
+- **At half the rates**, on 5 cores per node, p99 was 2.7 ms, the response time's 0.8 ms, and revocations' 12 ms (one run of 12 s). So writes as such delay checks little. In an execution trace with writes, runners waited 0.06 s of 4 for locks, and 1.5 s for a processor.
+- **At the full rate** a node averages 4 cores, 2.6 of them for checks, and all processes 23 of the 32. It collects garbage 0.7 times per second, with three quarters of the allocation from writes. A collection or a delay by the host
+  then probably exceeds the spare capacity, and the backlog takes tens of milliseconds to drain. The echo has 2 busy cores of 6, and still a p99 of 6 ms, nine tenths of it the generator's.
+
+Designs that lost, switched every second at half the rates (three seconds each, with a spinning generator):
+
+| Variant | Response time p99, ms | CPU with the writes, µs per check |
+|---|---|---|
+| As shipped | 1.0; 1.1; 0.8 | 79 |
+| Another runner from 3 ready connections instead of 8 | 0.6; 0.6; 0.9 | 91 |
+| That, and a 100 µs time slice for the waiting runner's thread | 0.7; 0.7; 0.5 | 90 |
+
+They buy 0.3 ms with a seventh more CPU, which the full load lacks: there neither helped. Twice as many processors as cores changed nothing on three 8-vCPU machines. Gateways in processes of their own, on 4 cores, did not hold the
+rate in one run on a busy host, where the generator was short of cores too.
+
+## HTTP, second round
+
+At 60,000 checks/s without writes, on the barrier path, one run each: HTTP had a p99 of 7.2 ms and cost **147 µs**. Unary gRPC through the poller, on the same path, had 5.9 ms and **95 µs**. That is the limit for any HTTP server here, so
+none would reach 80 µs: the rounds of probes cost about 50 µs per check at this rate.
+
+The second design hijacked the connection, and looped over `http.ReadRequest` and the same handlers, without `net/http`'s watching goroutine, deadlines and response writer (`XHIJACK`). One gateway at 20,000/s, alternating runs:
+
+| Server | µs per check |
+|---|---|
+| `net/http` | 129; 139; 133 |
+| The loop | 118; 102; 131 |
+| gRPC through the poller | 102; 98; 110 |
+
+A gain of about a tenth does not pay for a second server, which would also need the timeouts, the draining and the return of other requests to `net/http`. fasthttp was not tried: it has no HTTP/2, and every adapter would need a second form.
+Callers that need less use [the agent](agent.md#latency).
 
 ## Reconnect storms
 
-At most one TLS handshake per three processors computes at a time. One holds its slot from the arrival of input until its next read or write, so a silent client holds none.
-The HTTP listener has no such bound.
+At most one TLS handshake per three processors computes at a time, over both listeners. One holds its slot from the arrival of input until its next read or write, so a silent client holds none. Only the steps before the server's first flight take a
+slot. With a second wait, a long storm would let each handshake time out behind newer ones, after its work was done; that was reasoned, not seen.
+
+`--fault reconnect-storm` adds 10,000 callers within 2 s. One run each on 32 vCPUs, with the standard writes:
+
+| Load, and the storm's protocol | Failed callers | Their first answer, p99 | Failed requests of the load | Its check p99 in the two seconds | Revocation p99 |
+|---|---|---|---|---|---|
+| Standard; gRPC | 0 | 165 ms | 0 | 126, 43 ms | 124, 78 ms |
+| 30,000 HTTP checks/s; HTTP | 0 | 121 ms | 0 | 35, 20 ms | 205, 86 ms |
+
+The generator makes those handshakes on its own 8 cores, and its lag had a p99 of 21 to 30 ms, so the latencies are upper bounds. Before the bounds were shared, all 10,000 at one gateway of two cores, beside a starved generator,
+failed checks of the load on either protocol; that was not repeated.
+
+## Three times the capacity
+
+One gateway and store on 3 cores, with 1,000 writes/s, one run each: at 55,000 fleet checks/s it was saturated, with a revocation p99 of 31 ms. Offered 180,000, it answered 57,400, failed no write, and had a revocation p99 of 45 ms.
+Other protocols needed [pacing](overload.md#pacing-checks). Writes were not tripled in these runs.
 
 ## Not measured
 
-- The bound on handshakes, a reconnect storm, three times the capacity, the kernel timer by itself, and a gateway without a store.
-- The gain of the poller, the raw system calls, `grpcstream` and the hand-written codecs on this load, and the cost of the memory budgets. Runs that switched the poller, the raw calls
-  and the budgets off met a load average of 140 to 180, at which most did not hold their rate.
+- The gain of the bound on handshakes by itself, the kernel timer by itself, a gateway without a store, and the cost of the memory budgets.
+- This load with 30 million tokens, or for 60 s.
+
+[The libraries' replacements](library-replacements.md) have an entry of their own.
