@@ -25,6 +25,9 @@ import (
 const (
 	pollInterval    = 5 * time.Millisecond
 	maxBatchEntries = 256
+	// keepaliveInterval is the time between empty batches. They stand for the entries of an idle shard, without which
+	// a vault raises an alarm.
+	keepaliveInterval = 250 * time.Millisecond
 )
 
 // Cluster is one mock store per zone, named after it, each with a replica of every shard. Its cluster ID is
@@ -162,7 +165,7 @@ func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest)
 }
 
 func (s *store) PullEntries(request *nodepb.PullEntriesRequest, stream grpc.ServerStreamingServer[nodepb.EntryBatch]) error {
-	for next := request.GetFirstSequence(); ; {
+	for next, sendTime := request.GetFirstSequence(), time.Now(); ; {
 		var entries [][]byte
 		err := s.serve(stream.Context(), func(string) error {
 			first := s.getFirstSequence(request.GetShard())
@@ -177,8 +180,8 @@ func (s *store) PullEntries(request *nodepb.PullEntriesRequest, stream grpc.Serv
 			entries = entries[:min(len(entries), maxBatchEntries)]
 			return nil
 		})
-		if next += uint64(len(entries)); len(entries) > 0 {
-			err = stream.Send(&nodepb.EntryBatch{Entries: entries})
+		if next += uint64(len(entries)); len(entries) > 0 || err == nil && time.Since(sendTime) >= keepaliveInterval {
+			err, sendTime = stream.Send(&nodepb.EntryBatch{Entries: entries}), time.Now()
 		} else if err == nil {
 			time.Sleep(pollInterval)
 		}
