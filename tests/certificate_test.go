@@ -107,8 +107,9 @@ func TestDeniedCertificateLosesItsOpenConnections(t *testing.T) {
 		c.installNodeFile(name, "deny-list.txt", writeTemporaryFile(t, pki.FormatSerial(pair.Leaf)))
 	}
 	c.waitForHandshakes(stolenFiles, false)
-	require.Equal(t, verdictDenied, stolen.checkByIntrospection(secret))
+	// The request with a body is last, because a refusal that overtakes the body can end the connection.
 	require.Equal(t, verdictDenied, stolen.checkBySubrequest(http.MethodGet, "/v1/auth", secret))
+	require.Equal(t, verdictDenied, stolen.checkByIntrospection(secret))
 	_, err = sendCheck(c.ctx, stolen.connection, secret)
 	require.Error(t, err)
 	for _, protocol := range checkProtocols {
