@@ -41,15 +41,25 @@ linters:
         vault:
           files: ["**/internal/vault/**"]
           deny: [*gateway, *store]
+        base:
+          files: ["**/internal/base/**"]
+          list-mode: lax
+          allow: [github.com/tessaly/registry/internal/base]
+          deny:
+            - {pkg: github.com/tessaly/registry, desc: base packages know nothing of the product}
+        production:
+          files: ["**/client/**", "**/internal/**", "!**/internal/{cli,devtools}/**", "!**/*test/**", "!$test"]
+          deny:
+            - {pkg: github.com/tessaly/registry/internal/devtools, desc: only commands and tests use the development tools}
         core:
           files:
-            - "**/internal/{registry,freshness,logentry,token}/**"
+            - "**/internal/core/{registry,freshness,logentry,token}/**"
             - "!$test"
           deny:
             - {pkg: os, desc: core packages perform no I/O}
             - {pkg: net, desc: core packages perform no I/O}
             - {pkg: syscall, desc: core packages perform no I/O}
-            - {pkg: github.com/tessaly/registry/internal/clock, desc: core packages receive the time as a parameter}
+            - {pkg: github.com/tessaly/registry/internal/base/clock, desc: core packages receive the time as a parameter}
             - *gateway
             - *store
             - *vault
@@ -87,7 +97,7 @@ linters:
     rules:
       # The clock is forbidden only in the production code of the core packages.
       - linters: [forbidigo]
-        path-except: ^internal/(registry|freshness|logentry|token)/
+        path-except: ^internal/core/(registry|freshness|logentry|token)/
       - linters: [forbidigo]
         path: _test\.go$
       # A deferred Close releases a resource whose writes were already checked by Sync or Flush.

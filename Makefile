@@ -30,7 +30,7 @@ test-race:
 SEED_COUNT ?= 10000
 simulate:
 	TESSALY_SEED=$(SEED) TESSALY_FIRST_SEED=$(FIRST_SEED) TESSALY_SEED_COUNT=$(SEED_COUNT) TESSALY_FAULTS=$(FAULTS) \
-		$(GO) test -v -count=1 -timeout 0 -run '^TestSimulation$$' ./internal/simulation
+		$(GO) test -v -count=1 -timeout 0 -run '^TestSimulation$$' ./internal/devtools/simulation
 
 # Upgrades a cluster under load from the commit RELEASE, one zone at a time. It needs that commit in the clone.
 RELEASE := 67ce6ce

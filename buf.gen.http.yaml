@@ -5,7 +5,7 @@ inputs:
     paths: [api/tessaly/v1]
 plugins:
   - local: [go, tool, -modfile=tools/generate/go.mod, protoc-gen-grpc-gateway]
-    out: internal/adapter/tessalyv1
+    out: internal/gateway/adapter/tessalyv1
     strategy: all
     opt: [module=github.com/tessaly/registry/api/tessaly/v1, standalone=true, grpc_api_configuration=api/http.yaml]
   - local: [go, tool, -modfile=tools/generate/go.mod, protoc-gen-openapiv2]

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/base/clock"
 )
 
 // pinnedTokenKey is the context key of the admin token that a request began with.

@@ -8,8 +8,8 @@ import (
 	"unicode/utf8"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // maxTokenLength keeps arbitrary input from exceeding the size limit of a message that carries

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // decodeResponse replaces the content of response, and reuses its lists. The decoded strings refer to data, which must never change.

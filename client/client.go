@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tessaly/registry/internal/backlog"
+	"github.com/tessaly/registry/internal/admission/backlog"
 )
 
 // Client is a connection pool to the gateways of one cluster. It is safe for concurrent use, and a

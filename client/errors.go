@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/core/apierror"
 )
 
 // ErrorReason classifies an Error.

@@ -17,10 +17,10 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/callstream/callstreamtest"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
+	"github.com/tessaly/registry/internal/transport/callstream/callstreamtest"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // DefaultTTL is the lifetime of a token that is issued with a TTL of zero.

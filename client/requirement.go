@@ -3,7 +3,7 @@ package client
 import (
 	"strings"
 
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // Requirement is what a check demands of a token besides its validity. It is immutable, so create one per route

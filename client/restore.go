@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // restoreJobIDLength is the number of base-32 digits in a generated job ID.

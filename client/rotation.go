@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // maxConcurrentLifetimeReads bounds the reads of one batch of rotations.

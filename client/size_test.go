@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // The first attempt would get no answer, after which no gateway's rejection settles the outcome.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/callstream"
+	"github.com/tessaly/registry/internal/transport/callstream"
 )
 
 // writeInterval is the shortest average time between two messages of a write stream. Writes that are less

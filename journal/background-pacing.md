@@ -11,7 +11,7 @@ read. Check p99 was 29 to 76 ms during a restore and 33 ms during a catch-up. Bo
 |---|---|
 | A fixed rate | Not built. The right value depends on the disks, the links and the load. It remains as the minimum. |
 | Pacing in the vault | Not built. The vault sees neither the latency of live requests nor what other copies send to the same store. |
-| A rate per store, with feedback from two latencies | Chosen: `internal/store/pacing`. |
+| A rate per store, with feedback from two latencies | Chosen: `internal/admission/pacing`. |
 
 Every 100 ms a store takes the mean latency of its small writes, and that of the Go scheduler. Each is divided by the lower
 quartile of its samples from before the work. The rate falls by 30% if either ratio is above the tolerance, and rises by 10%

@@ -3,7 +3,7 @@
 ## Problem
 
 The [index](validity-index.md) was sized with tokens that share a few scope lists. It kept each distinct list on the Go heap twice, as
-strings and as a map key, and each name beyond 72 bytes in a map. In `internal/dataset` every account and every tenth token has its own list.
+strings and as a map key, and each name beyond 72 bytes in a map. In `internal/devtools/dataset` every account and every tenth token has its own list.
 At 30 million tokens the index alone was resident with 204 bytes per token and charged with 299, and a forced collection took about a second.
 With the collector's headroom that is more than the 8 GiB of the gateway in the sizing guide.
 

@@ -21,7 +21,7 @@ no timed check waits for its own: those would be 1 check in 9,000, beyond p99.9.
 
 ## The generator
 
-A profile of the first version, a pacing thread that queued each check for writer goroutines while `internal/poller` read the answers, at the full load on a busy host:
+A profile of the first version, a pacing thread that queued each check for writer goroutines while `internal/transport/poller` read the answers, at the full load on a busy host:
 
 | Part | Share of 47 µs per check |
 |---|---|

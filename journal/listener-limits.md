@@ -7,7 +7,7 @@ Envoy's service could buffer 9 MiB for 2 s. An admin token arrives only with a r
 
 ## Design
 
-One limiter serves both listeners (`internal/transport/connlimit`). A connection is anonymous until a request on it has a recognized credential. Until then it is charged
+One limiter serves both listeners (`internal/admission/connlimit`). A connection is anonymous until a request on it has a recognized credential. Until then it is charged
 16 KiB, 64 KiB for each call [until its response is sent](review-transport.md#second-review-the-poller-and-the-listeners-limits), and every byte read from its socket. The bytes are counted below TLS. At first they only added up; now [their peak](review-final-edge.md#health-probes-filled-the-anonymous-budget) is charged. That overestimates, but it covers handshakes,
 headers and bodies of all three protocols with one rule. A recognized connection costs an atomic load per read and a context look-up per call; that was not measured.
 

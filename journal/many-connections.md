@@ -114,7 +114,7 @@ headroom instead of 256 MiB. It now follows a change of a quarter; the collectio
 
 ### Design
 
-[Package `poller`](../internal/poller/poller.go) has its own edge-triggered epoll set. One *runner* takes up to 8 ready connections and
+[Package `poller`](../internal/transport/poller/poller.go) has its own edge-triggered epoll set. One *runner* takes up to 8 ready connections and
 runs their ordinary readers. Another starts only after a full batch, and ends when it finds nothing. So batches form under load, and no
 interval is added to a check, as the first plan of polling every 100 to 200 µs would have done.
 

@@ -118,7 +118,7 @@ The fix `15e7835` is correct and needed, by the source of go.etcd.io/raft/v3 3.7
 |---|---|---|
 | A new thread does not inherit the short time slice | Holds. A locked thread has the template thread create it, and the slice is set only while locked. | `newm` in `runtime/proc.go` |
 | A goroutine that ends while locked returns no thread to the runtime | Holds | `gdestroy` |
-| That thread's exit kills no child through `Pdeathsig` | Holds. Only `devcluster` sets it, on a thread that it reserves. | `internal/devcluster/process.go` |
+| That thread's exit kills no child through `Pdeathsig` | Holds. Only `devcluster` sets it, on a thread that it reserves. | `internal/devtools/devcluster/process.go` |
 | gRPC leaves a connection open after `ErrConnDispatched` | Holds | `Server.newHTTP2Transport` |
 | A message of a direct stream does not alias its pooled buffer | Holds | `codec.DecodeMessage` uses the copying decoders |
 | `freshness` implements the eleven rules of `docs/freshness.md` | No deviation found. Each rule has a mutant, and the simulation detects all 25. | `mutation_test.go` |

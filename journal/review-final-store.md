@@ -1,7 +1,7 @@
 # Final review: the store and its state database
 
 The reviewer is a language model that wrote none of this code. It read `internal/store` and its state database, the evaluation, sweep and
-document code of `internal/registry`, and most of `internal/recovery`, against the source of Pebble v2.1.7 and klauspost/compress v1.20.5.
+document code of `internal/core/registry`, and most of `internal/cluster/recovery`, against the source of Pebble v2.1.7 and klauspost/compress v1.20.5.
 A [second reader](#second-reader) covered `store/follow`, `store/pacing`, the registry's restore files and `logentry/keys.go`.
 
 ## Defects

@@ -65,7 +65,7 @@ waits for compactions. One run of 600,000 writes each, on the shared machine; CP
 
 The last row is the default. Look-ups took 12 to 15 µs per write in the first seven rows, so the deeper level 0 cost them little.
 Larger memtables are better still, but take 128 MiB more from the block cache; `store.memtable_size` selects them. A quarter of the
-first profile was system calls, most of them Pebble's 4 KiB writes, which `internal/yieldfs` now buffers.
+first profile was system calls, most of them Pebble's 4 KiB writes, which `internal/base/yieldfs` now buffers.
 
 ## Documents inline or in blob files
 
@@ -114,7 +114,7 @@ The simulated disk is right. On every open and manifest rotation, Pebble v2.1.7 
 marker, and only then syncs the directory. POSIX does not make a new directory entry durable with the file's sync, and does not order unsynced entries, so the marker
 can survive without the manifest. The removal could also survive without the new marker, which the simulated disk does not model. Neither was reproduced on a real file system.
 
-`internal/yieldfs`, which the store and the vault's index share, now syncs the directory before it creates or removes a marker. That is two more syncs per rotation.
+`internal/base/yieldfs`, which the store and the vault's index share, now syncs the directory before it creates or removes a marker. That is two more syncs per rotation.
 One test clones the disk at each sync of a rotation, and failed with the same error before the change. A second checks that the new marker is durable before the removal, and also failed.
 
 ## A failed write of a blob file

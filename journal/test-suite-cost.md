@@ -13,7 +13,7 @@ All figures are from a 32-core machine that other work kept at a load average of
 | The race step repeated the freshness mutants | They run in child processes without the detector | The race step skips them. |
 | Each simulation mutant started one seed per core | Most were detected by over 20 of the 32 | The mutants run side by side and divide the cores. |
 
-Afterwards `tests` took 342 s instead of about 650 s, and `internal/simulation` 127 s instead of 404 s, in one run each and at different loads.
+Afterwards `tests` took 342 s instead of about 650 s, and `internal/devtools/simulation` 127 s instead of 404 s, in one run each and at different loads.
 
 The first version of the last change was much worse on an empty build cache: ten builds each compiled the patched runtime and every package. One build now goes first.
 

@@ -8,7 +8,7 @@ The same uniformity hid the index's size: all accounts shared 64 scope lists, so
 
 ## Decision
 
-`internal/dataset` computes every name, list and document from a seed and an index. The load generator, the restore benchmark, `verify`, the demo
+`internal/devtools/dataset` computes every name, list and document from a seed and an index. The load generator, the restore benchmark, `verify`, the demo
 and the tests use it.
 
 | Option | Verdict |

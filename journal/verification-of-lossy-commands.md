@@ -15,7 +15,7 @@ compressed. No fault left the documented assumptions, so no operator command ran
 | Put a label in each document and record that | Empty and short documents have no room for one, and the rest would go unchecked. |
 | Record size and digest, and the index from which the bytes are generated | Chosen. The checkers already compared opaque strings, and did not change. |
 
-Three in four documents are short, one in four follows `internal/dataset`, and one in 200 has a boundary size. The dataset's own mean of 12 KB would
+Three in four documents are short, one in four follows `internal/devtools/dataset`, and one in 200 has a boundary size. The dataset's own mean of 12 KB would
 write about 3 MB/s to each of six disks on one machine (an estimate). Scope lists are interned, because millions of answers repeat them.
 
 ## Commands that may lose writes

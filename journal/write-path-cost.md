@@ -89,7 +89,7 @@ search through cold memory. It now collects 100 ms, sorts the rows and keeps the
 sequence ends the wait. One caller had assumed that the applied state is current without asking for a sequence: a restore plan
 missed the newest writes, until it waited for the committed entries.
 
-**Write streams.** `internal/callstream` carries concurrent calls on one stream, from the client to the gateway and from there to
+**Write streams.** `internal/transport/callstream` carries concurrent calls on one stream, from the client to the gateway and from there to
 each store. A caller encodes its item straight into the next message, so nothing refers to its memory after it gives up. A stream
 sends at once unless it exceeds an average of one message per 0.5 or 1 ms. Writes above 128 KiB stay unary, so that a revocation
 never waits behind one. Each write still has a goroutine in the gateway, so both kinds share all code after authentication.

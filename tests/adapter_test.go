@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 func TestEveryProtocolGivesTheSameVerdicts(t *testing.T) {

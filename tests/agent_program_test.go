@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/loopback/loopbacktest"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 )
 
 // shippedAgentAddress is where the shipped files expect the agent.

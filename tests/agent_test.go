@@ -18,8 +18,8 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/loopback/loopbacktest"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 )
 
 // writeAgentProfile returns a profile in zone a, with the given scopes and every gateway.

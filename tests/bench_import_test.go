@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 func TestBenchChecksImportedTokensDuringABulkImport(t *testing.T) {

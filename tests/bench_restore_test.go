@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/loadgen"
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/loadgen"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 func TestBenchRestoresDeletionsAndDocumentsInAnExistingCluster(t *testing.T) {

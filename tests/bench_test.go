@@ -16,9 +16,9 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/cli"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/loadgen"
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/loadgen"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 const smallLoadFlags = " --rate 1000 --write-rate 100 --document-bytes 1000 --warm-up 0s"

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/atomicfile"
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/base/atomicfile"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/pki"
 )
 

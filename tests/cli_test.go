@@ -11,8 +11,8 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 func TestAccountCommands(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/atomicfile"
+	"github.com/tessaly/registry/internal/base/atomicfile"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/pki"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // clockStep exceeds every token's lifetime and the expiry watermark's lag.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // newStandaloneRunner returns a runner for a test whose commands start their own cluster. Temporary

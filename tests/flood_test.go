@@ -14,7 +14,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // flood offers one gateway more requests than a CPU of any speed can serve, through the Go client.

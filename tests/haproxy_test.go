@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/loopback/loopbacktest"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 )
 
 // startHAProxy runs the shipped file, which prefers a1, and returns its address.

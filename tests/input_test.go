@@ -20,9 +20,9 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/registry"
 )
 
 func (c *testCluster) dialWithoutCertificate(gateway string, options ...grpc.DialOption) *grpc.ClientConn {

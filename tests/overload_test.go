@@ -13,7 +13,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // maxResidentBytes bounds an overloaded node's memory, and leaves room for the race detector's shadow memory.

@@ -13,7 +13,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/base/clock"
 )
 
 // registryModel is the expected content of a registry that receives one write at a time. It is written from

@@ -9,7 +9,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 func formatInvalidReason(reason tessalyv1.InvalidReason) string {

@@ -11,9 +11,9 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/dataset"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/devtools/dataset"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // incidentOutput holds the JSON fields of a plan, a job and a timeline that an operator follows in an incident.

@@ -10,8 +10,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // aliasLoss is a cluster in which a recovery of the shard of ledgerAccount loses aliases, and the other shard keeps the tokens.

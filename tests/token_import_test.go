@@ -15,9 +15,9 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/dataset"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/dataset"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // importReport is the JSON result of token import.

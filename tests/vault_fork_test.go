@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // requireForkUntilAnEpochIsOpened starts the vault, whose history the cluster does not continue.

@@ -20,9 +20,9 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/verify"
-	"github.com/tessaly/registry/internal/verify/checker"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/verify"
+	"github.com/tessaly/registry/internal/devtools/verify/checker"
 )
 
 const (

@@ -21,9 +21,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/verify"
-	"github.com/tessaly/registry/internal/verify/workload"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/verify"
+	"github.com/tessaly/registry/internal/devtools/verify/workload"
 )
 
 // The metadata that a faultyProxy forwards.

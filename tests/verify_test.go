@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/verify"
-	"github.com/tessaly/registry/internal/verify/checker"
-	"github.com/tessaly/registry/internal/verify/history"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/verify"
+	"github.com/tessaly/registry/internal/devtools/verify/checker"
+	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
 
 func requireExercised(t *testing.T, report *verify.Report, names ...string) {

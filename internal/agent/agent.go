@@ -19,7 +19,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/adapter"
+	"github.com/tessaly/registry/internal/gateway/adapter"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
 

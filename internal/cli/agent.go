@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/internal/agent"
-	"github.com/tessaly/registry/internal/memory"
+	"github.com/tessaly/registry/internal/base/memory"
 )
 
 // agentHeapHeadroomBytes lasts about 20,000 checks. With the runtime's default, a busy agent collects often enough

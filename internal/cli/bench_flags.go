@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 // localClusterFlags describe the benchmark's own cluster, so they contradict --config.

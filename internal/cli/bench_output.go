@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 // benchOutput selects the optional parts of a JSON report.

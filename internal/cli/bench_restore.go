@@ -10,7 +10,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 func newBenchRestoreCommand(app *application) *cobra.Command {

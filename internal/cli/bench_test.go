@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 func TestBenchRejectsBadFlagsBeforeItStartsACluster(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/provision"
-	"github.com/tessaly/registry/internal/registry"
 )
 
 // certificateOutput is the JSON result of issue-certificate.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/placement"
 	"github.com/tessaly/registry/internal/provision"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/cluster/placement"
 )
 
 const statusPollInterval = 500 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessaly/registry/internal/demo"
+	"github.com/tessaly/registry/internal/devtools/demo"
 )
 
 func newDemoCommand(app *application) *cobra.Command {

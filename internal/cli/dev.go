@@ -12,8 +12,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/devcluster/linkproxy"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster/linkproxy"
 )
 
 // defaultStartTimeout allows for loading a large index on a busy machine.

@@ -12,7 +12,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // jsonTimeLayout always has nine fractional digits, so that times also sort as strings.

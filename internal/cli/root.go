@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessaly/registry/internal/buildinfo"
+	"github.com/tessaly/registry/internal/base/buildinfo"
 )
 
 // Main runs the command line of the process and returns its exit code. The first SIGINT or SIGTERM

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessaly/registry/internal/base/memory"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/memory"
 	"github.com/tessaly/registry/internal/node"
 )
 

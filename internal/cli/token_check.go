@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/memory"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/memory"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault"
 )

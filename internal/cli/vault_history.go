@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 const defaultHistoryLimit = 100

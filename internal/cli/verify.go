@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessaly/registry/internal/devcluster"
-	"github.com/tessaly/registry/internal/verify"
-	"github.com/tessaly/registry/internal/verify/fault"
-	"github.com/tessaly/registry/internal/verify/history"
-	"github.com/tessaly/registry/internal/verify/workload"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/verify"
+	"github.com/tessaly/registry/internal/devtools/verify/fault"
+	"github.com/tessaly/registry/internal/devtools/verify/history"
+	"github.com/tessaly/registry/internal/devtools/verify/workload"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessaly/registry/internal/verify"
-	"github.com/tessaly/registry/internal/verify/history"
+	"github.com/tessaly/registry/internal/devtools/verify"
+	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
 
 func newVerifyHistoryCommand(app *application) *cobra.Command {

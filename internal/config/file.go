@@ -15,7 +15,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tessaly/registry/internal/atomicfile"
+	"github.com/tessaly/registry/internal/base/atomicfile"
 )
 
 // Document is a pointer to the struct of one kind of file. String fields tagged `config:"path"`, in

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/pki"
 )
 

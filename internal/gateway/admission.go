@@ -8,12 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/budget"
-	"github.com/tessaly/registry/internal/cpushare"
-	"github.com/tessaly/registry/internal/gateway/overload"
+	"github.com/tessaly/registry/internal/admission/budget"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/admission/cpushare"
+	"github.com/tessaly/registry/internal/admission/overload"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (

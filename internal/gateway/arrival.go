@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // commitTimeResolution is how far a shard's entry in shardCommitTimes may be behind, which bounds the rate of copies.

@@ -16,13 +16,13 @@ import (
 	"google.golang.org/grpc/peer"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // caller is the credential that a request or stream presented. Its validity is decided on every use, so a

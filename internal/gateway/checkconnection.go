@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // ConnectionChecker serves the checks of one connection. It reads the peer once, and verifies its certificate

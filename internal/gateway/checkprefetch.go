@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/index"
-	"github.com/tessaly/registry/internal/token"
 )
 
 // minPrefetchedPerShard is the mean number of tokens per shard from which a batch is prefetched. Fewer overlap too few

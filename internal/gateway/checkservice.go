@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/transport/connlimit"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 

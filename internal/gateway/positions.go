@@ -3,7 +3,7 @@ package gateway
 import (
 	"encoding/binary"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 // ListReceivedPositions returns the newest position of each loaded shard, which a writer may have seen acknowledged

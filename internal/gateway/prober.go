@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessaly/registry/internal/fanout"
+	"github.com/tessaly/registry/internal/admission/fanout"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/nonblocking"
+	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // prober sends the probes of all shards in rounds, with one message per store. Rounds overlap, so a check on the barrier

@@ -6,14 +6,14 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/transport"
-	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 const (

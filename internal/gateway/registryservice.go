@@ -4,8 +4,8 @@ import (
 	"context"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/registry"
 )
 
 // registryService adapts the gRPC API to the write path. Its reads are in read.go and list.go.

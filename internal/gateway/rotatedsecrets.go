@@ -2,10 +2,10 @@ package gateway
 
 import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/index"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
 )
 
 // checkRotatedSecrets keeps a rotation from replacing an imported token whose secret has a tombstone. The token's shard lacks

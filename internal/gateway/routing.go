@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/transport"
 )
 

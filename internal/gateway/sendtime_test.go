@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/base/clock"
 )
 
 func TestSendTimeCountsOnlyFromAnotherKernel(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessaly/registry/internal/callstream"
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/fanout"
-	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/callstream"
 )
 
 const (

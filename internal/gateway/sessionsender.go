@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )

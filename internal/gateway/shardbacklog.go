@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/backlog"
-	"github.com/tessaly/registry/internal/budget"
+	"github.com/tessaly/registry/internal/admission/backlog"
+	"github.com/tessaly/registry/internal/admission/budget"
+	"github.com/tessaly/registry/internal/core/apierror"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/budget"
+	"github.com/tessaly/registry/internal/admission/budget"
+	"github.com/tessaly/registry/internal/core/apierror"
 )
 
 // fillBacklog enters share until the shard refuses it, and returns how often it was accepted.

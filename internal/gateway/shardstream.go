@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/nodepb"
 )

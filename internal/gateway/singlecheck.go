@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 

@@ -16,7 +16,7 @@ import (
 
 	"github.com/tessaly/registry/internal/cli"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/loopback/loopbacktest"
+	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 	"github.com/tessaly/registry/internal/provision"
 )
 

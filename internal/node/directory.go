@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessaly/registry/internal/atomicfile"
+	"github.com/tessaly/registry/internal/base/atomicfile"
 )
 
 // The node's files in its data directory, beside those of the store.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessaly/registry/internal/transport/connlimit"
+	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 

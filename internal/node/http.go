@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/tessaly/registry/internal/adapter"
+	"github.com/tessaly/registry/internal/gateway/adapter"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/tessaly/registry/internal/buildinfo"
+	"github.com/tessaly/registry/internal/base/buildinfo"
 	"github.com/tessaly/registry/internal/pki/pkimetrics"
 )
 

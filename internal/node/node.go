@@ -15,21 +15,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tessaly/registry/internal/clock"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/memory"
+	"github.com/tessaly/registry/internal/cluster/peers"
+	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/cluster/recovery"
+	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway"
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/memory"
-	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/peers"
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/placement"
-	"github.com/tessaly/registry/internal/recovery"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
-	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
-	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // node is one process's components.

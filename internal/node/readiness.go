@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/placement"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/store"
 )
 

@@ -13,12 +13,12 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/buildinfo"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/base/buildinfo"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/nonblocking"
 	"github.com/tessaly/registry/internal/transport"
-	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
+	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/multiraft"
-	"github.com/tessaly/registry/internal/placement"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
 )
 

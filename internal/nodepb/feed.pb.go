@@ -7,7 +7,7 @@
 package nodepb
 
 import (
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -465,7 +465,7 @@ var File_internal_nodepb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/nodepb/feed.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1binternal/nodepb/shard.proto\"\x15\n" +
+	"\x1ainternal/nodepb/feed.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1binternal/nodepb/shard.proto\"\x15\n" +
 	"\x13DescribeFeedRequest\"\xf1\x01\n" +
 	"\x14DescribeFeedResponse\x12\x1d\n" +
 	"\n" +

@@ -7,7 +7,7 @@
 package nodepb
 
 import (
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1093,7 +1093,7 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
+	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
 	"\x14InspectGroupsRequest\"\xe2\x03\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +

@@ -8,7 +8,7 @@ package nodepb
 
 import (
 	v1 "github.com/tessaly/registry/api/tessaly/v1"
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -825,7 +825,7 @@ var File_internal_nodepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/nodepb/restore.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1dinternal/logentry/entry.proto\x1a\x1finternal/logentry/restore.proto\x1a\x1binternal/nodepb/shard.proto\"v\n" +
+	"\x1dinternal/nodepb/restore.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\x1capi/tessaly/v1/restore.proto\x1a\"internal/core/logentry/entry.proto\x1a$internal/core/logentry/restore.proto\x1a\x1binternal/nodepb/shard.proto\"v\n" +
 	"\x13RestoreJobsResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x126\n" +
 	"\x04jobs\x18\x02 \x03(\v2\".tessaly.logentry.v1.RestoreJobRowR\x04jobs\"\xf8\x01\n" +

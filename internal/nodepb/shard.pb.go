@@ -8,7 +8,7 @@ package nodepb
 
 import (
 	v1 "github.com/tessaly/registry/api/tessaly/v1"
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -2290,7 +2290,7 @@ var File_internal_nodepb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\x1dinternal/logentry/entry.proto\"\xbe\x01\n" +
+	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xbe\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +

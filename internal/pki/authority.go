@@ -19,7 +19,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessaly/registry/internal/atomicfile"
+	"github.com/tessaly/registry/internal/base/atomicfile"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tessaly/registry/internal/atomicfile"
+	"github.com/tessaly/registry/internal/base/atomicfile"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/pki"
 )

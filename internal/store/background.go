@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tessaly/registry/internal/store/pacing"
+	"github.com/tessaly/registry/internal/admission/pacing"
 )
 
 var (

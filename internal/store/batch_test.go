@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 func TestWriteThatItsGatewayHeldTooLongHasNoEffect(t *testing.T) {

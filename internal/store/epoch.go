@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/multiraft"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 

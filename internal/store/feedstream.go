@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 

@@ -12,12 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/cluster/topology"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/topology"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 // The defaults of the Options fields with the same names.

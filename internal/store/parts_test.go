@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/pacing"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/registry/registrytest"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/registry/registrytest"
-	"github.com/tessaly/registry/internal/store/pacing"
 )
 
 func TestPartSizeFollowsTheRate(t *testing.T) {

@@ -9,14 +9,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
-	"github.com/tessaly/registry/internal/callstream"
-	"github.com/tessaly/registry/internal/fanout"
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/registry"
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/transport"
+	"github.com/tessaly/registry/internal/transport/callstream"
 )
 
 // writeReplyInterval is the shortest average time between two messages with replies to one gateway.

@@ -20,11 +20,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/follow"
 	"github.com/tessaly/registry/internal/store/statedb"
-	"github.com/tessaly/registry/internal/token"
 )
 
 const (

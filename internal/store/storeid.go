@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 // The contents of a data directory.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // A call on a write stream has no deadline. If it is a repetition and outlasts its request ID in the queue, it would

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 // finishWithoutEntry finishes jobs whose evaluation produced no entry. What they read was current if this store

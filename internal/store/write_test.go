@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/registry"
 )
 
 func TestWriteReachesEveryReplica(t *testing.T) {

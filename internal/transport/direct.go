@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/nonblocking"
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // DirectStream is a call option for a long-lived bidirectional stream on a Connection. The call gets a

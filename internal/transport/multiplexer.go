@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessaly/registry/internal/nonblocking"
+	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 const (

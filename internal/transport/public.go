@@ -3,8 +3,8 @@ package transport
 import (
 	"time"
 
+	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/transport/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 

@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"github.com/tessaly/registry/internal/memory"
+	"github.com/tessaly/registry/internal/base/memory"
 )
 
 // A frame's consequences, such as applying, releasing and proposing, cost less than waking a thread for each. So the

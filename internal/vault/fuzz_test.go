@@ -4,7 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tessaly/registry/internal/token"
+
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // FuzzParseHistoryKey requires that a token's secret is neither accepted as a key nor quoted.

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 

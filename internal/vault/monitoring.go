@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/buildinfo"
+	"github.com/tessaly/registry/internal/base/buildinfo"
 	"github.com/tessaly/registry/internal/pki/pkimetrics"
 )
 

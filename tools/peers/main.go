@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessaly/registry/internal/loadgen"
-	"github.com/tessaly/registry/internal/memory"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/base/memory"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/tessaly/registry/internal/loadgen"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
 
 // The parts of messages of PostgreSQL's protocol 3.0, in which a string ends with a zero byte.

@@ -19,9 +19,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/loadgen"
-	"github.com/tessaly/registry/internal/loadgen/benchmark"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/devtools/loadgen"
+	"github.com/tessaly/registry/internal/devtools/loadgen/benchmark"
 )
 
 // checksPerWrite is the ratio of the standard load.

@@ -8,8 +8,8 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/tessaly/registry/internal/loadgen"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
 
 var valkeyGetPrefix = fmt.Sprintf("*2\r\n$3\r\nGET\r\n$%d\r\n", len(token.ID{}))

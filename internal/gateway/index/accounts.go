@@ -7,7 +7,7 @@ import (
 	"math"
 	"unsafe"
 
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // TestNameWithManyUIDs gives each UID of one name at most one token, and changes the rows at random. Other accounts

@@ -4,9 +4,9 @@ import (
 	"hash/maphash"
 	"unsafe"
 
-	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // aliasEntry holds the alias and the tombstone of one secret in 24 bytes. It is free if it has neither.

@@ -18,10 +18,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/dataset"
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/dataset"
 )
 
 var benchmarkTokenCount = flag.Int("tokens", 30_000_000, "the number of tokens in the benchmarks' indexes")

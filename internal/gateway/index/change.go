@@ -3,9 +3,9 @@ package index
 import (
 	"fmt"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // Change is a decoded put or delete of a validity row. It aliases the bytes that it was decoded from.

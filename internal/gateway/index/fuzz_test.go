@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 // FuzzDecodeMutation requires that the index can apply, twice, whatever the decoder accepts.

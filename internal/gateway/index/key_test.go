@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 func drawID(t *rapid.T) token.ID {

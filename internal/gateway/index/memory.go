@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tessaly/registry/internal/memory"
+	"github.com/tessaly/registry/internal/base/memory"
 )
 
 // regionSize is how much address space a blockPool maps at a time. Only its used part is resident.

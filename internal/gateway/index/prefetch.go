@@ -1,6 +1,6 @@
 package index
 
-import "github.com/tessaly/registry/internal/token"
+import "github.com/tessaly/registry/internal/core/token"
 
 // MaxPrefetchCount is the most IDs of one Prefetch. It exceeds the loads that a processor overlaps.
 const MaxPrefetchCount = 64

@@ -6,7 +6,7 @@ import (
 	"hash/maphash"
 	"unsafe"
 
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // profileReference is the first cell of a profile, which is the part of a token or account that records can share. Zero

@@ -3,7 +3,7 @@ package index
 import (
 	"bytes"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 // Project makes record, a result of Lookup, what it would be after the change. It returns false if it cannot tell. It

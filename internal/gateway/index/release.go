@@ -1,6 +1,6 @@
 package index
 
-import "github.com/tessaly/registry/internal/registry"
+import "github.com/tessaly/registry/internal/core/registry"
 
 // releaseStepEntries is the number of token entries after which a step of ReleaseRevokedLists ends with its partition.
 const releaseStepEntries = 4096

@@ -1,8 +1,8 @@
 package index
 
 import (
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // ApplySnapshotRow is Apply for a long run of rows, after which the caller must call FinishSnapshot before any other

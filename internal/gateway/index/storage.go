@@ -1,6 +1,6 @@
 package index
 
-import "github.com/tessaly/registry/internal/registry"
+import "github.com/tessaly/registry/internal/core/registry"
 
 const (
 	// The sizes of the chunks that Detach allocates: 4 KiB each, which serve dozens of typical look-ups.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/fanout"
-	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/admission/fanout"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 // receiveMatching skips the responses for which isMatch returns false.

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessaly/registry/internal/multiraft"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 // Grant requests wait for each other for this part of the fan-out interval.

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/multiraft"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 // fakeCall is a Follow call without buffering: Send blocks until the test receives.

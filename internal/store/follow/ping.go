@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tessaly/registry/internal/clock"
-	"github.com/tessaly/registry/internal/fanout"
+	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/base/clock"
 )
 
 // Run pings the gateways until ctx ends.

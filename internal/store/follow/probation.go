@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/probation"
+	"github.com/tessaly/registry/internal/cluster/probation"
+	"github.com/tessaly/registry/internal/core/freshness"
 )
 
 const (

@@ -1,7 +1,7 @@
 package follow
 
 import (
-	"github.com/tessaly/registry/internal/freshness"
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessaly/registry/internal/freshness"
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // ReadRoster returns a shard's committed roster, which is empty if none was ever committed.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"unsafe"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // The map of rows is rebuilt once it has fallen to a shrinkFactor-th of a size above minShrunkRowCount.

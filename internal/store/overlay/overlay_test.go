@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry/registrytest"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry/registrytest"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/store/overlay"
-	"github.com/tessaly/registry/internal/token"
 )
 
 func replayEntries(entries []*logentry.Entry) registrytest.Rows {

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessaly/registry/internal/cpushare"
+	"github.com/tessaly/registry/internal/admission/cpushare"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/tessaly/registry/internal/yieldfs"
+	"github.com/tessaly/registry/internal/base/yieldfs"
 )
 
 const (

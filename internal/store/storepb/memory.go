@@ -1,7 +1,7 @@
 // Package storepb defines what a store writes to its Raft log and state database besides rows.
 package storepb
 
-import "github.com/tessaly/registry/internal/logentry"
+import "github.com/tessaly/registry/internal/core/logentry"
 
 // The approximate heap sizes of a decoded entry, and of a mutation with its share of the operation records.
 const (

@@ -7,7 +7,7 @@
 package storepb
 
 import (
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -164,7 +164,7 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x10tessaly.store.v1\x1a\x1dinternal/logentry/entry.proto\"\xa7\x01\n" +
+	"\"internal/store/storepb/store.proto\x12\x10tessaly.store.v1\x1a\"internal/core/logentry/entry.proto\"\xa7\x01\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/peer"
 
-	"github.com/tessaly/registry/internal/poller"
-	"github.com/tessaly/registry/internal/transport/connlimit"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 const (

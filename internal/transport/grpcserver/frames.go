@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/tessaly/registry/internal/transport/connlimit"
+	"github.com/tessaly/registry/internal/admission/connlimit"
 )
 
 // The violations that close a connection.

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/transport/codec"
-	"github.com/tessaly/registry/internal/transport/connlimit"
 )
 
 // maxPooledMessageBytes holds a full message of a check stream.

@@ -24,8 +24,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/tessaly/registry/internal/poller"
-	"github.com/tessaly/registry/internal/transport/connlimit"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 // acceptRetryDelay follows a failure to accept, such as a lack of file descriptors.

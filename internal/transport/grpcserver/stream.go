@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/tessaly/registry/internal/transport/connlimit"
+	"github.com/tessaly/registry/internal/admission/connlimit"
 )
 
 var errStreamClosed = status.Error(codes.Canceled, "the call has ended")

@@ -1,6 +1,6 @@
 package grpcserver
 
-import "github.com/tessaly/registry/internal/poller"
+import "github.com/tessaly/registry/internal/transport/poller"
 
 // listWorkingSet is called by the reader, which alone changes these pointers after the handshake. isComplete is false if
 // the connection has no TLS, or a library has renamed a field. That only costs cache misses.

@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )

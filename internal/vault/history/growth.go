@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 const (

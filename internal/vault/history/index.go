@@ -17,9 +17,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/base/yieldfs"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
-	"github.com/tessaly/registry/internal/yieldfs"
 )
 
 // An index key is the shard (2 bytes), one of these tables, and the table's own key.

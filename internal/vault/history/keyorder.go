@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 // ReadRowsInKeyOrder is ReadAllRows in the order of the row keys, which a store needs to build its tables. It scans

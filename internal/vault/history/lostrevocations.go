@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // Revocation is the highest sequence with which a revocation row was ever archived, and the row with that sequence.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/registry"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 func TestRowsForARecoveryIncludeTheRecentRequestIDs(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 // RowHistory is the result of ScanKeyHistory for one row.

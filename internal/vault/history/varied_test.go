@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/dataset"
+	"github.com/tessaly/registry/internal/devtools/dataset"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 

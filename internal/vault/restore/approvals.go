@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/atomicfile"
+	"github.com/tessaly/registry/internal/base/atomicfile"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
 

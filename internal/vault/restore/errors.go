@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/apierror"
+	"github.com/tessaly/registry/internal/core/apierror"
 )
 
 // The causes of a failed attempt that a repetition does not remove. After any other error a runner tries again. That

@@ -3,7 +3,7 @@ package restore
 import (
 	"time"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 const (

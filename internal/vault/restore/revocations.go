@@ -8,10 +8,10 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tessaly/registry/internal/logentry"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/registry"
-	"github.com/tessaly/registry/internal/token"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 

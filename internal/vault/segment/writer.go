@@ -13,7 +13,7 @@ import (
 
 	"github.com/tink-crypto/tink-go/v2/tink"
 
-	"github.com/tessaly/registry/internal/memory"
+	"github.com/tessaly/registry/internal/base/memory"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 

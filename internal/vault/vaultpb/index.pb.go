@@ -7,7 +7,7 @@
 package vaultpb
 
 import (
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -313,7 +313,7 @@ var File_internal_vault_vaultpb_index_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_index_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/vault/vaultpb/index.proto\x12\x19tessaly.vault.internal.v1\x1a\x1dinternal/logentry/entry.proto\"\xdc\x02\n" +
+	"\"internal/vault/vaultpb/index.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\"\xdc\x02\n" +
 	"\rVersionRecord\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\bR\adeleted\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +

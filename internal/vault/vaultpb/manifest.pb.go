@@ -7,7 +7,7 @@
 package vaultpb
 
 import (
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1001,7 +1001,7 @@ var File_internal_vault_vaultpb_manifest_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"%internal/vault/vaultpb/manifest.proto\x12\x19tessaly.vault.internal.v1\x1a\x1dinternal/logentry/entry.proto\"J\n" +
+	"%internal/vault/vaultpb/manifest.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\"J\n" +
 	"\x0eSignedManifest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd9\x02\n" +

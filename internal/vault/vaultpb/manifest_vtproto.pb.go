@@ -8,7 +8,7 @@ import (
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"

@@ -7,7 +7,7 @@
 package vaultpb
 
 import (
-	logentry "github.com/tessaly/registry/internal/logentry"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	nodepb "github.com/tessaly/registry/internal/nodepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -254,7 +254,7 @@ var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\x1dinternal/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"\xbf\x01\n" +
+	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"\xbf\x01\n" +
 	"\x13CompareHeadsRequest\x12O\n" +
 	"\x05heads\x18\x01 \x03(\v29.tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntryR\x05heads\x1aW\n" +
 	"\n" +

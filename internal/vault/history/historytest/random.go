@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/tessaly/registry/internal/logentry"
-	"github.com/tessaly/registry/internal/token"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // accountNames include names that are prefixes of each other.

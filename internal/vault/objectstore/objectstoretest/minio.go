@@ -13,7 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/loopback/loopbacktest"
+	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 )
 
 // Region is the region of a MinIO server.

@@ -1,0 +1,215 @@
+// Package peers probes the other nodes, to learn the newest topology, which stores are reachable, what
+// they lead, and the time by the majority's clocks.
+package peers
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/cluster/topology"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const probeTimeout = time.Second
+
+// Dialer is implemented by transport.Pool.
+type Dialer interface {
+	DialNode(name string, lane transport.Lane) (grpc.ClientConnInterface, error)
+}
+
+// Options configures a Monitor. Every field is required.
+type Options struct {
+	// Name and Zone are this node's.
+	Name, Zone string
+	// ConfiguredPeers are probed in addition to the stores of the topology, which may include this node.
+	ConfiguredPeers []string
+	Topology        *topology.Cache
+	Dialer          Dialer
+	Clock           *clock.Clock
+	Logger          *slog.Logger
+}
+
+// Peer is the outcome of the probes of one node.
+type Peer struct {
+	// Report is the last probe's response, or nil if that probe failed. It must not be modified.
+	Report *nodepb.ProbeResponse
+	// Since is when the probes began to succeed or to fail, on the monotonic clock.
+	Since time.Duration
+	// ProbedAt is when the last probe was sent, on the monotonic clock.
+	ProbedAt time.Duration
+
+	clockSample clockSample
+	// checkedAt is when the last successful probe, or the first of the last two failed ones, was sent. One
+	// failure is no evidence: the first call after a pause can fail on a connection that the peer has closed.
+	checkedAt time.Duration
+}
+
+// Monitor probes peers while it runs. It is safe for concurrent use.
+type Monitor struct {
+	options  Options
+	majority *clock.Majority
+	// estimatedOrigin is the origin by this node's own samples, or nil.
+	estimatedOrigin atomic.Pointer[clock.Interval]
+	schedule        atomic.Pointer[schedule]
+	// checkedThrough is the oldest checkedAt among the stores, or zero until each has one.
+	checkedThrough atomic.Int64
+
+	mutex sync.Mutex
+	peers map[string]Peer
+}
+
+// NewMonitor returns a monitor that has probed no peer yet.
+func NewMonitor(options Options) *Monitor {
+	m := &Monitor{options: options, majority: clock.NewMajority(options.Clock), peers: map[string]Peer{}}
+	m.schedule.Store(&schedule{})
+	return m
+}
+
+// Peers returns a copy of the state of every peer that has been probed, by name.
+func (m *Monitor) Peers() map[string]Peer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.peers)
+}
+
+// Run probes each peer on a goroutine of its own until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var probers sync.WaitGroup
+	defer probers.Wait()
+	cancels := map[string]context.CancelFunc{}
+	for {
+		current, replaced := m.options.Topology.Watch()
+		names := m.listTargets(current)
+		m.schedule.Store(planSchedule(current, m.options.Name, len(m.options.ConfiguredPeers)))
+		for name := range names {
+			if cancels[name] == nil {
+				proberContext, cancel := context.WithCancel(ctx)
+				cancels[name] = cancel
+				probers.Go(func() { m.probeRepeatedly(proberContext, name) })
+			}
+		}
+		for name, cancel := range cancels {
+			if !names[name] {
+				cancel()
+				delete(cancels, name)
+			}
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// GetProbeInterval returns the longest pause between two probes of one peer. It grows with the number of peers.
+func (m *Monitor) GetProbeInterval() time.Duration { return m.schedule.Load().interval }
+
+func (m *Monitor) listTargets(current *nodepb.Topology) map[string]bool {
+	names := map[string]bool{}
+	for _, name := range m.options.ConfiguredPeers {
+		names[name] = true
+	}
+	for _, node := range current.GetNodes() {
+		if node.StoreId != 0 {
+			names[node.Name] = true
+		}
+	}
+	return names
+}
+
+// probeRepeatedly probes at once, because a store cannot lead until it has probed every other. It shortens the first
+// pause at random, so that the later probes of a large cluster do not arrive in bursts.
+func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
+	for pause := rand.N(m.schedule.Load().getInterval(name)); ctx.Err() == nil; pause = m.schedule.Load().getInterval(name) {
+		sent := m.options.Clock.Monotonic()
+		report, err := m.Probe(ctx, name)
+		if ctx.Err() == nil {
+			m.recordProbe(name, sent, report, err)
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.peers, name)
+}
+
+// Probe probes the named node once, and adopts its topology if that is newer.
+func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse, error) {
+	connection, err := m.options.Dialer.DialNode(name, transport.LaneControl)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request := &nodepb.ProbeRequest{TopologyVersion: m.options.Topology.Get().GetVersion()}
+	report, err := nodepb.NewMembershipServiceClient(connection).Probe(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return report, m.options.Topology.Update(report.Topology)
+}
+
+func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.ProbeResponse, err error) {
+	now := m.options.Clock.Monotonic()
+	m.mutex.Lock()
+	peer, known := m.peers[name]
+	changed := !known || (peer.Report == nil) != (err != nil)
+	if changed {
+		peer.Since = now
+	}
+	peer.Report, peer.checkedAt, peer.ProbedAt = nil, peer.ProbedAt, sent
+	if err == nil {
+		peer.Report, peer.checkedAt = report, sent
+		peer.clockSample.observe(report, sent, now)
+	} else if changed && m.isOutvoted(&peer.clockSample, now) {
+		peer.clockSample = clockSample{}
+	}
+	m.peers[name] = peer
+	m.updateMajority(now)
+	m.updateCheckedThrough(now)
+	m.mutex.Unlock()
+
+	switch {
+	case changed && err != nil:
+		m.options.Logger.Warn("peer is unreachable", "peer", name, "error", err)
+	case changed && known:
+		m.options.Logger.Info("peer is reachable", "peer", name)
+	}
+}
+
+// IsTopologyRecent reports whether this node has lately asked every store for a newer topology, successfully or
+// not. It is false after a start or a long pause, during which a recovery may have replaced this node's replicas.
+func (m *Monitor) IsTopologyRecent() bool {
+	checkedThrough := time.Duration(m.checkedThrough.Load())
+	return checkedThrough != 0 && m.options.Clock.Monotonic()-checkedThrough < m.GetMaxTopologyAge()
+}
+
+// GetMaxTopologyAge returns how long IsTopologyRecent stays true without a probe. While every probe of a store times
+// out, the age reaches three timeouts and two intervals, which leaves one timeout for scheduling delays.
+func (m *Monitor) GetMaxTopologyAge() time.Duration {
+	return 4*probeTimeout + 2*m.GetProbeInterval()
+}
+
+// updateCheckedThrough requires m.mutex. A store that has just joined does not lower the result.
+func (m *Monitor) updateCheckedThrough(now time.Duration) {
+	oldest := now
+	for _, node := range m.options.Topology.Get().GetNodes() {
+		if node.StoreId != 0 {
+			oldest = min(oldest, m.peers[node.Name].checkedAt)
+		}
+	}
+	m.checkedThrough.Store(max(m.checkedThrough.Load(), int64(oldest)))
+}

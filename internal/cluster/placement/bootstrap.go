@@ -1,0 +1,146 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// bootstrapTimeout bounds the wait for the first leaders.
+	bootstrapTimeout = 30 * time.Second
+	pollInterval     = 20 * time.Millisecond
+	// campaignTimeout is how long a store tries to win the first elections that the plan assigns to it.
+	campaignTimeout = 2 * time.Second
+)
+
+// Bootstrap forms a cluster of this node and its configured peers unless one of them already belongs to
+// a cluster, and waits until every group has a leader. A shardCount of zero accepts any count.
+//
+// One store, the first by name, decides: it keeps the first plan that reaches it, and the others learn the
+// plan from probes. Every node must have the same configured members, so that concurrent calls agree on
+// that store. Every node must be reachable, so that empty nodes cannot form a second cluster beside one
+// that is down.
+func (m *Manager) Bootstrap(ctx context.Context, shardCount uint32) (*tessalyv1.BootstrapResponse, error) {
+	created := false
+	if m.options.Topology.Get() == nil {
+		var err error
+		if created, err = m.proposeFirstTopology(ctx, cmp.Or(shardCount, DefaultShardCount)); err != nil {
+			return nil, err
+		}
+	}
+	current := m.options.Topology.Get()
+	if shardCount != 0 && shardCount != current.ShardCount {
+		return nil, apierror.New(reasonPrecondition, "the cluster is already bootstrapped with shard_count=%d, not %d", current.ShardCount, shardCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
+	defer cancel()
+	for view := m.buildView(); len(view.leaders) < len(view.groups); view = m.buildView() {
+		if !sleep(ctx, pollInterval) {
+			return nil, apierror.New(reasonUnavailable, "%d of %d groups have a leader; see 'tessaly cluster status'", len(view.leaders), len(view.groups))
+		}
+	}
+	return &tessalyv1.BootstrapResponse{
+		ClusterId: current.ClusterId, ShardCount: current.ShardCount, NodeCount: uint32(len(current.Nodes)), AlreadyBootstrapped: !created,
+	}, nil
+}
+
+// proposeFirstTopology leaves a topology in the cache unless it returns an error.
+func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (proposed bool, err error) {
+	nodes, err := m.ProbeConfiguredMembers(ctx)
+	if m.options.Topology.Get() != nil {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	planned, err := PlanCluster(m.options.Credentials.Identity().ClusterID, nodes, shardCount)
+	if err != nil {
+		return false, apierror.New(reasonPrecondition, "bootstrap: %v", err)
+	}
+	decider := planned.Nodes[slices.IndexFunc(planned.Nodes, func(node *nodepb.Node) bool { return node.StoreId != 0 })]
+	client, err := m.dialMembership(decider.Name)
+	if err != nil {
+		return false, err
+	}
+	decided, err := client.ProposeBootstrap(ctx, planned)
+	if err != nil {
+		return false, err
+	}
+	return true, m.options.Topology.Update(decided)
+}
+
+// ProbeConfiguredMembers describes this node and its configured peers, which must all be running without a topology.
+func (m *Manager) ProbeConfiguredMembers(ctx context.Context) ([]*nodepb.Node, error) {
+	members := m.options.ConfiguredMembers
+	nodes := make([]*nodepb.Node, len(members))
+	var probes errgroup.Group
+	for index, name := range members {
+		probes.Go(func() error {
+			report, err := m.options.Monitor.Probe(ctx, name)
+			if err != nil {
+				return apierror.New(reasonUnavailable, "bootstrap: node %q is unreachable: %v", name, err)
+			}
+			if !slices.Equal(report.ConfiguredMembers, members) {
+				return apierror.New(reasonPrecondition, "bootstrap: node %q has peers=%q, expected %q as on node %q",
+					name, report.ConfiguredMembers, members, m.options.Self.Name)
+			}
+			nodes[index] = report.Node
+			return nil
+		})
+	}
+	return nodes, probes.Wait()
+}
+
+func (m *Manager) dialMembership(name string) (nodepb.MembershipServiceClient, error) {
+	connection, err := m.options.Pool.DialNode(name, transport.LaneControl)
+	if err != nil {
+		return nil, apierror.New(reasonUnavailable, "%v", err)
+	}
+	return nodepb.NewMembershipServiceClient(connection), nil
+}
+
+// createInitialReplicas runs at every start, which resumes an interrupted bootstrap. An empty data
+// directory has a new store ID that no bootstrap list contains, so it creates nothing. The replicas of a
+// recovered group are left to package recovery.
+func (m *Manager) createInitialReplicas(ctx context.Context) error {
+	host, storeID := m.options.Host, m.options.Self.StoreId
+	var candidates []*multiraft.Replica
+	for index, placed := range ListGroups(m.options.Topology.Get()) {
+		group := uint32(index)
+		if placed.Epoch != 0 || !slices.Contains(placed.BootstrapStoreIds, storeID) || host.Replica(group) != nil {
+			continue
+		}
+		if err := host.Bootstrap(group, placed.BootstrapStoreIds); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("create replica: group=%d: %w", group, err)
+		}
+		if replica := host.Replica(group); replica != nil && placed.BootstrapStoreIds[0] == storeID {
+			candidates = append(candidates, replica)
+		}
+	}
+	campaignUntilLed(ctx, candidates)
+	return nil
+}
+
+// campaignUntilLed starts elections before the randomized timeouts would, so that the first leaders are
+// the evenly spread ones of the plan.
+func campaignUntilLed(ctx context.Context, replicas []*multiraft.Replica) {
+	ctx, cancel := context.WithTimeout(ctx, campaignTimeout)
+	defer cancel()
+	for len(replicas) > 0 && sleep(ctx, 2*pollInterval) {
+		replicas = slices.DeleteFunc(replicas, func(replica *multiraft.Replica) bool { return replica.Status().LeaderID != 0 })
+		for _, replica := range replicas {
+			_ = replica.Campaign() // It fails until the other voters exist, and is repeated.
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+)
+
+// minVoterCount voters of distinct zones keep every commit in two zones. A group has so few only while it waits for a third.
+const minVoterCount = 2
+
+// Recovery describes the groups to re-form.
+type Recovery struct {
+	// Epoch exceeds every topology version, Raft term and Raft index so far.
+	Epoch uint64
+	// Reachable holds the running nodes' descriptions of themselves. Each becomes or stays a member.
+	Reachable []*nodepb.Node
+	// Groups holds the lost shards by group.
+	Groups map[uint32]LostGroup
+	// KeepsPlacement leaves unreachable stores in the placement. They are no voters of the epoch, and join it when they return.
+	KeepsPlacement bool
+	StartedBy      string
+}
+
+// LostGroup says how a group obtains its first state.
+type LostGroup struct {
+	// SurvivorID is the store with the newest replica, or zero.
+	SurvivorID             uint64
+	AwaitsVault, IsTrusted bool
+}
+
+// NewUnplacedTopology returns the topology of a cluster that has lost every node.
+func NewUnplacedTopology(clusterID string, shardCount uint32) *nodepb.Topology {
+	unplaced := &nodepb.Topology{ClusterId: clusterID, ShardCount: shardCount, Metadata: new(nodepb.GroupPlacement)}
+	for range shardCount {
+		unplaced.Shards = append(unplaced.Shards, new(nodepb.GroupPlacement))
+	}
+	return unplaced
+}
+
+// PlanRecovery returns a topology that places the lost groups on reachable stores, in a new epoch. The metadata group
+// always gets that epoch too, because it has not committed the result and must not commit a rival to it.
+func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology, error) {
+	next := proto.CloneOf(current)
+	next.Version = recovery.Epoch
+	reachable, err := admitNodes(next, recovery.Reachable)
+	if err != nil {
+		return nil, err
+	}
+	if err := ValidateLayout(reachable, next.ShardCount); err != nil && !recovery.KeepsPlacement {
+		return nil, apierror.New(reasonPrecondition, "among the reachable nodes, %v; start replacements first", err)
+	}
+	lostGroups := map[uint32]LostGroup{MetadataGroup: {}}
+	maps.Copy(lostGroups, recovery.Groups)
+	groups, replicaCounts, seedCounts := ListGroups(next), map[uint64]int{}, map[uint64]int{}
+	for group, placed := range groups {
+		if _, isLost := lostGroups[uint32(group)]; !isLost {
+			for _, storeID := range placed.StoreIds {
+				replicaCounts[storeID]++
+			}
+		}
+	}
+	candidates := &nodepb.Topology{Nodes: reachable}
+	for _, group := range slices.Sorted(maps.Keys(lostGroups)) {
+		placed, lost := groups[group], lostGroups[group]
+		if recovery.KeepsPlacement {
+			if placed.BootstrapStoreIds, placed.StoreIds = keepVoters(next, candidates, lost.SurvivorID, placed.StoreIds); len(placed.BootstrapStoreIds) < minVoterCount {
+				return nil, apierror.New(reasonPrecondition, "group=%d: the reachable stores are in one zone, expected at least %d", group, minVoterCount)
+			}
+		} else {
+			placed.StoreIds = selectVoters(candidates, lost.SurvivorID, replicaCounts, seedCounts)
+			placed.BootstrapStoreIds = slices.Clone(placed.StoreIds)
+		}
+		placed.Epoch = recovery.Epoch
+		placed.Recovery = &nodepb.PendingRecovery{AwaitsVault: lost.AwaitsVault, Trusted: lost.IsTrusted, StartedBy: recovery.StartedBy}
+	}
+	return next, nil
+}
+
+// keepVoters returns the survivor, if there is one, and the reachable stores of placedIDs as voters, with other stores
+// only if those are too few. The placement also has the unreachable stores of the remaining zones.
+func keepVoters(current, reachable *nodepb.Topology, survivorID uint64, placedIDs []uint64) (voters, placement []uint64) {
+	addStores := func(storeIDs []uint64, from *nodepb.Topology, maxCount int, isEligible func(*nodepb.Node) bool) []uint64 {
+		for _, node := range from.Nodes {
+			sharesZone := func(other *nodepb.Node) bool {
+				return other.Zone == node.Zone && slices.Contains(storeIDs, other.StoreId)
+			}
+			if len(storeIDs) < maxCount && node.StoreId != 0 && isEligible(node) && !slices.ContainsFunc(current.Nodes, sharesZone) {
+				storeIDs = append(storeIDs, node.StoreId)
+			}
+		}
+		return storeIDs
+	}
+	isPlaced := func(node *nodepb.Node) bool { return slices.Contains(placedIDs, node.StoreId) }
+	voters = addStores(nil, reachable, 1, func(node *nodepb.Node) bool { return node.StoreId == survivorID })
+	voters = addStores(voters, reachable, ReplicaCount, isPlaced)
+	voters = addStores(voters, reachable, minVoterCount, func(*nodepb.Node) bool { return true })
+	return voters, addStores(slices.Clone(voters), current, ReplicaCount, isPlaced)
+}
+
+// admitNodes adds or updates members, and returns them in name order.
+func admitNodes(next *nodepb.Topology, nodes []*nodepb.Node) (members []*nodepb.Node, err error) {
+	for _, node := range nodes {
+		if findNode(next, node.Name) == nil {
+			err = addNode(next, node)
+		} else {
+			err = updateNode(newClusterView(next, nil, 0, 0), next, node)
+		}
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, findNode(next, node.Name))
+	}
+	slices.SortFunc(members, compareNames)
+	return slices.Compact(members), nil
+}
+
+// selectVoters returns stores of distinct zones, the seed first, and adds them to the counts. The seed is the
+// survivor, or without one the store that seeds the fewest groups.
+func selectVoters(candidates *nodepb.Topology, survivorID uint64, replicaCounts, seedCounts map[uint64]int) (storeIDs []uint64) {
+	if survivorID != 0 {
+		storeIDs = append(storeIDs, survivorID)
+	}
+	for len(storeIDs) < ReplicaCount {
+		storeIDs = append(storeIDs, selectStore(candidates, storeIDs, replicaCounts, func(*nodepb.Node) bool { return true }).StoreId)
+	}
+	if survivorID == 0 {
+		slices.SortStableFunc(storeIDs, func(a, b uint64) int { return cmp.Compare(seedCounts[a], seedCounts[b]) })
+	}
+	for _, storeID := range storeIDs {
+		replicaCounts[storeID]++
+	}
+	seedCounts[storeIDs[0]]++
+	return storeIDs
+}
+
+// finishRecoveries returns a topology in which the groups that have committed an entry in their new epoch are no
+// longer pending, or nil if there is no such group.
+func finishRecoveries(view *clusterView) (next *nodepb.Topology) {
+	for group, placed := range view.groups {
+		if placed.Recovery != nil && view.leaders[uint32(group)].GetAppliedIndex() > placed.Epoch {
+			if next == nil {
+				next = proto.CloneOf(view.topology)
+			}
+			ListGroups(next)[group].Recovery = nil
+		}
+	}
+	return next
+}
+
+// WriteMetadataState makes the closed state machine at path continue from applied, with the node's topology.
+func WriteMetadataState(path string, applied multiraft.AppliedState) error {
+	return (&metadataState{path: path}).recordApplied(applied)
+}

@@ -1,0 +1,129 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessaly/registry/internal/raft/multiraft"
+)
+
+// maxLearnerGroups bounds the groups of one leader that add a learner at one time, which limits the
+// snapshots that a store with an empty disk receives at once.
+const maxLearnerGroups = 2
+
+// reconfiguration is the next step of one group toward its placement.
+type reconfiguration struct {
+	voters, learners []uint64
+	// transferTo, if set, takes over first, because the step would remove the leader.
+	transferTo uint64
+}
+
+// planReconfiguration returns the next step for a group's leader, or nil if it must wait or is done. A new
+// store joins as a learner. Once all new stores have caught up, one joint change replaces the old voters,
+// so the voters are in distinct zones on both sides of every change.
+func planReconfiguration(status multiraft.Status, placed []uint64) *reconfiguration {
+	configuration := status.Configuration
+	joining := subtractIDs(placed, configuration.Voters)
+	switch {
+	case configuration.IsJoint():
+		return nil
+	case !haveSameIDs(joining, configuration.Learners):
+		return &reconfiguration{voters: configuration.Voters, learners: joining}
+	case haveSameIDs(placed, configuration.Voters):
+		return nil
+	}
+	step := &reconfiguration{voters: placed}
+	for _, follower := range status.Followers {
+		if follower.IsLearner && !follower.CaughtUp {
+			return nil
+		}
+		if !slices.Contains(placed, status.LeaderID) && slices.Contains(placed, follower.StoreID) && canTakeOver(follower) {
+			step.transferTo = follower.StoreID
+		}
+	}
+	return step
+}
+
+// planDemotion returns the step that drops the voters whose data directories have left the topology, or nil. Such a
+// voter never votes again, but a rebooted one would wait for its report for as long as its successor takes to copy.
+// A store that is merely down stays a voter, so that any two zones suffice.
+func planDemotion(configuration multiraft.Configuration, view *clusterView) *reconfiguration {
+	voters := slices.DeleteFunc(slices.Clone(configuration.Voters), func(storeID uint64) bool { return view.stores[storeID].node == nil })
+	if configuration.IsJoint() || len(voters) == len(configuration.Voters) || len(voters) < minVoterCount {
+		return nil
+	}
+	return &reconfiguration{voters: voters, learners: configuration.Learners}
+}
+
+func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) error {
+	led := m.listLedReplicas()
+	learnerGroupCount := 0
+	for _, status := range led {
+		if slices.ContainsFunc(status.Followers, func(follower multiraft.FollowerStatus) bool { return follower.IsLearner && follower.Active }) {
+			learnerGroupCount++
+		}
+	}
+	var errs []error
+	for _, status := range led {
+		step := cmp.Or(planDemotion(status.Configuration, view), planReconfiguration(status, view.groups[status.Group].StoreIds))
+		if step == nil {
+			continue
+		}
+		if len(step.learners) > 0 && len(status.Configuration.Learners) == 0 {
+			if learnerGroupCount >= maxLearnerGroups {
+				continue
+			}
+			learnerGroupCount++
+		}
+		if err := m.reconfigureGroup(ctx, status.Group, step); err != nil {
+			errs = append(errs, fmt.Errorf("group=%d: %w", status.Group, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (m *Manager) reconfigureGroup(ctx context.Context, group uint32, step *reconfiguration) error {
+	replica := m.options.Host.Replica(group)
+	if replica == nil {
+		return multiraft.ErrStopped
+	}
+	if step.transferTo != 0 {
+		return replica.TransferLeadership(step.transferTo)
+	}
+	m.options.Logger.Info("changing a group's members", "group", group,
+		"voters", NameStores(m.options.Topology, step.voters), "learners", NameStores(m.options.Topology, step.learners))
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	return replica.ChangeConfiguration(ctx, step.voters, step.learners)
+}
+
+// hasMoved reports whether a replica's data is no longer needed by its group. The leader must have applied
+// at least the replica's whole log: that proves that its configuration is later than any that made this
+// store a member, which the report of a deposed leader would not. A replica of an earlier epoch is left to package
+// recovery, which saves it first.
+func hasMoved(view *clusterView, storeID uint64, status multiraft.Status) bool {
+	if status.AppliedIndex > 0 && int(status.Group) < len(view.groups) && status.AppliedIndex < view.groups[status.Group].GetEpoch() {
+		return false
+	}
+	led := view.leaders[status.Group]
+	_, isMember := view.stores[storeID]
+	return isMember && led.GetSettled() && !slices.Contains(led.MemberIds, storeID) && led.AppliedIndex >= status.LastIndex
+}
+
+func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) error {
+	for _, replica := range m.options.Host.Replicas() {
+		group := replica.Group()
+		if !hasMoved(view, m.options.Self.StoreId, replica.Status()) || m.options.DescribeShards()[group].HasUnarchivedLog {
+			continue
+		}
+		m.options.Logger.Info("removing a replica that has moved", "group", group)
+		if err := m.options.Host.RemoveReplica(group); err != nil {
+			return fmt.Errorf("group=%d: %w", group, err)
+		}
+		view = m.buildView() // A removal can take seconds.
+	}
+	return nil
+}

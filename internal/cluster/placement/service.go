@@ -1,0 +1,61 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+type membershipService struct {
+	nodepb.UnimplementedMembershipServiceServer
+	manager *Manager
+}
+
+func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeRequest) (*nodepb.ProbeResponse, error) {
+	options := &s.manager.options
+	current := options.Topology.Get()
+	response := &nodepb.ProbeResponse{Node: options.Self, TopologyVersion: current.GetVersion()}
+	options.Monitor.DescribeClocks(response)
+	if current == nil {
+		response.ConfiguredMembers = options.ConfiguredMembers
+		return response, nil
+	}
+	if current.Version > request.TopologyVersion {
+		response.Topology = current
+	}
+	response.AcceptsLeaders = s.manager.acceptsLeaders()
+	response.LowOnSpace = options.Host != nil && options.IsLowOnSpace()
+	response.OutOfSpace = options.Host != nil && options.IsOutOfSpace()
+	groups := ListGroups(current)
+	for _, status := range s.manager.listLedReplicas() {
+		response.LedGroups = append(response.LedGroups, describeLedGroup(status, groups[status.Group].StoreIds))
+	}
+	return response, nil
+}
+
+func (s *membershipService) ProposeBootstrap(_ context.Context, proposed *nodepb.Topology) (*nodepb.Topology, error) {
+	options := &s.manager.options
+	clusterID := options.Credentials.Identity().ClusterID
+	if proposed.Version != 1 || proposed.ClusterId != clusterID {
+		return nil, apierror.New(reasonInvalid, "bootstrap: version=%d cluster_id=%q, expected 1 and %q", proposed.Version, proposed.ClusterId, clusterID)
+	}
+	if !slices.ContainsFunc(proposed.Nodes, func(node *nodepb.Node) bool { return isDescribedBy(node, options.Self) }) {
+		return nil, apierror.New(reasonUnavailable, "bootstrap: node %q has changed since it was probed", options.Self.Name)
+	}
+	if err := options.Topology.Update(proposed); err != nil {
+		return nil, apierror.New(reasonUnavailable, "bootstrap: %v", err)
+	}
+	return options.Topology.Get(), nil
+}
+
+func (s *membershipService) ChangeTopology(ctx context.Context, change *nodepb.TopologyChange) (*nodepb.Topology, error) {
+	if updated := change.GetUpdateNode(); updated != nil {
+		if caller, err := s.manager.options.Credentials.IdentifyCaller(ctx); err != nil || caller.Name != updated.Name {
+			return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "caller=%q may not update node %q", caller.Name, updated.Name)
+		}
+	}
+	return s.manager.commitChange(ctx, change)
+}

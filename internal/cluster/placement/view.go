@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessaly/registry/internal/cluster/peers"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+)
+
+const (
+	// maxReportDelay is how long after its next probe was due a report still counts. It discards the reports that a
+	// process held when it was paused.
+	maxReportDelay = 3 * time.Second
+	// minReachableDuration keeps leaders and replicas away from a store that restarts repeatedly.
+	minReachableDuration = 3 * time.Second
+)
+
+// clusterView is what one node knows at one instant. The planning functions are pure functions of it.
+type clusterView struct {
+	topology *nodepb.Topology
+	groups   []*nodepb.GroupPlacement
+	stores   map[uint64]storeView
+	// leaders holds, by group, the report of the leader that has applied the most. A group is absent if
+	// no reachable store with the same topology version leads it.
+	leaders map[uint32]*nodepb.LedGroup
+}
+
+type storeView struct {
+	node *nodepb.Node
+	// stable means reachable for at least minReachableDuration.
+	stable         bool
+	unreachableFor time.Duration
+	acceptsLeaders bool
+	lowOnSpace     bool
+	outOfSpace     bool
+	// leaderCount excludes the metadata group.
+	leaderCount int
+}
+
+func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now, probeInterval time.Duration) *clusterView {
+	view := &clusterView{topology: current, groups: ListGroups(current), stores: map[uint64]storeView{}, leaders: map[uint32]*nodepb.LedGroup{}}
+	for _, node := range current.GetNodes() {
+		if node.StoreId == 0 {
+			continue
+		}
+		store := storeView{node: node}
+		peer, found := probed[node.Name]
+		switch {
+		case !found || now-peer.ProbedAt > probeInterval+maxReportDelay:
+		case peer.Report == nil:
+			store.unreachableFor = now - peer.Since
+		case peer.Report.Node.GetStoreId() == node.StoreId:
+			store.stable = now-peer.Since >= minReachableDuration
+			store.acceptsLeaders, store.lowOnSpace = peer.Report.AcceptsLeaders, peer.Report.LowOnSpace
+			store.outOfSpace = peer.Report.OutOfSpace
+			store.leaderCount = view.addLedGroups(peer.Report)
+		}
+		view.stores[node.StoreId] = store
+	}
+	return view
+}
+
+func (v *clusterView) addLedGroups(report *nodepb.ProbeResponse) (shardCount int) {
+	for _, led := range report.LedGroups {
+		if led.Group != MetadataGroup {
+			shardCount++
+		}
+		if report.TopologyVersion == v.topology.Version && led.AppliedIndex >= v.leaders[led.Group].GetAppliedIndex() {
+			v.leaders[led.Group] = led
+		}
+	}
+	return shardCount
+}
+
+// describeLedGroup reports a leader's replica for ProbeResponse.
+func describeLedGroup(status multiraft.Status, placed []uint64) *nodepb.LedGroup {
+	configuration := status.Configuration
+	members := slices.Concat(configuration.Voters, configuration.OutgoingVoters, configuration.Learners)
+	slices.Sort(members)
+	return &nodepb.LedGroup{
+		Group:        status.Group,
+		AppliedIndex: status.AppliedIndex,
+		MemberIds:    slices.Compact(members),
+		Settled:      !configuration.IsJoint() && len(configuration.Learners) == 0 && haveSameIDs(configuration.Voters, placed),
+	}
+}
+
+func haveSameIDs(a, b []uint64) bool { return len(a) == len(b) && len(subtractIDs(a, b)) == 0 }
+
+// subtractIDs returns the IDs of a that are not in b.
+func subtractIDs(a, b []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(a), func(id uint64) bool { return slices.Contains(b, id) })
+}

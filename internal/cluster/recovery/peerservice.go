@@ -1,0 +1,115 @@
+package recovery
+
+import (
+	"context"
+
+	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store"
+)
+
+// peerService serves other nodes. recovery.proto states the contract of each method.
+type peerService struct {
+	nodepb.UnimplementedRecoveryPeerServiceServer
+	manager *Manager
+}
+
+func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsRequest) (*nodepb.InspectGroupsResponse, error) {
+	options := &s.manager.options
+	current := options.Topology.Get()
+	response := &nodepb.InspectGroupsResponse{Node: options.Self, TopologyVersion: current.GetVersion()}
+	if options.ListGatewayPositions != nil {
+		for shard, position := range options.ListGatewayPositions() {
+			response.GatewayPositions = append(response.GatewayPositions, &nodepb.WitnessedPosition{Shard: shard, Witness: "gateway:" + options.Self.Name, Position: position})
+		}
+	}
+	if options.Store != nil {
+		// A seed relies on a store with its topology version to acknowledge nothing more of an earlier epoch.
+		for group, placed := range placement.ListGroups(current) {
+			s.manager.retireReplica(uint32(group), placed)
+		}
+		response.ExpectsVault, response.Replicas = options.ExpectsVault, map[uint32]*nodepb.InspectedReplica{}
+		response.VaultPositions = options.Store.ListArchivedPositions()
+		for _, replica := range options.Store.Host().Replicas() {
+			response.Replicas[replica.Group()] = replica.InspectWithLog()
+		}
+	}
+	return response, nil
+}
+
+func (s *peerService) CompareHistory(_ context.Context, request *nodepb.CompareHistoryRequest) (*nodepb.CompareHistoryResponse, error) {
+	options := &s.manager.options
+	if options.Store == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
+	}
+	missing, err := options.Store.FindMissingPositions(request.Positions)
+	if err != nil {
+		return nil, apierror.New(reasonUnavailable, "compare history: %v", err)
+	}
+	return &nodepb.CompareHistoryResponse{MissingPositions: missing}, nil
+}
+
+func (s *peerService) ReadEpochStart(_ context.Context, request *nodepb.ReadEpochStartRequest) (*nodepb.ReadEpochStartResponse, error) {
+	if request.Shard >= token.MaxShardCount {
+		return nil, apierror.New(reasonInvalid, "shard=%d, expected less than %d", request.Shard, token.MaxShardCount)
+	}
+	m, group := s.manager, store.GetGroup(request.Shard)
+	m.groupMutexes[group].Lock()
+	transition := m.transitions[group]
+	m.groupMutexes[group].Unlock()
+	if transition != nil && transition.Epoch == request.Epoch {
+		if response, err := transition.ReadFrom(request.Position); response != nil && err == nil {
+			return response, nil
+		}
+	}
+	return nil, apierror.New(reasonNotFound, "epoch=%d of shard=%d cannot be derived from sequence=%d", request.Epoch, request.Shard, request.Position.GetSequence())
+}
+
+func (s *peerService) ReplaceTopology(_ context.Context, request *nodepb.ReplaceTopologyRequest) (*nodepb.ReplaceTopologyResponse, error) {
+	options := &s.manager.options
+	if expected := options.Credentials.Identity().ClusterID; request.Topology.GetClusterId() != expected {
+		return nil, apierror.New(reasonInvalid, "replace topology: cluster_id=%q, expected %q", request.Topology.GetClusterId(), expected)
+	}
+	if err := options.Topology.Replace(request.ExpectedVersion, request.Topology); err != nil {
+		return nil, apierror.New(reasonUnavailable, "node %q: %v", options.Self.Name, err)
+	}
+	return new(nodepb.ReplaceTopologyResponse), nil
+}
+
+func (s *peerService) GetShardRecovery(ctx context.Context, request *nodepb.GetShardRecoveryRequest) (*logentry.RecoveryRow, error) {
+	return s.submitTask(ctx, request.Shard, "", func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
+		row, err := registry.ReadRecovery(reader)
+		return registry.Outcome{}, row, err
+	})
+}
+
+func (s *peerService) AcceptShardLoss(ctx context.Context, request *nodepb.AcceptShardLossRequest) (*logentry.RecoveryRow, error) {
+	return s.submitTask(ctx, request.Shard, request.Principal, func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
+		return registry.AcceptLoss(reader, request.Epoch, request.Principal, request.WithoutVault)
+	})
+}
+
+// submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.
+func (s *peerService) submitTask(ctx context.Context, shard uint32, principal string,
+	evaluate func(registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error),
+) (*logentry.RecoveryRow, error) {
+	options := &s.manager.options
+	if options.Store == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
+	}
+	var row *logentry.RecoveryRow
+	if _, err := options.Store.Submit(ctx, shard, store.Task{
+		Priority: store.PriorityRevocation, Principal: principal,
+		Evaluate: func(reader registry.Reader, _ registry.Environment) (outcome registry.Outcome, err error) {
+			outcome, row, err = evaluate(reader)
+			return outcome, err
+		},
+	}); err != nil {
+		return nil, err
+	}
+	return row, nil
+}

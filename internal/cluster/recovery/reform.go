@@ -1,0 +1,191 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/store"
+)
+
+const stepInterval = 200 * time.Millisecond
+
+// Run moves the store's replicas into the epochs of the topology until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
+	if m.options.Store == nil {
+		return
+	}
+	for loggedError := ""; ; {
+		current, replaced := m.options.Topology.Watch()
+		if err := m.reformGroups(ctx, placement.ListGroups(current)); err == nil {
+			loggedError = ""
+		} else if err.Error() != loggedError && ctx.Err() == nil {
+			loggedError = err.Error()
+			m.options.Logger.Warn("a recovery step failed and will be retried", "error", err)
+		}
+		select {
+		case <-replaced:
+		case <-time.After(stepInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// waitForNextStep reports whether stepInterval passed before ctx ended.
+func waitForNextStep(ctx context.Context) bool {
+	select {
+	case <-time.After(stepInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// reformGroups retires every replica of an earlier epoch before it does anything that may wait.
+func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacement) (err error) {
+	var pendingVoters []uint64
+	for group, placed := range groups {
+		m.retireReplica(uint32(group), placed)
+		if m.isPendingVoter(placed) {
+			pendingVoters = append(pendingVoters, placed.BootstrapStoreIds...)
+		}
+	}
+	answers, _ := m.inspectVoters(ctx, pendingVoters)
+	inspectStores := sync.OnceValue(func() survey { return m.inspectStores(ctx) })
+	for group, placed := range groups {
+		if mutex := &m.groupMutexes[group]; placed.Epoch != 0 && mutex.TryLock() {
+			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers, inspectStores); stepErr != nil {
+				err = errors.Join(err, fmt.Errorf("group=%d: %w", group, stepErr))
+			}
+			mutex.Unlock()
+		}
+	}
+	return err
+}
+
+// retireReplica reports whether the store's replica is retired. An empty replica belongs to no epoch.
+func (m *Manager) retireReplica(group uint32, placed *nodepb.GroupPlacement) bool {
+	replica := m.options.Store.Host().Replica(group)
+	if replica == nil || placed.Epoch == 0 {
+		return false
+	}
+	return replica.IsRetired() || replica.Inspect().AppliedIndex > 0 && replica.Retire(placed.Epoch)
+}
+
+func (m *Manager) isPendingVoter(placed *nodepb.GroupPlacement) bool {
+	return placed.GetRecovery() != nil && slices.Contains(placed.BootstrapStoreIds, m.options.Self.StoreId)
+}
+
+func (m *Manager) isPendingSeed(placed *nodepb.GroupPlacement) bool {
+	return placed.GetRecovery() != nil && placed.BootstrapStoreIds[0] == m.options.Self.StoreId
+}
+
+// inspectVoters leaves out, and counts, each store with another topology version: it may not have retired its replicas yet, or may
+// know that the recovery is over.
+func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (answers survey, mismatchCount int) {
+	if len(storeIDs) == 0 {
+		return nil, 0
+	}
+	version := m.options.Topology.Get().GetVersion()
+	answers, _ = m.inspectNodes(ctx, slices.Compact(placement.NameStores(m.options.Topology, storeIDs)))
+	answerCount := len(answers)
+	answers = slices.DeleteFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion != version })
+	return answers, answerCount - len(answers)
+}
+
+// reformGroup takes this store's next step for one group. A retired replica is kept until the new epoch has a state
+// elsewhere, because a repeated recovery may need it.
+func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers survey, inspectStores func() survey) error {
+	host := m.options.Store.Host()
+	joinsEpoch := m.isPendingVoter(placed) && answers.isSeeded(group, placed.Epoch)
+	if placed.Recovery == nil {
+		m.transitions[group] = nil
+	}
+	if (placed.Recovery == nil || joinsEpoch) && m.retireReplica(group, placed) {
+		if group != placement.MetadataGroup {
+			if joinsEpoch && answers.hasAnswered(placed.BootstrapStoreIds[:1]) {
+				if hasJoined, err := m.deriveEpoch(ctx, group, placed); hasJoined || err != nil {
+					return err
+				}
+			}
+			if err := m.options.Store.SaveAbandonedReplica(group - store.GetGroup(0)); err != nil {
+				return err
+			}
+		}
+		if err := host.RemoveReplica(group); err != nil {
+			return err
+		}
+	}
+	switch {
+	case joinsEpoch:
+		return host.CreateReplica(group)
+	case m.isPendingSeed(placed) && !placed.Recovery.AwaitsVault && answers.canSeed(group, placed):
+		return m.startSeed(ctx, group, placed, answers, inspectStores)
+	default:
+		return nil
+	}
+}
+
+// deriveEpoch tries to turn the shard's retired replica into the seed's first state, which saves a snapshot.
+func (m *Manager) deriveEpoch(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) (bool, error) {
+	if m.isPendingSeed(placed) {
+		return false, nil
+	}
+	seed, err := m.dialPeer(placement.NameStore(m.options.Topology, placed.BootstrapStoreIds[0]))
+	if err != nil {
+		return false, err
+	}
+	shard := group - store.GetGroup(0)
+	return m.options.Store.JoinEpoch(shard, placed.Epoch, func(position *logentry.Position) (*nodepb.ReadEpochStartResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, voterTimeout)
+		defer cancel()
+		response, err := seed.ReadEpochStart(ctx, &nodepb.ReadEpochStartRequest{Shard: shard, Epoch: placed.Epoch, Position: position})
+		if code := status.Code(err); code == codes.Unavailable || code == codes.Canceled {
+			return nil, err
+		}
+		return response, nil
+	})
+}
+
+// seedGroup installs the first state of the group's epoch. It requires the group's mutex, and survey.canSeed. The
+// result is nil for the metadata group.
+func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers survey, archived *store.ArchivedState) (*logentry.RecoveryRow, error) {
+	host := m.options.Store.Host()
+	if err := host.CreateReplica(group); err != nil {
+		return nil, err
+	}
+	replica := host.Replica(group)
+	if replica == nil || !replica.Retire(placed.Epoch) {
+		return nil, apierror.New(reasonPrecondition, "group=%d has already started epoch=%d", group, placed.Epoch)
+	}
+	if group == placement.MetadataGroup {
+		return nil, host.ReplaceState(replica, func() error {
+			return placement.WriteMetadataState(m.options.MetadataFile, multiraft.NewEpochState(placed.Epoch, placed.BootstrapStoreIds))
+		})
+	}
+	shard := group - store.GetGroup(0)
+	row, err := m.options.Store.StartEpoch(store.EpochStart{
+		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds, ExpectsVault: m.options.ExpectsVault,
+		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
+		IsTrusted:        placed.Recovery.Trusted && answers.confirmsNewestLog(group, replica.InspectWithLog()),
+		KeepTransition:   func(transition *store.EpochTransition) { m.transitions[group] = transition },
+		ShortestLogIndex: answers.findShortestLog(group),
+	})
+	if err == nil {
+		m.options.Logger.Warn("started an epoch", "shard", shard, "quarantined", row.AcceptedBy == "", "epoch", row.Epoch, "source", row.Source,
+			"missing_since", time.Unix(0, row.MissingSince).UTC().Format(time.RFC3339Nano))
+	}
+	return row, err
+}

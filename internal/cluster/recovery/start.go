@@ -1,0 +1,188 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store"
+)
+
+// assessment is the condition of the cluster before a recovery.
+type assessment struct {
+	// topology has version zero if no node has one.
+	topology *nodepb.Topology
+	answers  survey
+	// members are the reachable members in name order, and newNodes those to add.
+	members, newNodes []*nodepb.Node
+	plan              *tessalyv1.RecoveryPlan
+	lostGroups        map[uint32]placement.LostGroup
+}
+
+func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRecoveryRequest, operator string) (*tessalyv1.RecoveryPlan, error) {
+	a, err := m.assessCluster(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(a.plan.Shards) == 0 && !a.plan.MetadataLost {
+		return a.plan, nil
+	}
+	next, err := m.planTopology(a, placement.Recovery{Reachable: slices.Concat(a.members, a.newNodes), Groups: a.lostGroups, StartedBy: operator})
+	if err != nil || request.ValidateOnly {
+		return a.plan, err
+	}
+	for _, lost := range a.plan.Shards {
+		if !slices.Contains(request.ConfirmedShards, lost.Shard) {
+			return nil, apierror.New(reasonPrecondition, "shard=%d is lost, but is not among confirmed_shards=%v", lost.Shard, request.ConfirmedShards)
+		}
+	}
+	return a.plan, m.startEpoch(ctx, a, next, "operator", operator, "plan", a.plan.String())
+}
+
+// planTopology chooses the epoch, which is the version of the result.
+func (m *Manager) planTopology(a *assessment, recovery placement.Recovery) (*nodepb.Topology, error) {
+	// No history commits an entry every microsecond, so the time exceeds every term, index and version so far,
+	// those of stores that did not answer included.
+	recovery.Epoch = uint64(m.options.Monitor.GetMajority().Read().Earliest / int64(time.Microsecond))
+	if newest := a.findHighestCounter(); recovery.Epoch <= newest {
+		return nil, apierror.New(reasonPrecondition, "the clocks give epoch=%d, expected more than %d: correct the stores' clocks", recovery.Epoch, newest)
+	}
+	return placement.PlanRecovery(a.topology, recovery)
+}
+
+// startEpoch installs the result of planTopology, and logs that with the given attributes.
+func (m *Manager) startEpoch(ctx context.Context, a *assessment, next *nodepb.Topology, attributes ...any) error {
+	if err := m.installTopology(ctx, a, next); err != nil {
+		return err
+	}
+	m.options.Logger.Warn("started a recovery", append(attributes, "epoch", next.Version)...)
+	m.waitForSpread(ctx, a, next.Version)
+	return nil
+}
+
+// waitForSpread waits briefly until the reachable nodes have the epoch's topology, so that the operator's next
+// command sees the recovery on any of them.
+func (m *Manager) waitForSpread(ctx context.Context, a *assessment, epoch uint64) {
+	ctx, cancel := context.WithTimeout(ctx, 2*peerTimeout)
+	defer cancel()
+	names := listNames(slices.Concat(a.members, a.newNodes))
+	for {
+		answers, _ := m.inspectNodes(ctx, names)
+		if !slices.ContainsFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion < epoch }) || !waitForNextStep(ctx) {
+			return
+		}
+	}
+}
+
+func listNames(nodes []*nodepb.Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	return names
+}
+
+func (m *Manager) assessCluster(ctx context.Context, request *tessalyv1.StartRecoveryRequest) (*assessment, error) {
+	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan), lostGroups: map[uint32]placement.LostGroup{}}
+	inspect := m.inspectMembers
+	if a.topology == nil {
+		inspect = m.inspectEmptyCluster
+	}
+	if err := inspect(ctx, a, request.ShardCount); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(request.NewNodes)) {
+		report, err := m.options.Placement.ProbeNewNode(ctx, &tessalyv1.AddNodeRequest{Name: name, NodeAddress: request.NewNodes[name]})
+		if err != nil {
+			return nil, apierror.New(reasonUnavailable, "new node %q is unreachable: %v", name, err)
+		}
+		a.newNodes = append(a.newNodes, report.Node)
+	}
+	return a, a.findLostGroups(request.WithoutVault)
+}
+
+// inspectEmptyCluster requires every configured node, as a bootstrap does, so that empty nodes cannot form a second
+// cluster beside one that is down.
+func (m *Manager) inspectEmptyCluster(ctx context.Context, a *assessment, shardCount uint32) (err error) {
+	if shardCount < 1 || shardCount > token.MaxShardCount {
+		return apierror.New(reasonInvalid, "no node has a topology, so this is a rebuild: shard_count=%d, expected the lost cluster's, 1 to %d", shardCount, token.MaxShardCount)
+	}
+	a.members, err = m.options.Placement.ProbeConfiguredMembers(ctx)
+	if m.options.Topology.Get() != nil {
+		return apierror.New(reasonUnavailable, "a peer has supplied a topology meanwhile")
+	}
+	a.topology = placement.NewUnplacedTopology(m.options.Credentials.Identity().ClusterID, shardCount)
+	return err
+}
+
+func (m *Manager) inspectMembers(ctx context.Context, a *assessment, shardCount uint32) error {
+	if shardCount != 0 && shardCount != a.topology.ShardCount {
+		return apierror.New(reasonPrecondition, "the cluster has shard_count=%d, not %d", a.topology.ShardCount, shardCount)
+	}
+	a.answers, a.plan.UnreachableNodes = m.inspectNodes(ctx, listNames(a.topology.Nodes))
+	for _, answer := range a.answers {
+		if answer.TopologyVersion > a.topology.Version {
+			return apierror.New(reasonUnavailable, "node %q has topology_version=%d, expected at most %d", answer.Node.GetName(), answer.TopologyVersion, a.topology.Version)
+		}
+		a.members = append(a.members, answer.Node)
+	}
+	return nil
+}
+
+func (a *assessment) findLostGroups(withoutVault bool) error {
+	a.plan.MetadataLost = a.answers.isLost(placement.MetadataGroup, a.topology.Metadata, withoutVault)
+	needsVault := slices.ContainsFunc(a.answers, (*nodepb.InspectGroupsResponse).GetExpectsVault)
+	for shard, placed := range a.topology.Shards {
+		group := store.GetGroup(uint32(shard))
+		if !a.answers.isLost(group, placed, withoutVault) {
+			continue
+		}
+		survivor := a.answers.findSurvivor(group).GetNode()
+		if survivor == nil && withoutVault {
+			return apierror.New(reasonPrecondition, "shard=%d has no surviving replica, so it needs the vault", shard)
+		}
+		a.lostGroups[group], needsVault = placement.LostGroup{SurvivorID: survivor.GetStoreId()}, needsVault || survivor == nil
+		a.plan.Shards = append(a.plan.Shards, &tessalyv1.LostShard{Shard: uint32(shard), Survivor: survivor.GetName()})
+	}
+	a.plan.AwaitsVault = needsVault && !withoutVault && len(a.plan.Shards) > 0
+	for group, lost := range a.lostGroups {
+		lost.AwaitsVault = a.plan.AwaitsVault
+		a.lostGroups[group] = lost
+	}
+	return nil
+}
+
+// findHighestCounter returns the highest known topology version, Raft term or Raft index.
+func (a *assessment) findHighestCounter() uint64 {
+	highest := a.topology.Version
+	for _, answer := range a.answers {
+		for _, replica := range answer.Replicas {
+			highest = max(highest, replica.Term, replica.LastIndex)
+		}
+	}
+	return highest
+}
+
+// installTopology lets one node decide between concurrent recoveries and bootstraps: the first reachable store by name,
+// as in a bootstrap, among the members. If no member store is reachable, this node decides.
+func (m *Manager) installTopology(ctx context.Context, a *assessment, next *nodepb.Topology) error {
+	decider := m.options.Self
+	if index := slices.IndexFunc(a.members, func(node *nodepb.Node) bool { return node.StoreId != 0 }); index >= 0 {
+		decider = a.members[index]
+	}
+	request := &nodepb.ReplaceTopologyRequest{ExpectedVersion: a.topology.Version, Topology: next}
+	client, err := m.dialPeer(decider.Name)
+	if err != nil {
+		return err
+	}
+	if _, err := client.ReplaceTopology(ctx, request); err != nil {
+		return err
+	}
+	return m.options.Topology.Update(next)
+}

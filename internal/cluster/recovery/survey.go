@@ -1,0 +1,139 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/raft/raftlog"
+)
+
+// peerTimeout bounds one call to a node. It is below a client's timeout for one attempt.
+const peerTimeout = time.Second
+
+// survey holds the answers of the nodes that replied at about one instant.
+type survey []*nodepb.InspectGroupsResponse
+
+// inspectNodes asks the nodes in parallel, and also returns the names of those that did not answer.
+func (m *Manager) inspectNodes(ctx context.Context, names []string) (answers survey, unreachable []string) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	responses := make(survey, len(names))
+	var calls sync.WaitGroup
+	for index, name := range names {
+		calls.Go(func() {
+			if client, err := m.dialPeer(name); err == nil {
+				responses[index], _ = client.InspectGroups(ctx, new(nodepb.InspectGroupsRequest)) // Any failure makes the node unreachable.
+			}
+		})
+	}
+	calls.Wait()
+	for index, response := range responses {
+		if response == nil {
+			unreachable = append(unreachable, names[index])
+		} else {
+			answers = append(answers, response)
+		}
+	}
+	return answers, unreachable
+}
+
+// findStore returns nil if the store did not answer.
+func (s survey) findStore(storeID uint64) *nodepb.InspectGroupsResponse {
+	if index := slices.IndexFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return answer.GetNode().GetStoreId() == storeID }); index >= 0 {
+		return s[index]
+	}
+	return nil
+}
+
+func (s survey) hasReplica(group uint32, matches func(*nodepb.InspectedReplica) bool) bool {
+	return slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return matches(answer.GetReplicas()[group]) })
+}
+
+// isSeeded reports whether a store has the group's state in epoch.
+func (s survey) isSeeded(group uint32, epoch uint64) bool {
+	return s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return replica.GetAppliedIndex() >= epoch })
+}
+
+// canSeed reports whether every voter has answered, and none has seen a term of the epoch. Otherwise a seed whose
+// disk is an older copy could give the epoch a second, different first state.
+func (s survey) canSeed(group uint32, placed *nodepb.GroupPlacement) bool {
+	return s.hasAnswered(placed.GetBootstrapStoreIds()) &&
+		!s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return replica.GetTerm() >= placed.GetEpoch() })
+}
+
+func (s survey) hasAnswered(storeIDs []uint64) bool {
+	return !slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return s.findStore(storeID) == nil })
+}
+
+// findSurvivor returns the store whose replica has state and the newest log by Raft's rule, or nil.
+func (s survey) findSurvivor(group uint32) (newest *nodepb.InspectGroupsResponse) {
+	for _, answer := range s {
+		replica, best := answer.GetReplicas()[group], newest.GetReplicas()[group]
+		if replica.GetAppliedIndex() > 0 && getLastPosition(best).IsOlderThan(getLastPosition(replica)) {
+			newest = answer
+		}
+	}
+	return newest
+}
+
+// isLost reports whether the group has no leader, and lacks a quorum.
+func (s survey) isLost(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
+	isLeading := func(replica *nodepb.InspectedReplica) bool {
+		return replica.GetLeading() && replica.GetTerm() >= placed.GetEpoch()
+	}
+	return !s.hasReplica(group, isLeading) && s.lacksQuorum(group, placed, withoutVault)
+}
+
+// lacksQuorum reports whether the stores that answered cannot elect a leader of the group. It is false if the group's
+// recovery can still finish, unless withoutVault ends its wait for the vault.
+func (s survey) lacksQuorum(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
+	epoch := placed.GetEpoch()
+	if pending := placed.GetRecovery(); pending != nil {
+		if s.isSeeded(group, epoch) && s.hasAnswered(placed.GetBootstrapStoreIds()) ||
+			s.canSeed(group, placed) && (!withoutVault || !pending.GetAwaitsVault()) {
+			return false
+		}
+	}
+	newest := s.findSurvivor(group).GetReplicas()[group]
+	return !getConfiguration(newest).HasQuorum(func(storeID uint64) bool {
+		replica := s.findStore(storeID).GetReplicas()[group]
+		return hasState(replica, placed) && canVoteFor(replica, newest)
+	})
+}
+
+// findShortestLog returns the lowest last index among the group's replicas that have state.
+func (s survey) findShortestLog(group uint32) uint64 {
+	shortest := s.findSurvivor(group).GetReplicas()[group].GetLastIndex()
+	for _, answer := range s {
+		if replica := answer.GetReplicas()[group]; replica.GetAppliedIndex() > 0 {
+			shortest = min(shortest, replica.LastIndex)
+		}
+	}
+	return shortest
+}
+
+func getConfiguration(replica *nodepb.InspectedReplica) multiraft.Configuration {
+	return multiraft.Configuration{Voters: replica.GetVoters(), OutgoingVoters: replica.GetOutgoingVoters()}
+}
+
+func getLastPosition(replica *nodepb.InspectedReplica) raftlog.Position {
+	return raftlog.Position{Index: replica.GetLastIndex(), Term: replica.GetLastTerm()}
+}
+
+// hasState reports whether the replica has state of the group's current epoch.
+func hasState(replica *nodepb.InspectedReplica, placed *nodepb.GroupPlacement) bool {
+	return replica.GetAppliedIndex() >= max(placed.GetEpoch(), 1)
+}
+
+// meetsFloor reports whether the candidate's log is at least as new as the voter's vote floor.
+func meetsFloor(candidate, voter *nodepb.InspectedReplica) bool {
+	return !getLastPosition(candidate).IsOlderThan(raftlog.Position{Index: voter.GetFloorIndex(), Term: voter.GetFloorTerm()})
+}
+
+func canVoteFor(voter, candidate *nodepb.InspectedReplica) bool {
+	return voter.GetVerified() && meetsFloor(candidate, voter)
+}

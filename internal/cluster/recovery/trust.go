@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/store"
+)
+
+// TrustDisks re-forms the groups that lack a quorum only because stores cannot verify their disks. A disk may be
+// older although the operator trusts it, so the groups start an epoch like lost ones: whoever has followed the earlier
+// history then reloads. Unlike a forced recovery it needs only two zones, and quarantines only a shard of which
+// something shows that the disks lack writes.
+func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerificationRequest, operator string) (*tessalyv1.ForceVerificationResponse, error) {
+	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan)}
+	if a.topology == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", m.options.Self.Name)
+	}
+	names := request.OtherNames
+	if request.Name != "" {
+		names = append(names, request.Name)
+	}
+	if request.AllStores != (len(names) == 0) {
+		return nil, apierror.New(reasonInvalid, "all_stores=%t with store_count=%d, expected either all_stores or the names of stores", request.AllStores, len(names))
+	}
+	for _, name := range names {
+		if node, _ := m.options.Topology.NodeByName(name); node.GetStoreId() == 0 {
+			return nil, apierror.New(reasonPrecondition, "node %q is not a store of the cluster", name)
+		}
+	}
+	if err := m.inspectMembers(ctx, a, 0); err != nil {
+		return nil, err
+	}
+	response := &tessalyv1.ForceVerificationResponse{UnreachableNodes: a.plan.UnreachableNodes, VaultUnknown: a.answers.isVaultUnknown()}
+	recovery := placement.Recovery{Reachable: a.members, Groups: map[uint32]placement.LostGroup{}, KeepsPlacement: true, StartedBy: operator}
+	for index, placed := range placement.ListGroups(a.topology) {
+		group := uint32(index)
+		if !a.answers.awaitsTrust(group, placed, names) {
+			continue
+		}
+		if response.Groups = append(response.Groups, group); group == placement.MetadataGroup {
+			continue
+		}
+		described, err := m.compareShard(ctx, a.answers, group, request.FromVault)
+		if err != nil {
+			return nil, err
+		}
+		response.Shards = append(response.Shards, described)
+		recovery.Groups[group] = placement.LostGroup{
+			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0,
+		}
+	}
+	if len(response.Groups) == 0 {
+		return response, nil
+	}
+	next, err := m.planTopology(a, recovery)
+	if err != nil || request.ValidateOnly {
+		return response, err
+	}
+	if response.VaultUnknown && len(response.Shards) > 0 && !request.WithoutVault {
+		return nil, apierror.New(reasonPrecondition, "no vault copy has reported to the stores, so an older disk could go unnoticed; start a copy, or set without_vault")
+	}
+	return response, m.startEpoch(ctx, a, next, "operator", operator, "trusted", response.String())
+}
+
+// compareShard lists who contradicts the newest reachable log of a shard's group.
+func (m *Manager) compareShard(ctx context.Context, answers survey, group uint32, fromVault bool) (*tessalyv1.TrustedShard, error) {
+	survivor := answers.findSurvivor(group)
+	described := &tessalyv1.TrustedShard{Shard: group - store.GetGroup(0), Source: survivor.Node.Name}
+	request, vaultCopies, witnesses := new(nodepb.CompareHistoryRequest), map[string]bool{}, map[string]bool{}
+	for _, answer := range answers {
+		for _, witnessed := range slices.Concat(answer.GatewayPositions, answer.VaultPositions) {
+			if witnessed.Shard == described.Shard {
+				request.Positions = append(request.Positions, witnessed)
+			}
+		}
+		for _, witnessed := range answer.VaultPositions {
+			vaultCopies[witnessed.Witness] = true
+		}
+		if replica := answer.Replicas[group]; replica.GetOlderCopy() || !meetsFloor(survivor.Replicas[group], replica) {
+			witnesses["store:"+answer.Node.Name] = true
+		}
+	}
+	client, err := m.dialPeer(described.Source)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.CompareHistory(ctx, request)
+	if status.Code(err) == codes.Unimplemented {
+		// A store of an earlier version cannot compare, and quarantines every epoch that it starts.
+		witnesses["store:"+described.Source] = true
+	} else if err != nil {
+		return nil, apierror.New(reasonUnavailable, "compare shard=%d on store %q: %v", described.Shard, described.Source, err)
+	}
+	for _, missing := range response.GetMissingPositions() {
+		witnesses[missing.Witness] = true
+		described.AwaitsVault = described.AwaitsVault || fromVault && vaultCopies[missing.Witness]
+	}
+	described.ContradictedBy = slices.Sorted(maps.Keys(witnesses))
+	return described, nil
+}
+
+// awaitsTrust reports whether the group lacks a quorum, will go on lacking it, and has a replica in every quorum if the
+// named stores, or without names all stores, are trusted. Those replicas then hold every committed entry unless a disk
+// is older. A leader makes no difference: on a starved store it can outlast its quorum by seconds.
+func (s survey) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
+	newest := s.findSurvivor(group).GetReplicas()[group]
+	if newest == nil || !s.lacksQuorum(group, placed, false) {
+		return false
+	}
+	hasUnreachableFloor := s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })
+	if s.hasAnswered(s.listAwaitedVoters(group, newest)) && !hasUnreachableFloor {
+		return false
+	}
+	isAbsent := func(storeID uint64) bool {
+		answer := s.findStore(storeID)
+		replica, isNamed := answer.GetReplicas()[group], len(names) == 0 || slices.Contains(names, answer.GetNode().GetName())
+		return !hasState(replica, placed) || !isNamed && !canVoteFor(replica, newest)
+	}
+	return !mayHaveCommitted(newest, isAbsent)
+}
+
+// listVoterSets returns every set of voters of which a majority may have committed entries that the replica lacks. Either
+// set of a joint configuration may have done so alone: before its leader entered it, or after one left it. A leader may
+// also have applied a change that the replica has only logged.
+func listVoterSets(replica *nodepb.InspectedReplica) [][]uint64 {
+	sets := [][]uint64{replica.GetVoters(), replica.GetOutgoingVoters()}
+	for _, logged := range replica.GetLoggedVoters() {
+		sets = append(sets, logged.GetStoreIds())
+	}
+	return sets
+}
+
+// mayHaveCommitted reports whether the stores that satisfy include may have committed entries that the replica lacks.
+func mayHaveCommitted(replica *nodepb.InspectedReplica, include func(storeID uint64) bool) bool {
+	return replica.GetLogUnreadable() || slices.ContainsFunc(listVoterSets(replica), func(voters []uint64) bool {
+		return multiraft.Configuration{Voters: voters}.HasQuorum(include)
+	})
+}
+
+// listAwaitedVoters returns the stores whose reports an unverified replica waits for.
+func (s survey) listAwaitedVoters(group uint32, newest *nodepb.InspectedReplica) []uint64 {
+	voters := slices.Concat(newest.Voters, newest.OutgoingVoters)
+	for _, answer := range s {
+		for _, logged := range answer.GetReplicas()[group].GetLoggedVoters() {
+			if logged.GetIndex() > newest.AppliedIndex {
+				voters = append(voters, logged.GetStoreIds()...)
+			}
+		}
+	}
+	return voters
+}
+
+func (s survey) isVaultUnknown() bool {
+	return slices.ContainsFunc(s, (*nodepb.InspectGroupsResponse).GetExpectsVault) &&
+		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return len(answer.VaultPositions) > 0 })
+}

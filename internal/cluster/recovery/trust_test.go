@@ -1,0 +1,90 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
+	const group = 1
+	threeVoters := []uint64{1, 2, 3}
+	buildAnswer := func(storeID uint64, voters []uint64, isVerified bool, floorIndex uint64) *nodepb.InspectGroupsResponse {
+		return &nodepb.InspectGroupsResponse{
+			Node: &nodepb.Node{Name: string(rune('a'+storeID-1)) + "1", StoreId: storeID},
+			Replicas: map[uint32]*nodepb.InspectedReplica{group: {
+				Verified: isVerified, AppliedIndex: 5, LastTerm: 2, LastIndex: 9, Voters: voters, FloorTerm: 2, FloorIndex: floorIndex,
+			}},
+		}
+	}
+	running := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, true, 0) }
+	rebooted := func(storeID uint64) *nodepb.InspectGroupsResponse { return buildAnswer(storeID, threeVoters, false, 0) }
+	// Store 4 replaces store 3.
+	joint := func(storeID uint64) *nodepb.InspectGroupsResponse {
+		answer := buildAnswer(storeID, []uint64{1, 2, 4}, false, 0)
+		answer.Replicas[group].OutgoingVoters = threeVoters
+		return answer
+	}
+	// The store has not applied the change that leads to voters.
+	logged := func(storeID uint64, voters ...uint64) *nodepb.InspectGroupsResponse {
+		answer := rebooted(storeID)
+		answer.Replicas[group].LoggedVoters = []*nodepb.VoterSet{{Index: 7, StoreIds: voters}}
+		return answer
+	}
+	unreadable := rebooted(1)
+	unreadable.Replicas[group].LogUnreadable = true
+	leader := running(1)
+	leader.Replicas[group].Leading = true
+	for name, test := range map[string]struct {
+		answers  survey
+		names    []string
+		expected bool
+	}{
+		"two running voters":              {answers: survey{running(1), running(2)}},
+		"every voter will report":         {answers: survey{running(1), rebooted(2), rebooted(3)}},
+		"two voters are down":             {answers: survey{rebooted(1)}},
+		"one voter is down":               {answers: survey{running(1), rebooted(2)}, expected: true},
+		"the leader has not stepped down": {answers: survey{leader, rebooted(2)}, expected: true},
+		"the rebooted store is named":     {answers: survey{running(1), rebooted(2)}, names: []string{"b1"}, expected: true},
+		"another store is named":          {answers: survey{running(1), rebooted(2)}, names: []string{"a1"}},
+		"one of two rebooted is named":    {answers: survey{rebooted(1), rebooted(2)}, names: []string{"b1"}},
+		"one of only two voters is down":  {answers: survey{buildAnswer(1, threeVoters[:2], true, 0)}, expected: true},
+		"one joint voter is down":         {answers: survey{joint(2), joint(3), joint(4)}, expected: true},
+		"two incoming voters are down":    {answers: survey{joint(2), joint(3)}},
+		"two outgoing voters are down":    {answers: survey{joint(2), joint(4)}},
+		"one logged voter is down":        {answers: survey{logged(2, 1, 2, 4), rebooted(3), rebooted(4)}, expected: true},
+		"two logged voters are down":      {answers: survey{logged(2, 1, 2, 4), rebooted(3)}},
+		"only a logged voter is down":     {answers: survey{rebooted(1), logged(2, 1, 2, 4), rebooted(3)}, expected: true},
+		"the newest log is unreadable":    {answers: survey{unreadable, rebooted(2)}},
+		"no log meets the floor": {
+			answers: survey{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
+		},
+	} {
+		assert.Equal(t, test.expected, test.answers.awaitsTrust(group, new(nodepb.GroupPlacement), test.names), name)
+	}
+}
+
+// Between the plan and the seed, the absent store 2 can return and commit with store 3, which is no voter of the epoch.
+func TestSeedTrustsItsLogOnlyWithAStoppedStoreOfEveryQuorum(t *testing.T) {
+	buildReplica := func(lastIndex uint64) *nodepb.InspectedReplica {
+		return &nodepb.InspectedReplica{AppliedIndex: 5, LastTerm: 2, LastIndex: lastIndex, Voters: []uint64{1, 2, 3}}
+	}
+	own := buildReplica(9)
+	assert.True(t, buildSurvey(own, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
+	assert.False(t, buildSurvey(own, nil, buildReplica(10)).confirmsNewestLog(testGroup, own))
+	assert.False(t, buildSurvey(nil, nil).confirmsNewestLog(testGroup, new(nodepb.InspectedReplica)))
+	assert.False(t, buildSurvey(own, nil, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
+}
+
+func TestTrustingEveryStoreMustBeExplicit(t *testing.T) {
+	m := newTestManager(t, new(nodepb.InspectGroupsResponse))
+	for _, request := range []*tessalyv1.ForceVerificationRequest{{}, {Name: "a1", AllStores: true}} {
+		_, err := m.TrustDisks(t.Context(), request, "operator:root")
+		require.Equal(t, reasonInvalid, apierror.ReasonOf(err), "request=%v", request)
+	}
+}

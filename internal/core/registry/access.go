@@ -1,0 +1,144 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// Permission is what one reserved scope allows.
+type Permission int
+
+// The permissions are independent: none implies another.
+const (
+	PermissionCheck Permission = iota
+	PermissionRead
+	PermissionWrite
+	PermissionRevoke
+
+	permissionCount = iota
+)
+
+var permissionScopes = [permissionCount]string{"tessaly:check", "tessaly:read", "tessaly:write", "tessaly:revoke"}
+
+// String returns the scope that grants the permission on every name.
+func (p Permission) String() string { return permissionScopes[p] }
+
+// parseReservedScope splits a scope such as "tessaly:read:payments/". An empty prefix covers every name.
+func parseReservedScope(scope string) (permission Permission, prefix string, ok bool) {
+	for index, name := range permissionScopes {
+		if rest, found := strings.CutPrefix(scope, name); found {
+			prefix, found = strings.CutPrefix(rest, ":")
+			return Permission(index), prefix, rest == "" || (found && prefix != "")
+		}
+	}
+	return 0, "", false
+}
+
+// Access is what a principal may do. The zero value allows nothing. It is immutable.
+type Access struct {
+	principalName string
+	isOperator    bool
+	coversAll     [permissionCount]bool
+	prefixes      [permissionCount][]string
+}
+
+// NewAccess returns the access of a principal. An operator has every permission on every name.
+func NewAccess(principal *nodepb.Principal) Access {
+	access := Access{principalName: principal.GetName(), isOperator: principal.GetOperator()}
+	for _, scope := range principal.GetScopes() {
+		switch permission, prefix, ok := parseReservedScope(scope); {
+		case !ok:
+		case prefix == "":
+			access.coversAll[permission] = true
+		default:
+			access.prefixes[permission] = append(access.prefixes[permission], prefix)
+		}
+	}
+	return access
+}
+
+// GetPrincipalName returns the name of the principal.
+func (a *Access) GetPrincipalName() string { return a.principalName }
+
+// AllowsAll reports whether the permission covers every name.
+func (a *Access) AllowsAll(permission Permission) bool {
+	return a.isOperator || a.coversAll[permission]
+}
+
+// AllowsAny reports whether the permission covers at least one name.
+func (a *Access) AllowsAny(permission Permission) bool {
+	return a.AllowsAll(permission) || len(a.prefixes[permission]) > 0
+}
+
+// AllowsOnly reports whether the principal has no other permission.
+func (a *Access) AllowsOnly(permission Permission) bool {
+	for other := range Permission(permissionCount) {
+		if other != permission && a.AllowsAny(other) {
+			return false
+		}
+	}
+	return true
+}
+
+// Allows reports whether the permission covers the account name.
+func (a *Access) Allows(permission Permission, name string) bool {
+	return a.AllowsAll(permission) ||
+		slices.ContainsFunc(a.prefixes[permission], func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// Require returns a PERMISSION_DENIED error unless the permission covers the account name.
+func (a *Access) Require(permission Permission, name string) error {
+	if a.Allows(permission, name) {
+		return nil
+	}
+	return apierror.New(reasonPermissionDenied, "principal=%q lacks scope %s for account=%q", a.principalName, permission, name)
+}
+
+// RequireAny returns a PERMISSION_DENIED error unless the permission covers at least one name.
+func (a *Access) RequireAny(permission Permission) error {
+	if a.AllowsAny(permission) {
+		return nil
+	}
+	return apierror.New(reasonPermissionDenied, "principal=%q lacks scope %s", a.principalName, permission)
+}
+
+// RequireOperator returns a PERMISSION_DENIED error unless the principal is an operator. action
+// completes the sentence "an operator certificate is required to".
+func (a *Access) RequireOperator(action string) error {
+	if a.isOperator {
+		return nil
+	}
+	return apierror.New(reasonPermissionDenied, "principal=%q: an operator certificate is required to %s", a.principalName, action)
+}
+
+// requireForToken is Require for the account of a token. Its error omits the account's name, which the
+// principal is not entitled to learn.
+func (a *Access) requireForToken(permission Permission, name string) error {
+	if a.Allows(permission, name) {
+		return nil
+	}
+	return apierror.New(reasonPermissionDenied, "principal=%q lacks scope %s for the token's account", a.principalName, permission)
+}
+
+// restrictRange returns the parts of names that the permission covers, disjoint and in order.
+func (a *Access) restrictRange(permission Permission, names NameRange) []NameRange {
+	prefixes := []string{""}
+	if !a.AllowsAll(permission) {
+		prefixes = slices.Sorted(slices.Values(a.prefixes[permission]))
+	}
+	var parts []NameRange
+	var covering string
+	for index, prefix := range prefixes {
+		if index > 0 && strings.HasPrefix(prefix, covering) {
+			continue
+		}
+		covering = prefix
+		if part := names.Intersect(PrefixRange(prefix)); !part.IsEmpty() {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,201 @@
+package registry
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// Environment describes the entry that an evaluation produces.
+type Environment struct {
+	// Sequence and CommitTime are those of the entry. Both increase from one entry to the next.
+	Sequence   uint64
+	CommitTime int64
+	// Random returns unpredictable bits for account UIDs.
+	Random func() uint64
+	Limits Limits
+	Quota  Quota
+}
+
+// Outcome is the content of an entry, and the reply to send after its release.
+type Outcome struct {
+	Mutations  []*logentry.Mutation
+	Operations []*logentry.OperationRecord
+	// Results has one element for each operation of a write request.
+	Results []*tessalyv1.WriteResult
+	// NeedsNoEntry is set for a refusal or a repeated request, which leave nothing in the history.
+	NeedsNoEntry bool
+}
+
+// evaluator holds the state of one request. Each of its operation methods checks every precondition
+// before its first mutation, so a rejected operation leaves none.
+type evaluator struct {
+	transaction
+	Environment
+	access Access
+	// accounts caches the accounts that the request has read, with its changes.
+	accounts map[string]*cachedAccount
+	// revokedRanges holds the prefixes whose tokens the request has revoked.
+	revokedRanges []NameRange
+	// addedIndexBytes is the sum of EstimateIndexBytes over mutations[:estimatedCount].
+	addedIndexBytes int64
+	estimatedCount  int
+}
+
+type cachedAccount struct {
+	// row is nil if no account has the name.
+	row *logentry.AccountRow
+	// isIssuable records that the account is known to be neither disabled nor revoked.
+	isIssuable bool
+	// isRevoked and areTokensRevoked record that this request has revoked the name, or its tokens.
+	isRevoked        bool
+	areTokensRevoked bool
+}
+
+// effect describes a committed operation.
+type effect struct {
+	operationType logentry.OperationType
+	name          string
+	uid           uint64
+	// hasRevision is true if a record was created or updated.
+	hasRevision   bool
+	importOutcome tessalyv1.ImportOutcome
+	importStep    *tessalyv1.ImportStepResult
+}
+
+// Evaluate turns a request whose operations went through PrepareOperation into one entry. Each
+// operation sees the earlier ones. A rejection is a result; the error reports only a failure of reader
+// or a corrupt row. Evaluate uses only Reader.Get, and the outcome aliases the request's documents.
+func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest) (Outcome, error) {
+	environment.Limits = environment.Limits.withDefaults()
+	e := &evaluator{transaction: transaction{reader: reader}, Environment: environment, access: NewAccess(request.GetPrincipal())}
+	e.reserveMutations(len(request.GetOperations()))
+	var outcome Outcome
+	// A principal that can write nothing is refused the same way each time, and gets no request row.
+	if request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)) {
+		outcome = e.evaluateOperations(request.GetOperations())
+		outcome.NeedsNoEntry = areAllRefused(outcome.Results) || IsImport(request) && len(e.mutations) == 0
+	} else {
+		outcome = e.evaluateOnce(request)
+	}
+	if e.err != nil {
+		return Outcome{}, fmt.Errorf("evaluate request: sequence=%d: %w", environment.Sequence, e.err)
+	}
+	outcome.Mutations = e.mutations
+	return outcome, nil
+}
+
+func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation) Outcome {
+	outcome := Outcome{Results: allocateResults(len(operations)), Operations: make([]*logentry.OperationRecord, 0, len(operations))}
+	records := make([]logentry.OperationRecord, len(operations))
+	commitTime := convertTime(e.CommitTime)
+	for index, operation := range operations {
+		result, record, mutationCount := outcome.Results[index], &records[index], len(e.mutations)
+		committed, err := e.evaluateOperation(operation)
+		if err != nil {
+			result.Error = apierror.ToProto(err)
+			continue
+		}
+		result.CommitTime, result.AccountUid, result.ImportOutcome, result.ImportStep = commitTime, committed.uid, committed.importOutcome, committed.importStep
+		result.TokenId, _ = getNewTokenID(operation)
+		if committed.hasRevision {
+			result.Revision = e.Sequence
+		}
+		if len(e.mutations) > mutationCount {
+			record.Type, record.Name, record.MutationCount = committed.operationType, committed.name, uint32(len(e.mutations)-mutationCount)
+			outcome.Operations = append(outcome.Operations, record)
+		}
+	}
+	return outcome
+}
+
+func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, error) {
+	if e.mutationBytes >= maxMutationBytes {
+		return effect{}, newArgumentError("the batch's earlier operations write %d bytes, expected less than %d; send a smaller batch", e.mutationBytes, maxMutationBytes)
+	}
+	if err := e.checkQuota(operation); err != nil {
+		return effect{}, err
+	}
+	switch kind := operation.GetKind().(type) {
+	case *tessalyv1.Operation_CreateAccount:
+		return e.createAccount(kind.CreateAccount)
+	case *tessalyv1.Operation_UpdateAccount:
+		return e.updateAccount(kind.UpdateAccount)
+	case *tessalyv1.Operation_DeleteAccount:
+		return e.deleteAccount(kind.DeleteAccount)
+	case *tessalyv1.Operation_RevokeAccount:
+		return e.revokeAccount(kind.RevokeAccount)
+	case *tessalyv1.Operation_IssueToken:
+		return e.issueToken(kind.IssueToken)
+	case *tessalyv1.Operation_RotateToken:
+		return e.rotateToken(kind.RotateToken)
+	case *tessalyv1.Operation_UpdateToken:
+		return e.updateToken(kind.UpdateToken)
+	case *tessalyv1.Operation_DeleteToken:
+		return e.deleteToken(kind.DeleteToken)
+	case *tessalyv1.Operation_RevokeToken:
+		return e.revokeToken(kind.RevokeToken)
+	case *tessalyv1.Operation_RevokeAccountTokens:
+		return e.revokeAccountTokens(kind.RevokeAccountTokens)
+	case *tessalyv1.Operation_RevokePrefix:
+		return e.revokePrefix(kind.RevokePrefix)
+	case *tessalyv1.Operation_ImportStep:
+		return e.evaluateImportStep(kind.ImportStep)
+	default:
+		return effect{}, errEmptyOperation
+	}
+}
+
+// authorize checks that the principal may use the permission on the account name.
+func (e *evaluator) authorize(permission Permission, name string) error {
+	if err := e.access.Require(permission, name); err != nil {
+		return err
+	}
+	return e.checkNotBlocked(e.findFence(name))
+}
+
+// loadAccount returns the request's view of a name. Whoever changes the account updates the result.
+func (e *evaluator) loadAccount(name string) *cachedAccount {
+	account := e.accounts[name]
+	if account == nil {
+		if e.accounts == nil {
+			e.accounts = make(map[string]*cachedAccount)
+		}
+		account = &cachedAccount{row: e.getAccountRow(name)}
+		e.accounts[name] = account
+	}
+	return account
+}
+
+func checkRevision(expected, actual uint64) error {
+	if expected != 0 && expected != actual {
+		return apierror.New(reasonRevisionMismatch, "expected_revision=%d, but the record has revision=%d", expected, actual)
+	}
+	return nil
+}
+
+// getNewTokenID returns the ID of the token that a prepared operation issues, if any.
+func getNewTokenID(operation *tessalyv1.Operation) (idText string, isServerGenerated bool) {
+	if request := operation.GetIssueToken(); request != nil {
+		return request.GetTokenId(), request.GetTtl() != nil
+	}
+	return operation.GetRotateToken().GetNewTokenId(), operation.GetRotateToken().GetTtl() != nil
+}
+
+func allocateResults(count int) []*tessalyv1.WriteResult {
+	block, results := make([]tessalyv1.WriteResult, count), make([]*tessalyv1.WriteResult, count)
+	for index := range results {
+		results[index] = &block[index]
+	}
+	return results
+}
+
+func convertTime(unixNanos int64) *timestamppb.Timestamp {
+	return timestamppb.New(time.Unix(0, unixNanos))
+}

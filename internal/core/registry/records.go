@@ -1,0 +1,123 @@
+package registry
+
+import (
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+)
+
+// tokenRecord is a token's row with the parts of its key.
+type tokenRecord struct {
+	id      token.ID
+	account string
+	uid     uint64
+	row     *logentry.TokenRow
+}
+
+func (r *tokenRecord) buildKey(kind logentry.Kind) []byte {
+	return logentry.TokenKey(kind, r.account, r.uid, r.id)
+}
+
+// getAccountRow returns the row of the account that has the name, or nil.
+func (t *transaction) getAccountRow(name string) *logentry.AccountRow {
+	row := new(logentry.AccountRow)
+	if !t.getRow(logentry.NameKey(logentry.KindAccount, name), row) {
+		return nil
+	}
+	return row
+}
+
+// getMarker returns the marker of an ID, or nil if the ID was neither issued nor revoked.
+func (t *transaction) getMarker(id token.ID) *logentry.TokenMarkerRow {
+	key := logentry.IDKey(logentry.KindTokenMarker, id)
+	value, found := t.getValue(key)
+	if !found {
+		return nil
+	}
+	marker := new(logentry.TokenMarkerRow)
+	t.decodeRow(key, value, marker)
+	return marker
+}
+
+// findToken returns the token with an ID, if the permission covers its account.
+func (t *transaction) findToken(access *Access, permission Permission, idText string) (*tokenRecord, error) {
+	id, err := ParseTokenID("token_id", idText)
+	if err != nil {
+		return nil, err
+	}
+	if err := access.RequireAny(permission); err != nil {
+		return nil, err
+	}
+	if marker := t.getMarker(id); marker.GetAccount() != "" {
+		if err := access.requireForToken(permission, marker.GetAccount()); err != nil {
+			return nil, err
+		}
+		record := &tokenRecord{id: id, account: marker.GetAccount(), uid: marker.GetAccountUid(), row: new(logentry.TokenRow)}
+		if t.getRow(record.buildKey(logentry.KindToken), record.row) {
+			return record, nil
+		}
+	}
+	return nil, apierror.New(reasonNotFound, "token_id=%s does not exist", idText)
+}
+
+func newAccountNotFoundError(name string) error {
+	return apierror.New(reasonNotFound, "account=%q does not exist", name)
+}
+
+func (t *transaction) getWatermark() token.Expiry {
+	var row logentry.WatermarkRow
+	t.getRow(logentry.SingletonKey(logentry.KindWatermark), &row)
+	return token.Expiry(row.GetExpiry())
+}
+
+// getRevokedThrough returns the sequence of the revocation of a name or prefix, or zero.
+func (t *transaction) getRevokedThrough(kind logentry.Kind, name string) uint64 {
+	key := logentry.NameKey(kind, name)
+	value, found := t.getValue(key)
+	if !found {
+		return 0
+	}
+	var row logentry.RevocationRow
+	t.decodeRow(key, value, &row)
+	return row.GetSequence()
+}
+
+func (t *transaction) getPrefixLengths() []uint32 {
+	var row logentry.PrefixLengthsRow
+	t.getRow(logentry.SingletonKey(logentry.KindPrefixLengths), &row)
+	return row.GetLengths()
+}
+
+func (t *transaction) isIDRevoked(id token.ID) bool {
+	_, found := t.getValue(logentry.IDKey(logentry.KindTokenRevocation, id))
+	return found
+}
+
+// collectAccountFacts returns the facts of one UID. row is the name's account row, or nil.
+func (t *transaction) collectAccountFacts(name string, uid uint64, row *logentry.AccountRow) AccountFacts {
+	facts := AccountFacts{RevokedThrough: t.getRevokedThrough(logentry.KindAccountRevocation, name)}
+	if row != nil && row.GetUid() == uid {
+		facts.Exists, facts.Disabled, facts.CreatedSequence = true, row.GetDisabled(), row.GetCreatedSequence()
+	}
+	return facts
+}
+
+// collectOwnerFacts returns the facts that all tokens of one UID share.
+func (t *transaction) collectOwnerFacts(name string, uid uint64, row *logentry.AccountRow) TokenFacts {
+	facts := TokenFacts{
+		Watermark:          t.getWatermark(),
+		QuarantinedThrough: GetQuarantinedThrough(t.getRecovery()),
+		Account:            t.collectAccountFacts(name, uid, row),
+	}
+	facts.SetRevokedThrough(t.getRevokedThrough(logentry.KindAccountTokensRevocation, name), len(name), t.getPrefixLengths(), func(length uint32) uint64 {
+		return t.getRevokedThrough(logentry.KindPrefixRevocation, name[:length])
+	})
+	return facts
+}
+
+// collectTokenFacts completes the result of collectOwnerFacts for one existing token.
+func (t *transaction) collectTokenFacts(facts TokenFacts, record *tokenRecord) *TokenFacts {
+	facts.Expiry, facts.Exists, facts.CreatedSequence = record.id.Expiry(), true, record.row.GetCreatedSequence()
+	facts.Revoked = t.isIDRevoked(record.id)
+	return &facts
+}

@@ -1,0 +1,54 @@
+package registrytest
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// ComputeRestoreSteps returns the steps that turn the rows of a range from current into target.
+func ComputeRestoreSteps(t require.TestingT, target, current Rows, names registry.NameRange) []*nodepb.RestoreStep {
+	allRows := maps.Clone(target)
+	maps.Copy(allRows, current)
+	// compareDocument returns the target document if it differs, and otherwise nil.
+	compareDocument := func(key []byte) []byte {
+		if slices.Equal(target[string(key)], current[string(key)]) {
+			return nil
+		}
+		return append([]byte{}, target[string(key)]...)
+	}
+	var steps []*nodepb.RestoreStep
+	for encoded := range allRows {
+		key, err := logentry.ParseKey([]byte(encoded))
+		require.NoError(t, err)
+		name := string(key.Name)
+		if (key.Kind != logentry.KindAccount && key.Kind != logentry.KindToken) || !names.Contains(name) || slices.Equal(target[encoded], current[encoded]) {
+			continue
+		}
+		var account *logentry.AccountRow
+		if value, found := target[string(logentry.NameKey(logentry.KindAccount, name))]; found {
+			account = new(logentry.AccountRow)
+			require.NoError(t, account.UnmarshalVT(value))
+		}
+		step := &nodepb.RestoreStep{Account: name, TargetUid: account.GetUid()}
+		switch value, existed := target[encoded]; {
+		case key.Kind == logentry.KindAccount:
+			document := compareDocument(logentry.OwnerKey(logentry.KindAccountDocument, name, account.GetUid()))
+			step.Action = &nodepb.RestoreStep_RestoreAccount{RestoreAccount: &nodepb.AccountRestoration{Row: account, Document: document}}
+		case !existed:
+			step.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: &nodepb.TokenRemoval{AccountUid: key.UID, TokenId: key.TokenID[:]}}
+		default:
+			row, document := new(logentry.TokenRow), compareDocument(logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
+			require.NoError(t, row.UnmarshalVT(value))
+			step.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: &nodepb.TokenRestoration{AccountUid: key.UID, TokenId: key.TokenID[:], Row: row, Document: document}}
+		}
+		steps = append(steps, step)
+	}
+	slices.SortFunc(steps, registry.CompareRestoreSteps)
+	return steps
+}

@@ -1,0 +1,299 @@
+package registry
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// The values of tessalyv1.KeptWrite.Field.
+const (
+	keptScopes   = "scopes"
+	keptDisabled = "disabled"
+	keptDocument = "document"
+	keptDeletion = "deleted"
+	keptToken    = "token"
+)
+
+// stepApplier merges one batch into the live rows. It writes only account, token and document rows, the
+// schedule of the sweep, and the job. It never reads or writes a revocation: restored rows keep their
+// creation sequence, so the validity rule applies every revocation to them, whenever it was committed.
+type stepApplier struct {
+	*restorer
+	job       *logentry.RestoreJobRow
+	report    *tessalyv1.RestoreReport
+	fence     *logentry.RestoreFence
+	watermark token.Expiry
+	// blockedIDs are the tokens among the job's blocked principals. The job gives none of them access back.
+	blockedIDs []token.ID
+
+	// name is the current account. live is its row and written its write after the fence, or nil.
+	name    string
+	live    *logentry.AccountRow
+	written *logentry.FencedWriteRow
+	// scheduledUID is the last deleted UID whose sweep this batch has scheduled.
+	scheduledUID uint64
+}
+
+// ApplyRestoreSteps evaluates a batch that passed ValidateRestoreSteps. The outcome aliases its documents.
+func ApplyRestoreSteps(reader Reader, environment Environment, request *nodepb.ApplyRestoreStepsRequest) (RestoreOutcome, error) {
+	r := newRestorer(reader, environment)
+	job, fence, rejection := r.findOpenJob(request.GetJobId())
+	if rejection != nil {
+		return r.buildOutcome(rejection, job)
+	}
+	steps := request.GetSteps()
+	if err := CheckStepsAgainstFence(steps, getFenceRange(fence), fence.GetSequence()); err != nil {
+		return r.buildOutcome(err, job)
+	}
+	for len(steps) > 0 && !isAfterCursor(steps[0], job) {
+		steps = steps[1:]
+	}
+	r.reserveMutations(len(steps))
+	applier := &stepApplier{
+		restorer: r, job: job, report: getReport(job), fence: fence, watermark: r.getWatermark(), blockedIDs: ListBlockedTokenIDs(fence.GetBlockedPrincipals()),
+	}
+	for len(steps) > 0 {
+		count := 1
+		for count < len(steps) && steps[count].GetAccount() == steps[0].GetAccount() {
+			count++
+		}
+		applier.applyAccountSteps(steps[:count])
+		steps = steps[count:]
+	}
+	job.State = tessalyv1.RestoreState_RESTORE_STATE_APPLYING
+	r.putJob(job)
+	return r.buildOutcome(nil, job)
+}
+
+func isAfterCursor(step *nodepb.RestoreStep, job *logentry.RestoreJobRow) bool {
+	return cmp.Or(cmp.Compare(step.GetAccount(), job.GetCursorAccount()), bytes.Compare(encodeStepPosition(step), job.GetCursorStep())) > 0
+}
+
+// applyAccountSteps applies the batch's steps of one account, and moves the cursor past them.
+func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
+	a.name = steps[0].GetAccount()
+	a.live, a.written = a.getAccountRow(a.name), a.getFencedWrite(a.fence, a.name)
+	a.scheduledUID = 0
+	wasSkipped := a.job.GetCursorAccountSkipped() && a.job.GetCursorAccount() == a.name
+	a.job.CursorAccount, a.job.CursorStep = a.name, encodeStepPosition(steps[len(steps)-1])
+	if a.job.CursorAccountSkipped = wasSkipped || a.skipIfReplaced(steps[0].GetTargetUid()); a.job.GetCursorAccountSkipped() {
+		return
+	}
+	firstMutation := len(a.mutations)
+	for _, step := range steps {
+		switch {
+		case step.GetRemoveToken() != nil:
+			a.removeToken(step.GetTargetUid(), step.GetRemoveToken())
+		case step.GetRestoreAccount() != nil:
+			a.restoreAccount(step.GetRestoreAccount())
+		default:
+			a.restoreToken(step.GetTargetUid(), step.GetRestoreToken())
+		}
+	}
+	for _, mutation := range a.mutations[firstMutation:] {
+		a.report.RestoredBytes += uint64(len(mutation.GetKey()) + len(mutation.GetValue()))
+	}
+	if len(a.mutations) > firstMutation {
+		a.recordOperation(a.name, firstMutation)
+	}
+}
+
+// skipIfReplaced reports whether the whole account must be left, because the name was written after the
+// fence and does not have the target UID. It adds the reason to the report.
+func (a *stepApplier) skipIfReplaced(targetUID uint64) bool {
+	if a.written == nil || a.live.GetUid() == targetUID {
+		return false
+	}
+	switch wasTarget := a.written.GetPreviousUid() == targetUID; {
+	case wasTarget && targetUID == 0:
+		// The account was created after the fence, so it is no difference of this job, but the tokens of the
+		// name's earlier UIDs can be. restoreAccount leaves it.
+		return false
+	case wasTarget && a.live == nil:
+		a.reportKeptWrite("", keptDeletion)
+	default:
+		a.report.ConflictCount++
+		a.report.Conflicts = appendEntries(a.report.GetConflicts(), a.name)
+	}
+	return true
+}
+
+func (a *stepApplier) reportKeptWrite(tokenID, field string) {
+	a.report.KeptWriteCount++
+	a.report.KeptWrites = appendEntries(a.report.GetKeptWrites(), &tessalyv1.KeptWrite{Account: a.name, TokenId: tokenID, Field: field})
+}
+
+func (a *stepApplier) reportOverriddenWrite(tokenID, field string) {
+	a.report.OverriddenWriteCount++
+	a.report.OverriddenWrites = appendEntries(a.report.GetOverriddenWrites(), &tessalyv1.KeptWrite{Account: a.name, TokenId: tokenID, Field: field})
+}
+
+func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval) {
+	id, uid := token.ID(action.GetTokenId()), action.GetAccountUid()
+	var row logentry.TokenRow
+	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || row.GetCreatedSequence() > a.fence.GetSequence() {
+		return
+	}
+	if row.GetRevision() > a.fence.GetSequence() {
+		// A write to its document keeps the token, unless restoring the account could make it valid or an admin token.
+		if uid != targetUID || !GetAccountAccess(a.live, uid).Disabled && !HasReservedScope(row.GetScopes()) {
+			a.reportKeptWrite(id.String(), keptToken)
+			return
+		}
+		a.reportOverriddenWrite(id.String(), keptDocument)
+	}
+	a.deleteTokenRows(a.name, uid, id)
+	a.report.TokensRemoved++
+}
+
+// reportRemovedIssuances reports the tokens that the live UID received after the fence. They end with it.
+func (a *stepApplier) reportRemovedIssuances() {
+	var row logentry.FencedIssuanceRow
+	a.getRow(buildFencedIssuanceKey(a.fence, a.name, a.live.GetUid()), &row)
+	for _, id := range row.GetTokenIds() {
+		a.reportOverriddenWrite(token.ID(id).String(), keptToken)
+	}
+	a.report.OverriddenWriteCount += row.GetTokenCount() - uint64(len(row.GetTokenIds()))
+	a.report.TokensRemoved += row.GetTokenCount()
+}
+
+// resolveAccess returns the scopes and the disabled flag that the target UID gets, and reports where they differ from
+// the target time, or from a write after the fence.
+func (a *stepApplier) resolveAccess(row *logentry.AccountRow) AccountAccess {
+	live, target := GetAccountAccess(a.live, row.GetUid()), GetAccountAccess(row, row.GetUid())
+	result := mergeAccountAccess(live, target, a.written)
+	if slices.ContainsFunc(a.blockedIDs, func(id token.ID) bool {
+		return id.Slot() == token.SlotOf(a.name) && a.isIssuedTo(id, row.GetUid())
+	}) {
+		result = result.RestrictTo(live)
+	}
+	reportField := func(field string, isTarget, isLive, isWritten bool) {
+		if !isTarget {
+			a.reportKeptWrite("", field)
+		}
+		if isWritten && !isLive {
+			a.reportOverriddenWrite("", field)
+		}
+	}
+	reportField(keptScopes, slices.Equal(result.Scopes, target.Scopes), slices.Equal(result.Scopes, live.Scopes), a.written.GetScopes())
+	reportField(keptDisabled, result.Disabled == target.Disabled, result.Disabled == live.Disabled, a.written.GetDisabled())
+	return result
+}
+
+// isIssuedTo reports whether the shard has a record of the token's issuance to one UID of the current name.
+func (a *stepApplier) isIssuedTo(id token.ID, uid uint64) bool {
+	marker := a.getMarker(id)
+	return marker.GetAccount() == a.name && marker.GetAccountUid() == uid
+}
+
+func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
+	target := action.GetRow()
+	if a.live.GetUid() == target.GetUid() {
+		if target != nil {
+			a.revertAccount(action)
+		}
+		return
+	}
+	if a.written != nil {
+		// The account was created after the fence.
+		return
+	}
+	if a.live != nil {
+		a.scheduleSweep(a.CommitTime, a.name, a.live.GetUid())
+		a.reportRemovedIssuances()
+		a.report.AccountsRemoved++
+	}
+	if target == nil {
+		a.live = nil
+		a.deleteRow(logentry.NameKey(logentry.KindAccount, a.name))
+		return
+	}
+	access := a.resolveAccess(target)
+	a.live = &logentry.AccountRow{
+		Uid: target.GetUid(), Scopes: access.Scopes, Disabled: access.Disabled,
+		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(),
+	}
+	a.putAccount(action.Document)
+	a.report.AccountsRecreated++
+}
+
+// revertAccount restores the fields of the live UID.
+func (a *stepApplier) revertAccount(action *nodepb.AccountRestoration) {
+	access := a.resolveAccess(action.GetRow())
+	isValidityUnchanged := access.Disabled == a.live.GetDisabled() && slices.Equal(access.Scopes, a.live.GetScopes())
+	a.live.Scopes, a.live.Disabled = access.Scopes, access.Disabled
+	document := action.Document
+	if document != nil && a.written.GetDocument() {
+		a.reportKeptWrite("", keptDocument)
+		document = nil
+	}
+	if document != nil || !isValidityUnchanged {
+		a.putAccount(document).ValidityUnchanged = isValidityUnchanged
+		a.report.AccountsReverted++
+	}
+}
+
+// putAccount writes the live row with a new revision, and the document unless it is nil.
+func (a *stepApplier) putAccount(document []byte) *logentry.Mutation {
+	a.live.Revision, a.live.UpdateTime = a.Sequence, a.CommitTime
+	if document != nil {
+		a.replaceDocument(logentry.OwnerKey(logentry.KindAccountDocument, a.name, a.live.GetUid()), document)
+	}
+	return a.putRow(logentry.NameKey(logentry.KindAccount, a.name), a.live)
+}
+
+func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestoration) {
+	uid := action.GetAccountUid()
+	record := &tokenRecord{id: token.ID(action.GetTokenId()), account: a.name, uid: uid, row: new(logentry.TokenRow)}
+	key := record.buildKey(logentry.KindToken)
+	// At or below the watermark the token's revocation may be gone. The token's account must be live
+	// exactly if it was at the target time, or the token would grant what neither state does.
+	if record.id.Expiry() <= a.watermark || (a.live.GetUid() == uid) != (targetUID == uid) {
+		a.report.TokensSkipped++
+		return
+	}
+	switch found := a.getRow(key, record.row); {
+	case !found:
+		a.recreateToken(record, action)
+	case action.Document == nil:
+	case record.row.GetRevision() > a.fence.GetSequence():
+		a.reportKeptWrite(record.id.String(), keptDocument)
+	default:
+		a.replaceTokenDocument(record, action.GetDocument(), a.Sequence)
+		a.report.TokensReverted++
+	}
+}
+
+func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRestoration) {
+	key := record.buildKey(logentry.KindToken)
+	if _, isDeleted := a.getValue(logentry.FencedWriteKey(a.fence.GetSequence(), key)); isDeleted || slices.Contains(a.blockedIDs, record.id) {
+		a.reportKeptWrite(record.id.String(), keptDeletion)
+		return
+	}
+	// Live state that lacks the issuance, as after a forced recovery, may lack a revocation too.
+	if !a.isIssuedTo(record.id, record.uid) {
+		a.report.TokensSkipped++
+		return
+	}
+	target := action.GetRow()
+	a.putRow(key, &logentry.TokenRow{
+		Scopes: target.GetScopes(), Audiences: target.GetAudiences(), RevocationsPerMinute: target.GetRevocationsPerMinute(),
+		WriteBytesPerMinute: target.GetWriteBytesPerMinute(), Imported: target.GetImported(),
+		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(), Revision: a.Sequence,
+	})
+	if len(action.GetDocument()) > 0 {
+		a.putValue(record.buildKey(logentry.KindTokenDocument), action.GetDocument())
+	}
+	if record.uid != a.live.GetUid() && record.uid != a.scheduledUID {
+		// The sweep may have finished with this deleted account already.
+		a.scheduleSweep(a.CommitTime, a.name, record.uid)
+		a.scheduledUID = record.uid
+	}
+	a.report.TokensRecreated++
+}

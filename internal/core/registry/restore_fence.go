@@ -1,0 +1,121 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+)
+
+func getFenceRange(fence *logentry.RestoreFence) NameRange {
+	return NameRange{Start: string(fence.GetStart()), End: string(fence.GetEnd())}
+}
+
+// getFences returns the fences of the open restore jobs. It reads their row once.
+func (t *transaction) getFences() []*logentry.RestoreFence {
+	if !t.areFencesLoaded {
+		key := logentry.SingletonKey(logentry.KindRestoreFences)
+		if value, found := t.getValue(key); found {
+			var row logentry.RestoreFencesRow
+			t.decodeRow(key, value, &row)
+			t.fences = row.GetFences()
+		}
+		t.areFencesLoaded = true
+	}
+	return t.fences
+}
+
+func (t *transaction) replaceFences(fences []*logentry.RestoreFence) {
+	t.fences = fences
+	if key := logentry.SingletonKey(logentry.KindRestoreFences); len(fences) == 0 {
+		t.deleteRow(key)
+	} else {
+		t.putRow(key, &logentry.RestoreFencesRow{Fences: fences})
+	}
+}
+
+// findFence returns the fence whose range holds the name, or nil.
+func (t *transaction) findFence(name string) *logentry.RestoreFence {
+	for _, fence := range t.getFences() {
+		if getFenceRange(fence).Contains(name) {
+			return fence
+		}
+	}
+	return nil
+}
+
+// checkNotBlocked refuses a principal that the fence blocks. A nil fence blocks nobody.
+func (e *evaluator) checkNotBlocked(fence *logentry.RestoreFence) error {
+	if slices.Contains(fence.GetBlockedPrincipals(), e.access.principalName) {
+		return apierror.New(reasonPermissionDenied, "principal=%q is blocked by restore job=%s", e.access.principalName, fence.GetJobId())
+	}
+	return nil
+}
+
+// writtenFields lists the fields of an account that one operation writes.
+type writtenFields struct {
+	scopes, disabled, document bool
+}
+
+// recordFencedWrite protects a write to a name from the open restore job that covers it, if any.
+// previousUID is the name's UID before the write, or zero.
+func (e *evaluator) recordFencedWrite(name string, previousUID uint64, fields writtenFields) {
+	fence := e.findFence(name)
+	if fence == nil {
+		return
+	}
+	row := e.getFencedWrite(fence, name)
+	if row == nil {
+		row = &logentry.FencedWriteRow{PreviousUid: previousUID}
+	} else if fields == (writtenFields{}) {
+		return
+	}
+	row.Scopes, row.Disabled, row.Document = row.GetScopes() || fields.scopes, row.GetDisabled() || fields.disabled, row.GetDocument() || fields.document
+	if e.access.isOperator {
+		row.ScopesByOperator, row.DisabledByOperator = row.GetScopesByOperator() || fields.scopes, row.GetDisabledByOperator() || fields.disabled
+	}
+	e.putRow(buildFencedAccountKey(fence, name), row)
+}
+
+// maxListedIssuances bounds the IDs of a logentry.FencedIssuanceRow, which each issuance rewrites.
+const maxListedIssuances = 16
+
+// recordFencedIssuance lets a job report the tokens of a UID that it removes. An issuance protects only its token:
+// otherwise ordinary issuers would keep every damaged name from being restored.
+func (t *transaction) recordFencedIssuance(record *tokenRecord) {
+	fence := t.findFence(record.account)
+	if fence == nil {
+		return
+	}
+	key, row := buildFencedIssuanceKey(fence, record.account, record.uid), new(logentry.FencedIssuanceRow)
+	t.getRow(key, row)
+	if row.TokenCount++; len(row.GetTokenIds()) < maxListedIssuances {
+		row.TokenIds = append(row.TokenIds, record.id[:])
+	}
+	t.putRow(key, row)
+}
+
+func buildFencedIssuanceKey(fence *logentry.RestoreFence, name string, uid uint64) []byte {
+	return logentry.FencedWriteKey(fence.GetSequence(), logentry.OwnerKey(logentry.KindToken, name, uid))
+}
+
+// getFencedWrite returns what was written to a name after the fence, or nil.
+func (t *transaction) getFencedWrite(fence *logentry.RestoreFence, name string) *logentry.FencedWriteRow {
+	row := new(logentry.FencedWriteRow)
+	if !t.getRow(buildFencedAccountKey(fence, name), row) {
+		return nil
+	}
+	return row
+}
+
+func buildFencedAccountKey(fence *logentry.RestoreFence, name string) []byte {
+	return logentry.FencedWriteKey(fence.GetSequence(), logentry.NameKey(logentry.KindAccount, name))
+}
+
+// recordFencedDeletion keeps a restore from recreating a token. The other writes to a token need no
+// record, because its row's revision shows them.
+func (t *transaction) recordFencedDeletion(record *tokenRecord) {
+	if fence := t.findFence(record.account); fence != nil {
+		t.putValue(logentry.FencedWriteKey(fence.GetSequence(), record.buildKey(logentry.KindToken)), nil)
+	}
+}

@@ -1,0 +1,275 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// The limits of a restore job.
+const (
+	MaxJobIDLength        = 64
+	MaxOpenRestoreJobs    = 16
+	MaxBlockedPrincipals  = 64
+	MaxPrincipalLength    = 255
+	MaxCancelReasonLength = 1024
+	// MaxReportEntries bounds each list of a report. The counts are always complete.
+	MaxReportEntries = 1000
+)
+
+var jobIDAlphabet = alphabet{"a letter, a digit or a hyphen", func(c byte) bool { return isAlphanumeric(c) || c == '-' }}
+
+const restorePrincipalKind = "restore"
+
+// GetRestorePrincipal returns the principal of the entries that apply a job.
+func GetRestorePrincipal(jobID string) string { return restorePrincipalKind + ":" + jobID }
+
+// ValidateJobID checks the ID of a restore job.
+func ValidateJobID(jobID string) error {
+	return validateText("job_id", jobID, MaxJobIDLength, jobIDAlphabet)
+}
+
+// ValidateRestoreSpecification checks a specification and returns its range.
+func ValidateRestoreSpecification(specification *tessalyv1.RestoreSpecification) (NameRange, error) {
+	if target := specification.GetTargetTime(); !target.IsValid() || target.GetSeconds() <= 0 {
+		return NameRange{}, newArgumentError("target_time is missing or invalid")
+	}
+	principals := specification.GetBlockedPrincipals()
+	if len(principals) > MaxBlockedPrincipals {
+		return NameRange{}, newArgumentError("blocked_principals: count=%d, expected at most %d", len(principals), MaxBlockedPrincipals)
+	}
+	if filter := specification.GetChangedByPrincipal(); filter != "" {
+		principals = append(slices.Clip(principals), filter)
+	}
+	for _, principal := range principals {
+		if err := validatePrincipalName(principal); err != nil {
+			return NameRange{}, err
+		}
+	}
+	return ResolveKeyRange(specification.GetRange())
+}
+
+// validatePrincipalName rejects a name that no principal can have, because it would silently match none.
+func validatePrincipalName(principal string) error {
+	if err := validateText("principal", principal, MaxPrincipalLength, labelAlphabet); err != nil {
+		return err
+	}
+	switch kind, name, _ := strings.Cut(principal, ":"); {
+	case kind == "token":
+		_, err := ParseTokenID("principal", name)
+		return err
+	case (kind == "operator" || kind == "client" || kind == restorePrincipalKind) && name != "":
+		return nil
+	default:
+		return newArgumentError("principal=%q, expected operator:NAME, client:NAME, token:TOKEN_ID or restore:JOB_ID", principal)
+	}
+}
+
+// IsRestoreJobOpen reports whether a shard's job still has its fence.
+func IsRestoreJobOpen(job *logentry.RestoreJobRow) bool {
+	return job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_OPEN || job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_APPLYING
+}
+
+// RestoreOutcome is the content of an entry for a restore job, and the reply to send after its release.
+type RestoreOutcome struct {
+	Outcome
+	Response *nodepb.RestoreJobsResponse
+}
+
+// restorer holds the state of one call on a restore job. As in Evaluate, a rejection leaves no mutation
+// and is part of the response, and only Reader.Get is used.
+type restorer struct {
+	transaction
+	Environment
+	operations []*logentry.OperationRecord
+}
+
+func newRestorer(reader Reader, environment Environment) *restorer {
+	return &restorer{transaction: transaction{reader: reader}, Environment: environment}
+}
+
+func (r *restorer) buildOutcome(rejection error, jobs ...*logentry.RestoreJobRow) (RestoreOutcome, error) {
+	if r.err != nil {
+		return RestoreOutcome{}, fmt.Errorf("evaluate restore call: sequence=%d: %w", r.Sequence, r.err)
+	}
+	jobs = slices.DeleteFunc(jobs, func(job *logentry.RestoreJobRow) bool { return job == nil })
+	return RestoreOutcome{
+		Outcome:  Outcome{Mutations: r.mutations, Operations: r.operations},
+		Response: &nodepb.RestoreJobsResponse{Error: apierror.ToProto(rejection), Jobs: jobs},
+	}, nil
+}
+
+// recordOperation attributes the mutations from firstMutation on to a restore of name.
+func (r *restorer) recordOperation(name string, firstMutation int) {
+	count := uint32(len(r.mutations) - firstMutation)
+	r.operations = append(r.operations, &logentry.OperationRecord{Type: logentry.OperationType_OPERATION_TYPE_RESTORE, Name: name, MutationCount: count})
+}
+
+// getReport returns the job's report for updating.
+func getReport(job *logentry.RestoreJobRow) *tessalyv1.RestoreReport {
+	if job.GetReport() == nil {
+		job.Report = new(tessalyv1.RestoreReport)
+	}
+	return job.GetReport()
+}
+
+// getJob returns the shard's row of a job, or nil.
+func (r *restorer) getJob(jobID string) *logentry.RestoreJobRow {
+	job := new(logentry.RestoreJobRow)
+	if !r.getRow(logentry.NameKey(logentry.KindRestoreJob, jobID), job) {
+		return nil
+	}
+	return job
+}
+
+func (r *restorer) putJob(job *logentry.RestoreJobRow) {
+	r.putRow(logentry.NameKey(logentry.KindRestoreJob, job.GetJobId()), job)
+}
+
+// findOpenJob returns a job with its fence. With an error, it returns the job if that exists.
+func (r *restorer) findOpenJob(jobID string) (*logentry.RestoreJobRow, *logentry.RestoreFence, error) {
+	if err := ValidateJobID(jobID); err != nil {
+		return nil, nil, err
+	}
+	job := r.getJob(jobID)
+	if job == nil {
+		return nil, nil, apierror.New(reasonNotFound, "restore job=%s does not exist", jobID)
+	}
+	for _, fence := range r.getFences() {
+		if fence.GetJobId() != jobID {
+			continue
+		}
+		// The recovery may have lost applied steps and revocations, of which a sender in progress knows nothing.
+		if r.getRecovery().GetStartSequence() > fence.GetSequence() {
+			return job, nil, newPreconditionError("the shard was recovered after restore job=%s was opened; run the restore again", jobID)
+		}
+		return job, fence, nil
+	}
+	return job, nil, newClosedJobError(job)
+}
+
+func newClosedJobError(job *logentry.RestoreJobRow) error {
+	if job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_CANCELLED {
+		return newPreconditionError("restore job=%s was cancelled: %s", job.GetJobId(), job.GetCancelReason())
+	}
+	return newPreconditionError("restore job=%s has finished", job.GetJobId())
+}
+
+// OpenRestoreJob evaluates the fence entry of a job. A repeat with the same specification changes
+// nothing.
+func OpenRestoreJob(reader Reader, environment Environment, request *nodepb.OpenRestoreJobRequest) (RestoreOutcome, error) {
+	r := newRestorer(reader, environment)
+	job, rejection := r.openJob(request)
+	return r.buildOutcome(rejection, job)
+}
+
+func (r *restorer) openJob(request *nodepb.OpenRestoreJobRequest) (*logentry.RestoreJobRow, error) {
+	access, jobID, specification := NewAccess(request.GetPrincipal()), request.GetJobId(), request.GetSpecification()
+	names, err := ValidateRestoreSpecification(specification)
+	if err := cmp.Or(access.RequireOperator("open a restore"), ValidateJobID(jobID), err); err != nil {
+		return nil, err
+	}
+	switch job := r.getJob(jobID); {
+	case job == nil:
+	case job.GetSpecification() != nil && !proto.Equal(job.GetSpecification(), specification):
+		return nil, apierror.New(reasonAlreadyExists, "restore job=%s already exists with another specification", jobID)
+	case job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_CANCELLED:
+		return nil, newClosedJobError(job)
+	default:
+		return job, nil
+	}
+	if target := specification.GetTargetTime().AsTime(); !target.Before(time.Unix(0, r.CommitTime)) {
+		return nil, newArgumentError("target_time=%s is in the future", target.Format(time.RFC3339Nano))
+	}
+	fences := r.getFences()
+	for _, fence := range fences {
+		if other := getFenceRange(fence); other.Overlaps(names) {
+			return nil, newPreconditionError("range %s overlaps range %s of restore job=%s; wait for that job or cancel it", names, other, fence.GetJobId())
+		}
+	}
+	if len(fences) >= MaxOpenRestoreJobs {
+		return nil, newPreconditionError("%d restore jobs are open, which is the limit; wait for one or cancel it", len(fences))
+	}
+	job := &logentry.RestoreJobRow{
+		JobId: jobID, Specification: specification, State: tessalyv1.RestoreState_RESTORE_STATE_OPEN,
+		OpenedBy: access.principalName, FenceSequence: r.Sequence, FenceTime: r.CommitTime,
+	}
+	r.putJob(job)
+	r.replaceFences(append(fences, &logentry.RestoreFence{
+		JobId: jobID, Sequence: r.Sequence, Start: []byte(names.Start), End: []byte(names.End), BlockedPrincipals: specification.GetBlockedPrincipals(),
+	}))
+	return job, nil
+}
+
+// GetRestoreJobs returns one job or all open ones, in an outcome without mutations.
+func GetRestoreJobs(reader Reader, environment Environment, request *nodepb.GetRestoreJobsRequest) (RestoreOutcome, error) {
+	r := newRestorer(reader, environment)
+	if jobID := request.GetJobId(); jobID != "" {
+		if err := ValidateJobID(jobID); err != nil {
+			return r.buildOutcome(err)
+		}
+		return r.buildOutcome(nil, r.getJob(jobID))
+	}
+	var jobs []*logentry.RestoreJobRow
+	for _, fence := range r.getFences() {
+		jobs = append(jobs, r.getJob(fence.GetJobId()))
+	}
+	return r.buildOutcome(nil, jobs...)
+}
+
+// FinishRestoreJob evaluates the end of a job. A repeat changes nothing.
+func FinishRestoreJob(reader Reader, environment Environment, request *nodepb.FinishRestoreJobRequest) (RestoreOutcome, error) {
+	r := newRestorer(reader, environment)
+	job, _, rejection := r.findOpenJob(request.GetJobId())
+	if job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_FINISHED {
+		return r.buildOutcome(nil, job)
+	}
+	if rejection == nil {
+		r.closeJob(job, tessalyv1.RestoreState_RESTORE_STATE_FINISHED)
+		// The vault sends its lost revocations before the first step of a job.
+		if recovery := r.getRecovery(); recovery.GetMayLackVaultRevocations() && job.GetFenceSequence() > recovery.GetStartSequence() {
+			recovery.MayLackVaultRevocations = false
+			r.putRow(logentry.SingletonKey(logentry.KindRecovery), recovery)
+		}
+	}
+	return r.buildOutcome(rejection, job)
+}
+
+// CancelRestoreJob evaluates the cancellation of a job. A closed job is left as it is, and an unknown
+// one is recorded as cancelled, so that a delayed open cannot leave a fence behind.
+func CancelRestoreJob(reader Reader, environment Environment, request *nodepb.CancelRestoreJobRequest) (RestoreOutcome, error) {
+	r := newRestorer(reader, environment)
+	if err := ValidateJobID(request.GetJobId()); err != nil {
+		return r.buildOutcome(err)
+	}
+	if length := len(request.GetReason()); length > MaxCancelReasonLength {
+		return r.buildOutcome(newArgumentError("reason: length=%d, expected at most %d bytes", length, MaxCancelReasonLength))
+	}
+	job := r.getJob(request.GetJobId())
+	if job == nil {
+		job = &logentry.RestoreJobRow{JobId: request.GetJobId()}
+	} else if !IsRestoreJobOpen(job) {
+		return r.buildOutcome(nil, job)
+	}
+	job.CancelReason = request.GetReason()
+	r.closeJob(job, tessalyv1.RestoreState_RESTORE_STATE_CANCELLED)
+	return r.buildOutcome(nil, job)
+}
+
+func (r *restorer) closeJob(job *logentry.RestoreJobRow, state tessalyv1.RestoreState) {
+	if IsRestoreJobOpen(job) {
+		r.replaceFences(slices.DeleteFunc(r.getFences(), func(fence *logentry.RestoreFence) bool { return fence.GetJobId() == job.GetJobId() }))
+		r.deleteRange(logentry.FencedWriteKey(job.GetFenceSequence(), nil), logentry.FencedWriteKey(job.GetFenceSequence()+1, nil))
+	}
+	job.State, job.CloseTime = state, r.CommitTime
+	r.putJob(job)
+}

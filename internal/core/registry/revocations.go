@@ -1,0 +1,111 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+)
+
+func (e *evaluator) putRevocation(key []byte) {
+	e.putRow(key, &logentry.RevocationRow{Sequence: e.Sequence})
+}
+
+// revokeToken records a revocation whether or not the token exists, because a restore can recreate a
+// deleted token and a delayed request can issue an unknown one.
+func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, error) {
+	id, err := ParseTokenID("token_id", request.GetTokenId())
+	if err != nil {
+		return effect{}, err
+	}
+	if err := cmp.Or(e.access.RequireAny(PermissionRevoke), e.checkNotImported(id)); err != nil {
+		return effect{}, err
+	}
+	marker := e.getMarker(id)
+	if name := marker.GetAccount(); name != "" {
+		if err := cmp.Or(e.access.requireForToken(PermissionRevoke, name), e.checkNotBlocked(e.findFence(name))); err != nil {
+			return effect{}, err
+		}
+	}
+	committed := effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN, name: marker.GetAccount(), uid: marker.GetAccountUid()}
+	if e.isAtOrBelowWatermark(id) {
+		return committed, nil
+	}
+	if marker == nil {
+		if err := e.chargeQuota(); err != nil {
+			return effect{}, err
+		}
+		e.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
+		// The ID may be that of an import which has bound only its alias, or whose token a recovery lost.
+		e.keepSecretID(id)
+	}
+	// The sequence of an ID's revocation decides nothing, so a repeat overwrites it instead of reading.
+	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, id))
+	return committed, nil
+}
+
+// chargeQuota counts the revocation of a never-issued ID, whose row every gateway keeps until the
+// expiry that the caller chose.
+func (e *evaluator) chargeQuota() error {
+	if e.access.isOperator {
+		return nil
+	}
+	digest := computeKeyDigest(e.access.principalName, "")
+	key := logentry.BucketKey(logentry.KindQuota, computeBucket(e.CommitTime, quotaBucketWidth), digest[:])
+	var row logentry.QuotaRow
+	if e.getRow(key, &row); row.GetCount() >= e.Limits.UnissuedRevocationsPerDay {
+		return apierror.New(reasonLimitExceeded, "principal=%q has revoked %d never-issued IDs on this shard today, which is its quota",
+			e.access.principalName, row.GetCount())
+	}
+	row.Count++
+	e.putRow(key, &row)
+	return nil
+}
+
+func (e *evaluator) revokeAccount(request *tessalyv1.RevokeAccountRequest) (effect, error) {
+	name := request.GetName()
+	if err := e.authorize(PermissionRevoke, name); err != nil {
+		return effect{}, err
+	}
+	account := e.loadAccount(name)
+	account.isRevoked, account.isIssuable = true, false
+	e.putRevocation(logentry.NameKey(logentry.KindAccountRevocation, name))
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_ACCOUNT, name: name, uid: account.row.GetUid()}, nil
+}
+
+func (e *evaluator) revokeAccountTokens(request *tessalyv1.RevokeAccountTokensRequest) (effect, error) {
+	name := request.GetAccount()
+	if err := e.authorize(PermissionRevoke, name); err != nil {
+		return effect{}, err
+	}
+	account := e.loadAccount(name)
+	account.areTokensRevoked = true
+	e.putRevocation(logentry.NameKey(logentry.KindAccountTokensRevocation, name))
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_ACCOUNT_TOKENS, name: name, uid: account.row.GetUid()}, nil
+}
+
+func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect, error) {
+	prefix := request.GetPrefix()
+	if err := e.access.RequireOperator("revoke by prefix"); err != nil {
+		return effect{}, err
+	}
+	for _, fence := range e.getFences() {
+		if err := e.checkNotBlocked(fence); err != nil && PrefixRange(prefix).Overlaps(getFenceRange(fence)) {
+			return effect{}, err
+		}
+	}
+	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
+	e.putRevocation(logentry.NameKey(logentry.KindPrefixRevocation, prefix))
+	e.addPrefixLength(prefix)
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix}, nil
+}
+
+// addPrefixLength lists the length of a revoked prefix, without which no read finds its revocation.
+func (t *transaction) addPrefixLength(prefix string) {
+	lengths, length := t.getPrefixLengths(), uint32(len(prefix))
+	if index, found := slices.BinarySearch(lengths, length); !found {
+		t.putRow(logentry.SingletonKey(logentry.KindPrefixLengths), &logentry.PrefixLengthsRow{Lengths: slices.Insert(lengths, index, length)})
+	}
+}

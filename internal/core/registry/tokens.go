@@ -1,0 +1,182 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+)
+
+func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, error) {
+	name := request.GetAccount()
+	account, err := e.findAccountForWrite(name, 0)
+	if err != nil {
+		return effect{}, err
+	}
+	if err := e.checkIssuable(name, account, request.GetScopes()); err != nil {
+		return effect{}, err
+	}
+	if err := checkAccountScopes(name, account.row, request.GetScopes()); err != nil {
+		return effect{}, err
+	}
+	id, err := e.checkNewID("token_id", request.GetTokenId())
+	if err != nil {
+		return effect{}, err
+	}
+	row := &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences()}
+	if HasReservedScope(row.GetScopes()) {
+		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
+		row.WriteBytesPerMinute = cmp.Or(request.GetWriteBytesPerMinute(), DefaultWriteBytesPerMinute)
+	}
+	e.createToken(&tokenRecord{id: id, account: name, uid: account.row.GetUid(), row: row}, e.Sequence, request.GetDocument())
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN, name: name, uid: account.row.GetUid(), hasRevision: true}, nil
+}
+
+// checkAccountScopes checks that a new token names only scopes of its account.
+func checkAccountScopes(name string, account *logentry.AccountRow, tokenScopes []string) error {
+	for _, scope := range tokenScopes {
+		if _, found := slices.BinarySearch(account.GetScopes(), scope); !found {
+			return newPreconditionError("scope=%q is not a scope of account=%q", scope, name)
+		}
+	}
+	return nil
+}
+
+// checkIssuable checks that an existing account may receive a token with the given scopes.
+func (e *evaluator) checkIssuable(name string, account *cachedAccount, tokenScopes []string) error {
+	// The token's scopes count too. Otherwise a caller could remove the account's reserved scope, rotate
+	// an admin token, and hold the new secret when an operator or a restore grants the scope again.
+	if HasReservedScope(account.row.GetScopes()) || HasReservedScope(tokenScopes) {
+		if err := e.access.RequireOperator("issue a token that names a reserved scope, or on an account that has one"); err != nil {
+			return err
+		}
+	}
+	if !account.isIssuable {
+		switch facts := e.collectAccountFacts(name, account.row.GetUid(), account.row); {
+		case facts.IsRevoked():
+			return newRevokedAccountError(name)
+		case facts.Disabled:
+			return newPreconditionError("account=%q is disabled", name)
+		}
+		account.isIssuable = true
+	}
+	if account.areTokensRevoked || slices.ContainsFunc(e.revokedRanges, func(names NameRange) bool { return names.Contains(name) }) {
+		return newSameEntryError(name)
+	}
+	return nil
+}
+
+// checkNewID checks that an ID is unused and has an allowed expiry.
+func (e *evaluator) checkNewID(field, idText string) (token.ID, error) {
+	id, err := ParseTokenID(field, idText)
+	if err != nil {
+		return id, err
+	}
+	expiry := id.Expiry().Time()
+	if lifetime := expiry.Sub(time.Unix(0, e.CommitTime)); lifetime-lifetimeTolerance > e.Limits.MaxTokenLifetime {
+		return id, newArgumentError("token lifetime=%v, expected at most %v", lifetime.Truncate(time.Second), e.Limits.MaxTokenLifetime)
+	}
+	if e.isAtOrBelowWatermark(id) {
+		return id, newArgumentError("%s=%s expired at %s, before the expiry watermark", field, idText, expiry.Format(time.RFC3339))
+	}
+	switch marker := e.getMarker(id); {
+	case marker == nil:
+		return id, nil
+	case marker.GetAccount() == "":
+		return id, newPreconditionError("%s=%s was revoked before it was issued", field, idText)
+	default:
+		return id, apierror.New(reasonAlreadyExists, "%s=%s was already issued", field, idText)
+	}
+}
+
+// isAtOrBelowWatermark reports whether the sweep may have removed the ID's marker and revocation. The
+// watermark is always behind the commit time, so an unexpired ID needs no read.
+func (e *evaluator) isAtOrBelowWatermark(id token.ID) bool {
+	return id.Expiry().Time().UnixNano() <= e.CommitTime && id.Expiry() <= e.getWatermark()
+}
+
+func (e *evaluator) createToken(record *tokenRecord, createdSequence uint64, document []byte) {
+	e.recordFencedIssuance(record)
+	record.row.CreatedSequence, record.row.Revision, record.row.CreateTime = createdSequence, e.Sequence, e.CommitTime
+	e.putRow(record.buildKey(logentry.KindToken), record.row)
+	e.putRow(logentry.IDKey(logentry.KindTokenMarker, record.id), &logentry.TokenMarkerRow{Account: record.account, AccountUid: record.uid})
+	if len(document) > 0 {
+		e.putValue(record.buildKey(logentry.KindTokenDocument), document)
+	}
+}
+
+// findTokenForWrite returns an existing token that the principal may change.
+func (e *evaluator) findTokenForWrite(idText string, expectedRevision uint64) (*tokenRecord, error) {
+	record, err := e.findToken(&e.access, PermissionWrite, idText)
+	if err != nil {
+		return nil, err
+	}
+	return record, cmp.Or(e.checkNotBlocked(e.findFence(record.account)), checkRevision(expectedRevision, record.row.GetRevision()))
+}
+
+// rotateToken accepts only a valid token, so of two concurrent rotations exactly one succeeds.
+func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, error) {
+	old, err := e.findTokenForWrite(request.GetTokenId(), 0)
+	if err != nil {
+		return effect{}, err
+	}
+	if err := e.access.requireForToken(PermissionRevoke, old.account); err != nil {
+		return effect{}, err
+	}
+	account := e.loadAccount(old.account)
+	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
+	if result, reason := Decide(facts, e.CommitTime); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+		return effect{}, newPreconditionError("token_id=%s predates a recovery whose loss no operator has accepted", old.id)
+	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
+		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
+	}
+	if err := e.checkIssuable(old.account, account, old.row.GetScopes()); err != nil {
+		return effect{}, err
+	}
+	id, err := e.checkNewID("new_token_id", request.GetNewTokenId())
+	if err != nil {
+		return effect{}, err
+	}
+	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
+	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, old.id))
+	old.row.Imported = false
+	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil
+}
+
+func (e *evaluator) updateToken(request *tessalyv1.UpdateTokenRequest) (effect, error) {
+	record, err := e.findTokenForWrite(request.GetTokenId(), request.GetExpectedRevision())
+	if err != nil {
+		return effect{}, err
+	}
+	e.replaceTokenDocument(record, request.GetDocument(), e.Sequence)
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_UPDATE_TOKEN, name: record.account, uid: record.uid, hasRevision: true}, nil
+}
+
+func (t *transaction) replaceTokenDocument(record *tokenRecord, stored []byte, revision uint64) {
+	record.row.Revision = revision
+	t.putRow(record.buildKey(logentry.KindToken), record.row).ValidityUnchanged = true
+	t.replaceDocument(record.buildKey(logentry.KindTokenDocument), stored)
+}
+
+func (e *evaluator) deleteToken(request *tessalyv1.DeleteTokenRequest) (effect, error) {
+	record, err := e.findTokenForWrite(request.GetTokenId(), request.GetExpectedRevision())
+	if err != nil {
+		return effect{}, err
+	}
+	e.deleteTokenRows(record.account, record.uid, record.id)
+	e.recordFencedDeletion(record)
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_DELETE_TOKEN, name: record.account, uid: record.uid}, nil
+}
+
+// deleteTokenRows removes a token and its document, and keeps its marker. A delete of an absent
+// document costs less than a read of a present one.
+func (t *transaction) deleteTokenRows(name string, uid uint64, id token.ID) {
+	t.deleteRow(logentry.TokenKey(logentry.KindToken, name, uid, id))
+	t.deleteRow(logentry.TokenKey(logentry.KindTokenDocument, name, uid, id))
+}

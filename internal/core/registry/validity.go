@@ -1,0 +1,136 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/token"
+)
+
+// ReservedScopePrefix starts every scope that grants access to the registry itself.
+const ReservedScopePrefix = "tessaly:"
+
+// IsReservedScope reports whether scope grants access to the registry itself.
+func IsReservedScope(scope string) bool { return strings.HasPrefix(scope, ReservedScopePrefix) }
+
+// AccountFacts is the state that decides whether one account UID is usable.
+type AccountFacts struct {
+	// Exists is true if the account row of the name has this UID.
+	Exists          bool
+	Disabled        bool
+	CreatedSequence uint64
+	// RevokedThrough is the sequence of the name's account revocation, or zero.
+	RevokedThrough uint64
+}
+
+// IsRevoked reports whether a revocation covers the existing account.
+func (f AccountFacts) IsRevoked() bool { return f.Exists && f.CreatedSequence <= f.RevokedThrough }
+
+// TokenFacts is the state that decides whether a token is valid, all read at one sequence.
+type TokenFacts struct {
+	Expiry    token.Expiry
+	Watermark token.Expiry
+	// QuarantinedThrough is the result of GetQuarantinedThrough for the shard.
+	QuarantinedThrough uint64
+	// Exists is true if the token row exists. Otherwise the fields after Revoked are ignored.
+	Exists bool
+	// Revoked is true if a revocation names the token's ID.
+	Revoked         bool
+	CreatedSequence uint64
+	// RevokedThrough is the highest sequence among the token revocations of the account's name and of
+	// its prefixes, or zero.
+	RevokedThrough uint64
+	Account        AccountFacts
+}
+
+// SetRevokedThrough combines the revocation of an account's tokens with those of its name's prefixes. prefixLengths
+// has the length of every revoked prefix, and getPrefixSequence returns zero for a prefix that is not revoked.
+func (f *TokenFacts) SetRevokedThrough(nameSequence uint64, nameLength int, prefixLengths []uint32, getPrefixSequence func(length uint32) uint64) {
+	f.RevokedThrough = nameSequence
+	for _, length := range prefixLengths {
+		if int(length) <= nameLength {
+			f.RevokedThrough = max(f.RevokedThrough, getPrefixSequence(length))
+		}
+	}
+}
+
+// Decide applies the validity rule at time now, in Unix nanoseconds: the records allow the token and
+// no revocation matches. Expiry is tested first, so that the sweep changes no answer.
+//
+// In a quarantined shard the result is unavailable for every unexpired token that is not known to be
+// newer than the recovery, because its revocation, or its issuance, may have been lost.
+func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
+	reason := findInvalidReason(facts, now)
+	switch {
+	case facts.QuarantinedThrough != 0 && reason != tessalyv1.InvalidReason_INVALID_REASON_EXPIRED &&
+		(!facts.Exists || facts.CreatedSequence <= facts.QuarantinedThrough):
+		return tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED
+	case reason == tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED:
+		return tessalyv1.CheckResult_CHECK_RESULT_VALID, reason
+	default:
+		return tessalyv1.CheckResult_CHECK_RESULT_INVALID, reason
+	}
+}
+
+// DecideBetween is Decide for a time that is only known to lie between earliest and latest. The result is unavailable
+// if it depends on which it is.
+func DecideBetween(facts *TokenFacts, earliest, latest int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
+	result, reason := Decide(facts, earliest)
+	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID && facts.isExpired(latest) {
+		result = tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE
+	}
+	return result, reason
+}
+
+func (f *TokenFacts) isExpired(now int64) bool {
+	return f.Expiry <= f.Watermark || int64(f.Expiry)*1e9 <= now
+}
+
+// MayBeImported is false if the token exists and is a native one.
+func (f *TokenFacts) MayBeImported() bool { return !f.Exists || f.CreatedSequence == importedSequence }
+
+// IsRevoked reports whether any revocation covers the existing token, which is then never valid again.
+func (f *TokenFacts) IsRevoked() bool {
+	// A token is newer than its account, so an account revocation that is newer than the token covers it even if
+	// the account row is gone.
+	return f.Revoked || f.CreatedSequence <= max(f.RevokedThrough, f.Account.RevokedThrough) || f.Account.IsRevoked()
+}
+
+// findInvalidReason returns why the rows make the token invalid, or the unspecified reason if they do not.
+func findInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
+	switch {
+	case facts.isExpired(now):
+		return tessalyv1.InvalidReason_INVALID_REASON_EXPIRED
+	case facts.Revoked:
+		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
+	case !facts.Exists:
+		return tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN
+	case facts.IsRevoked():
+		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
+	case !facts.Account.Exists:
+		return tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED
+	case facts.Account.Disabled:
+		return tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DISABLED
+	default:
+		return tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED
+	}
+}
+
+// ComputeEffectiveScopes returns the scopes that a valid token grants: those of the account that the
+// token names or, if it names none, all but the reserved ones. The arguments are sorted. The result may
+// alias either, so the common cases allocate nothing.
+func ComputeEffectiveScopes(accountScopes, tokenScopes []string) []string {
+	scopes, isExcluded := accountScopes, IsReservedScope
+	if len(tokenScopes) > 0 {
+		scopes = tokenScopes
+		isExcluded = func(scope string) bool {
+			_, found := slices.BinarySearch(accountScopes, scope)
+			return !found
+		}
+	}
+	if !slices.ContainsFunc(scopes, isExcluded) {
+		return scopes
+	}
+	return slices.DeleteFunc(slices.Clone(scopes), isExcluded)
+}

@@ -1,0 +1,151 @@
+//go:build linux && !race && !simulation
+
+package simulation_test
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/devtools/simulation/sandbox"
+	"github.com/tessaly/registry/internal/devtools/verify/checker"
+)
+
+// maxMutantSeedCount bounds the search. Any change of the code changes what a seed does, so a mutant has no fixed seed.
+const maxMutantSeedCount = 300
+
+// mutant removes one rule by replacing pieces of the production code.
+type mutant struct {
+	name string
+	// faults are those that expose the mutant soonest, separated by commas.
+	faults string
+	// checker is the name of the checker that must report a violation.
+	checker string
+	// patches have paths relative to internal/.
+	patches []sandbox.Patch
+}
+
+func replace(file, original, replacement string) []sandbox.Patch {
+	return []sandbox.Patch{{File: file, Original: original, Replacement: replacement}}
+}
+
+var mutants = []mutant{
+	{
+		"caller's send time ignored", "freeze", checker.Revocation,
+		replace("core/freshness/grant.go", " && sendTime < h.grants.lease.end.Wall", ""),
+	},
+	{
+		"rule 12, a proposal is streamed as released", "failovers,store-partition", checker.Linearizability,
+		replace("store/follow/subscription.go", "min(publisher.released, s.sent)", "s.sent"),
+	},
+	{
+		"rule 13, a voter omits its uncommitted entries", "failovers,store-partition,stall,one-way", checker.Revocation,
+		replace("store/follow/logtail.go", "entry.changes.appendChanges(reply.Changes, start, maxReplyBytes)", "reply.Changes"),
+	},
+	{
+		"rule 13, a voter omits its committed entries", "failovers,stall,one-way,partial-partition", checker.Revocation,
+		replace("store/follow/logtail.go", "t.committed.appendChanges(nil, start, maxReplyBytes)", "nil"),
+	},
+	{
+		"rule 13, one reply suffices", "partition,failovers", checker.Revocation,
+		replace("core/freshness/probe.go", "count > len(voters)/2", "count > 0"),
+	},
+	// The next two also shrink a buffer, which alone causes only refusals. A run is too short to fill it.
+	{
+		"rule 14, a voter answers without the base", "failovers,stall,one-way,partial-partition", checker.Revocation,
+		slices.Concat(
+			replace("store/follow/logtail.go", "hasBase && (base.Hash == hash || base.Hash == 0)", "(hasBase || hash == 0)"),
+			replace("store/follow/logtail.go", "maxCommittedTailBytes = 512 << 10", "maxCommittedTailBytes = 1"),
+			replace("store/follow/tail.go", "targetChunkBytes = 64 << 10", "targetChunkBytes = 1"),
+		),
+	},
+	{
+		"rule 14, a voter answers without its unapplied entries", "failovers,store-partition,stall,one-way", checker.Revocation,
+		slices.Concat(
+			replace("raft/multiraft/unapplied.go", " || applied.Index+uint64(len(u.entries)) != r.lastIndex", ""),
+			replace("raft/multiraft/unapplied.go", "maxTrackedBytes = 2 << 20", "maxTrackedBytes = 0"),
+		),
+	},
+	{
+		"rule 16, a voter does not record its confirmations", "cut-transfers", checker.Revocation,
+		replace("raft/multiraft/confirmationtime.go", "		r.confirmations.recordConfirmation(0)\n	}\n	return", "		_ = r\n	}\n	return"),
+	},
+	{
+		"rule 17, a leader reports less than it has released", "stall,delay", checker.Revocation,
+		replace("store/follow/publisher.go", "Store(p.leader.GetReleasedFloor())", "Store(1)"),
+	},
+	{
+		"log frame not synced", "power-cycle", checker.Linearizability,
+		replace("raft/raftlog/blockwriter.go", "return w.file.SyncData()", "return nil"),
+	},
+	{
+		"older disk votes at once", "older-majority", checker.Revocation,
+		replace("raft/multiraft/evidence.go", "return q.round == verificationRoundCount", "return true"),
+	},
+	{
+		"voter verified below a vote floor", "older-majority,kill", checker.Availability,
+		slices.Concat(
+			replace("raft/multiraft/tailcopy.go", "q.tail.isAbandoned ||", "true ||"),
+			replace("raft/multiraft/status.go", "s.Verified && !s.Recovering", "s.Verified"),
+		),
+	},
+	{
+		"store leads although it cannot apply", "slow-apply,restart", checker.Availability,
+		slices.Concat(
+			replace("store/store.go", "s.MeasureApplyLag() > maxApplyLag", "false"),
+			replace("raft/multiraft/election.go", "isBlocker && blocker.IsBlocked()", "isBlocker && blocker == nil"),
+		),
+	},
+	{
+		"a seed ignores a newer log", "trust-during-move", checker.Durability,
+		replace("cluster/recovery/seed.go", "if answers.hasNewerLog(group, own) {", "if false {"),
+	},
+	{
+		"trusted disk continues the history, and gateways compare only sequences", "trust-disk", checker.Revocation,
+		slices.Concat(
+			replace("node/clusterservice.go", "return s.node.recovery.TrustDisks(",
+				"if s.node.host.TrustDisk() { return &tessalyv1.ForceVerificationResponse{}, nil }; return s.node.recovery.TrustDisks("),
+			replace("raft/multiraft/verification.go", "", `func (h *Host) TrustDisk() bool {
+				for _, r := range h.Replicas() {
+					if r.mutex.Lock(); r.verifier.verification != nil {
+						r.verifier.verification.newestPosition = raftlog.Position{}
+						r.verifier.storeVerification()
+					}
+					r.mutex.Unlock()
+				}
+				return true
+			}`),
+			replace("store/follow/subscription.go", "request.GetReceivedHash()", "0"),
+			replace("store/follow/subscription.go", "s.sent > p.getProposedSequence()", "false"),
+			// The run ends here, since the absent voter and the leader would exchange appends until the memory limit.
+			replace("devtools/simulation/sequences.go", "bringBack()\n\treturn isServing", "return isServing && bringBack == nil"),
+		),
+	},
+}
+
+// TestSimulationDetectsRemovedRules compiles the simulation with each mutant in a build overlay, and requires some seed
+// to fail. The shipped code needs no switch for this.
+func TestSimulationDetectsRemovedRules(t *testing.T) {
+	// This fills the build cache. Each mutant would otherwise compile the patched runtime, and so every package, by itself.
+	buildSimulator(t)
+	// One of the first seeds detects most mutants, so the cores are divided among the mutants.
+	workerCount := max(runtime.GOMAXPROCS(0)/len(mutants), 1)
+	for _, removed := range mutants {
+		t.Run(removed.name, func(t *testing.T) {
+			t.Parallel()
+			var detections []uint64
+			seedCount := 0
+			buildSimulator(t, removed.patches...).runSeeds(t.Context(), workerCount, 0, maxMutantSeedCount, removed.faults, func(result outcome) bool {
+				if seedCount++; strings.Contains(result.output, "violation of "+removed.checker+":") {
+					detections = append(detections, result.seed)
+				}
+				return len(detections) == 0
+			})
+			require.NotEmpty(t, detections, "the simulation passed without the rule")
+			t.Logf("detected by seeds %v of %d", detections, seedCount)
+		})
+	}
+}

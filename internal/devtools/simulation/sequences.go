@@ -1,0 +1,331 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/devtools/verify/history"
+)
+
+// The faults of this file take several steps, which random faults would rarely combine.
+
+const (
+	// commandTimeout limits a command that changes the membership during other faults.
+	commandTimeout = 5 * time.Second
+	// outageTime passes before the operator trusts a disk. It exceeds the timeout of a write, so that no acknowledgement
+	// of the abandoned history arrives after the command.
+	outageTime = 2 * time.Second
+)
+
+// pauseForWrites lets some requests pass.
+func pauseForWrites() { time.Sleep(drawDuration(100*time.Millisecond, 1500*time.Millisecond)) }
+
+func (r *run) selectReplaceableStores() []*server {
+	return filter(r.servers, func(s *server) bool { return s.isStore() && len(r.selectStores(s.Zone)) > 1 })
+}
+
+// drainStore moves the replicas of a zone with two stores from one to the other. The other faults race with the move.
+func (r *run) drainStore(*server) func() {
+	candidates := r.selectReplaceableStores()
+	if len(candidates) == 0 {
+		return doNothing
+	}
+	drained := pick(candidates)
+	startCommand := func(flag string) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+			defer cancel()
+			_ = r.runCommand(ctx, "cluster", "drain-node", drained.Name, flag) // Other faults may prevent it.
+		}()
+	}
+	startCommand("--detach")
+	return func() {
+		if hasChance(70) {
+			startCommand("--cancel")
+		}
+	}
+}
+
+// rejoinStore drains and removes a store while the other faults last, and adds it again after them.
+func (r *run) rejoinStore(*server) func() {
+	candidates := r.selectReplaceableStores()
+	if len(candidates) == 0 {
+		return doNothing
+	}
+	removed, finished := pick(candidates), make(chan struct{})
+	go func() {
+		defer close(finished)
+		ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+		defer cancel()
+		if r.runCommand(ctx, "cluster", "drain-node", removed.Name) == nil {
+			_ = r.runCommand(ctx, "cluster", "remove-node", removed.Name, "--yes") // Other faults may prevent it.
+		}
+	}()
+	r.repairs = append(r.repairs, func() {
+		<-finished
+		r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+			return pollUntilSuccess(ctx, func() error {
+				return r.runCommand(ctx, "cluster", "add-node", removed.Name, "--address", removed.Listen.NodeAddress)
+			})
+		})
+	})
+	return doNothing
+}
+
+// claimDiskLoss reports whether a disk may lose data now. The guarantees allow one such disk at a time. An operator is
+// also needed if the loss takes a report, or the reported entries, from a store that is still being verified.
+func (r *run) claimDiskLoss() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if r.hasLostDisk || r.waitUntilVoting(ctx, zones, nil) != nil {
+		return false
+	}
+	r.hasLostDisk = true
+	return true
+}
+
+func (r *run) eraseDisk(target *server) func() {
+	if !r.claimDiskLoss() {
+		return doNothing
+	}
+	r.hasErasedDisk = true
+	return r.takeDown([]*server{target}, func(erased *server) {
+		erased.CutPower()
+		erased.Disk.Erase()
+	})
+}
+
+// takeSnapshots returns the function that stops the servers, with or without a reboot, and rolls their disks back.
+func takeSnapshots(servers []*server) (rollBack func()) {
+	var restores []func()
+	for _, copied := range servers {
+		restores = append(restores, combine(pick([]func(){copied.Kill, copied.CutPower}), copied.Disk.TakeSnapshot()))
+	}
+	return combine(restores...)
+}
+
+func (r *run) rollBackDisk(target *server) func() {
+	if !r.claimDiskLoss() {
+		return doNothing
+	}
+	rollBack := takeSnapshots([]*server{target})
+	pauseForWrites()
+	rollBack()
+	return func() { r.startServers(target) }
+}
+
+func (r *run) rollBackMajority(target *server) func() {
+	if !r.claimDiskLoss() {
+		return doNothing
+	}
+	return r.hideWrites(r.selectStores(target.Zone))
+}
+
+// hideWrites lets two zones commit without the third. Then the older stores return on disks from before those writes,
+// and the third zone's stores rejoin. The one zone that has the writes stays away until the result is called.
+func (r *run) hideWrites(older []*server) func() {
+	otherZones := shuffle(filter(zones, func(zone string) bool { return zone != older[0].Zone }))
+	rollBack := takeSnapshots(older)
+	var rejoin func()
+	if lagging := r.selectStores(otherZones[0]); hasChance(50) {
+		rejoin = r.isolateServers(lagging)
+	} else {
+		rejoin = r.takeDown(lagging, (*server).Kill)
+	}
+	time.Sleep(drawDuration(time.Second, 3*time.Second))
+	r.zoneAhead = otherZones[1]
+	var restart func()
+	if hasChance(70) {
+		restart = r.takeDown(r.selectStores(otherZones[1]), (*server).Kill)
+	} else {
+		restart = r.isolateServers(r.selectZone(otherZones[1]))
+	}
+	r.logger.Info("rolling disks back", "nodes", older)
+	rollBack()
+	r.startServers(older...)
+	rejoin()
+	return restart
+}
+
+// trustOlderDisk makes the cluster forget acknowledged writes, as an operator's mistake would, and reports whether the
+// other two zones serve afterwards. The gateways without a store keep what they have received.
+func (r *run) trustOlderDisk() bool {
+	event := &history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDiskFault}}
+	if !r.waitForRecovery() {
+		return false
+	}
+	defer r.recorder.Add(event)
+	older := r.selectStores(pick(zones))
+	bringBack := r.hideWrites(older)
+	time.Sleep(outageTime)
+	event.Fault.Loss = &history.Interval{Start: event.Start, End: r.recorder.Now()}
+	isServing := r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		if err := pollUntilSuccess(ctx, func() error { return r.trustDisks(ctx, older[0].Listen.GRPCAddress) }); err != nil {
+			return err
+		}
+		return r.workload.WaitUntilAnswering(ctx, listNames(r.selectZone(r.zoneAhead)))
+	})
+	time.Sleep(drawDuration(time.Second, 3*time.Second))
+	bringBack()
+	return isServing
+}
+
+// trustDuringMove stops the stores while replicas move, and trusts the disks of those that return. They may lag in their logs
+// and in their configurations, but no disk is an older copy. So the command must either refuse or lose nothing.
+func (r *run) trustDuringMove() bool {
+	if !r.waitForRecovery() {
+		return false
+	}
+	event := &history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDuringMoveFault}}
+	defer r.recorder.Add(event)
+	stores := shuffle(filter(r.servers, (*server).isStore))
+	returning := stores[:pick([]int{2, 2, 3})]
+	// The first store by name installs the epoch.
+	slices.SortFunc(returning, func(left, right *server) int { return cmp.Compare(left.Name, right.Name) })
+	r.drainStore(nil)
+	r.waitForNewLearner()
+	// Delays widen the intervals in which only some stores have logged or applied a change.
+	var ends []func()
+	for _, lagging := range returning {
+		ends = append(ends, pick([]func(*server) func(){r.slowDisk, r.delayLinks})(lagging))
+	}
+	time.Sleep(drawDuration(0, 2*time.Second))
+	if hasChance(70) {
+		ends = append(ends, cutLinks(listLinksBetween(returning, r.selectOthers(returning))))
+		time.Sleep(drawDuration(0, time.Second))
+	}
+	if hasChance(50) {
+		r.takeDown(stores, (*server).CutPower)
+	}
+	returning[0].CutPower()
+	restart := r.takeDown(stores, (*server).Kill)
+	combine(ends...)()
+	r.startServers(returning...)
+	time.Sleep(outageTime)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*commandTimeout)
+	defer cancel()
+	endpoint := returning[0].Listen.GRPCAddress
+	switch rand.IntN(3) {
+	case 0:
+		// The absent stores return during the command, which waits a second for them in its plan and again before it starts.
+		time.AfterFunc(drawDuration(time.Second, 2*time.Second), restart)
+	case 1:
+		// They return while only one store knows of the epoch, so the others can still commit in the earlier one.
+		go func() {
+			if r.waitForEpoch(ctx, returning[0]) {
+				defer cutLinks(r.listServerLinks(returning[0]))()
+				restart()
+				time.Sleep(drawDuration(time.Second, 3*time.Second))
+			}
+		}()
+	}
+	// The interval is empty, so the checkers allow a quarantine but no loss.
+	event.Fault.Loss = &history.Interval{Start: math.MaxInt64, End: r.recorder.Now()}
+	_ = r.trustDisks(ctx, endpoint) // It may refuse.
+	pauseForWrites()
+	restart()
+	return r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		return pollUntilSuccess(ctx, func() error { return r.endQuarantine(ctx, endpoint) })
+	})
+}
+
+// waitForEpoch reports whether the store's topology has got the version of an epoch before ctx ended.
+func (r *run) waitForEpoch(ctx context.Context, store *server) bool {
+	for ; ctx.Err() == nil; time.Sleep(pollInterval / 5) {
+		status, _ := tessalyv1.NewClusterServiceClient(r.connections[store]).GetNodeStatus(ctx, new(tessalyv1.GetNodeStatusRequest))
+		if status.GetTopologyVersion() > math.MaxUint32 {
+			return true
+		}
+	}
+	return false
+}
+
+// waitForNewLearner returns once a shard has a learner, or after commandTimeout.
+func (r *run) waitForNewLearner() {
+	for deadline := time.Now().Add(commandTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if slices.ContainsFunc(slices.Concat(r.listReplicas()[1:]...), func(replica replicaStatus) bool { return len(replica.GetLearners()) > 0 }) {
+			return
+		}
+	}
+}
+
+// trustDisks runs the command on the node at endpoint, and ends any quarantine that results.
+func (r *run) trustDisks(ctx context.Context, endpoint string) error {
+	if err := r.runCommand(ctx, "cluster", "trust-disk", "--yes", "--endpoint", endpoint); err != nil {
+		return err
+	}
+	return r.endQuarantine(ctx, endpoint)
+}
+
+func (r *run) endQuarantine(ctx context.Context, endpoint string) error {
+	output, err := r.readCommandOutput(ctx, "recovery", "status", "--json", "--endpoint", endpoint)
+	if bytes.Contains(output, []byte(`"forming"`)) {
+		return fmt.Errorf("a shard without a leader may be quarantined: %s", output)
+	}
+	if err != nil || !bytes.Contains(output, []byte(`"quarantined"`)) {
+		return err
+	}
+	var status struct {
+		MissingSince string `json:"missing_since"`
+	}
+	if err := json.Unmarshal(output, &status); err != nil {
+		return err
+	}
+	return r.runCommand(ctx, "recovery", "accept", "--missing-since", status.MissingSince, "--yes", "--endpoint", endpoint)
+}
+
+// cutAllPower reboots every machine, usually while the target has entries that no other store has.
+func (r *run) cutAllPower(target *server) func() {
+	heal := doNothing
+	if hasChance(75) {
+		heal, r.zoneAhead = r.isolateFromStores(target), target.Zone
+		time.Sleep(drawDuration(50*time.Millisecond, 400*time.Millisecond))
+	}
+	defer heal()
+	return r.reboot(r.servers)
+}
+
+// transferDuringCuts moves the leaders while a gateway is cut off with running leases, which the new leaders must assume. Each
+// cut is too short to start a probation.
+func (r *run) transferDuringCuts(*server) func() {
+	for range 3 {
+		heal := cutLinks(r.listServerLinks(pick(filter(r.servers, (*server).isGateway))))
+		for shard := range r.shardCount {
+			go r.transferShard(shard)
+		}
+		time.Sleep(130 * time.Millisecond)
+		heal()
+		time.Sleep(drawDuration(300*time.Millisecond, 700*time.Millisecond))
+	}
+	return doNothing
+}
+
+// deposeLeaders cuts off each new leader of a shard just after its election, and lets the previous one rejoin. That
+// leaves uncommitted entries of several terms in the logs and at the gateways.
+func (r *run) deposeLeaders(*server) func() {
+	shard, heal := rand.Uint32N(r.shardCount), doNothing
+	var deposed *server
+	for range 2 + rand.IntN(3) {
+		leader := r.findLeader(shard)
+		for deadline := time.Now().Add(2 * time.Second); (leader == nil || leader == deposed) && time.Now().Before(deadline); leader = r.findLeader(shard) {
+			time.Sleep(drawDuration(0, pollInterval))
+		}
+		if leader == nil {
+			break
+		}
+		time.Sleep(drawDuration(0, pick([]time.Duration{time.Millisecond, 50 * time.Millisecond, time.Second})))
+		r.logger.Info("deposing a leader", "shard", shard, "node", leader)
+		healPrevious := heal
+		deposed, heal = leader, pick([]func(*server) func(){r.isolateFromStores, r.isolateFromStores, r.cutOneDirection, r.pauseProcess})(leader)
+		healPrevious()
+	}
+	return heal
+}

@@ -1,0 +1,85 @@
+package adapter
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/tessaly/registry/internal/admission/budget"
+	"github.com/tessaly/registry/internal/core/registry"
+)
+
+const (
+	// maxJSONBodyBytes holds the largest batch with its documents in Base64.
+	maxJSONBodyBytes = 16 << 20
+	// maxJSONCommas bounds the number of values, each of which may take far more memory decoded than encoded.
+	// A full batch in which every operation has the most scopes and audiences stays below it.
+	maxJSONCommas = 1_000_000
+
+	// largeBodyBudgetBytes bounds the memory of all bodies above maxSmallBodyBytes. One connection's share holds the largest.
+	largeBodyBudgetBytes = 512 << 20
+	// A body is buffered, copied and decoded, and each of its values may become a message.
+	memoryPerBodyByte = 6
+	memoryPerComma    = 128
+)
+
+// limitBody allows a large body only from a caller that may write or revoke, because the generated handlers
+// decode a request before its method authenticates it. The caller must release the result after the response.
+func (s *Services) limitBody(response http.ResponseWriter, request *http.Request, bodies *budget.Budget) (*meteredBody, error) {
+	limit, owner := int64(maxSmallBodyBytes), budget.Owner{Connection: getTicket(request)}
+	if s.Authenticate != nil && (request.ContentLength < 0 || request.ContentLength > limit) {
+		principal, err := s.Authenticate(buildCallerContext(request, request.Header["Authorization"]))
+		if err != nil {
+			return nil, err
+		}
+		owner.Principal = principal.GetName()
+		if access := registry.NewAccess(principal); access.AllowsAny(registry.PermissionWrite) || access.AllowsAny(registry.PermissionRevoke) {
+			limit = maxJSONBodyBytes
+		}
+	}
+	if request.ContentLength > limit {
+		return nil, newArgumentError("the request body has %d bytes, the limit for this caller is %d", request.ContentLength, limit)
+	}
+	return &meteredBody{ReadCloser: http.MaxBytesReader(response, request.Body, limit), budget: bodies, owner: owner}, nil
+}
+
+// meteredBody reserves memory as its bytes arrive, so a slow upload holds only what it has sent. A small body
+// reserves nothing, so large ones cannot make the gateway refuse a check or a single revocation.
+type meteredBody struct {
+	io.ReadCloser
+	budget                *budget.Budget
+	owner                 budget.Owner
+	byteCount, commaCount int
+	reservedBytes         int64
+	// refusal is set if the budget was used up. The generated handlers report any read error as bad input.
+	refusal error
+	// pathParameters are those of the request's route.
+	pathParameters map[string]string
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	size, err := b.ReadCloser.Read(buffer)
+	b.byteCount, b.commaCount = b.byteCount+size, b.commaCount+bytes.Count(buffer[:size], []byte{','})
+	if b.commaCount > maxJSONCommas {
+		return 0, fmt.Errorf("the request body has more than %d commas", maxJSONCommas)
+	}
+	if b.byteCount <= maxSmallBodyBytes {
+		return size, err
+	}
+	requiredBytes := int64(b.byteCount*memoryPerBodyByte + b.commaCount*memoryPerComma)
+	if b.refusal = b.budget.Reserve(b.owner, requiredBytes-b.reservedBytes); b.refusal != nil {
+		return 0, b.refusal
+	}
+	b.reservedBytes = requiredBytes
+	return size, err
+}
+
+func (b *meteredBody) release() {
+	if b.reservedBytes > 0 {
+		b.budget.Release(b.owner, b.reservedBytes)
+	}
+}

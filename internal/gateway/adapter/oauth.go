@@ -1,0 +1,178 @@
+package adapter
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/go-faster/jx"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
+)
+
+const formContentType = "application/x-www-form-urlencoded"
+
+// inactiveIntrospection gives no reason, as RFC 7662 advises.
+var inactiveIntrospection = []byte(`{"active":false}`)
+
+// handleIntrospection serves RFC 7662.
+func handleIntrospection(response http.ResponseWriter, request *http.Request) {
+	buffers := acquireBuffers()
+	defer buffers.release()
+	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
+	if err == nil {
+		err = buffers.parameters.addQuery(request.URL.RawQuery, "")
+	}
+	var checked *tessalyv1.CheckResponse
+	if err == nil {
+		checked, err = buffers.checkToken(request, authorization, tokenString, buffers.parameters.readSendTime(request))
+	}
+	recognizeFormCredential(request, err)
+	switch {
+	case err != nil:
+		// Section 2.3 has 401 also for a caller that lacks the privilege.
+		writeOAuthError(response, request, err, http.StatusUnauthorized)
+	case isValid(checked):
+		buffers.writeDocument(response, func(document *jx.Writer) { encodeIntrospection(document, checked) })
+	default:
+		writeEncodedJSON(response, http.StatusOK, inactiveIntrospection)
+	}
+}
+
+func encodeIntrospection(document *jx.Writer, checked *tessalyv1.CheckResponse) {
+	addString(document, `{"active":true,"token_type":"Bearer","sub":`, checked.GetAccount())
+	addString(document, `,"client_id":`, checked.GetAccount())
+	addUID(document, `,"account_uid":`, checked.GetAccountUid())
+	document.RawStr(`,"exp":`)
+	document.Int64(checked.GetExpireTimeUnixSeconds())
+	if scopes := checked.GetScopes(); len(scopes) > 0 {
+		separator := `,"scope":"`
+		for _, scope := range scopes {
+			document.RawStr(separator)
+			addEscapedText(document, scope)
+			separator = " "
+		}
+		document.RawStr(`"`)
+	}
+	if audiences := checked.GetAudiences(); len(audiences) > 0 {
+		addStrings(document, `,"aud":`, "", audiences)
+	}
+	document.ObjEnd()
+}
+
+// handleRevocation serves RFC 7009.
+func (s *Services) handleRevocation(response http.ResponseWriter, request *http.Request) {
+	buffers := acquireBuffers()
+	defer buffers.release()
+	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
+	if err == nil && request.URL.Query().Has("token") {
+		err = newArgumentError("the query has a token parameter, expected one only in the body")
+	}
+	if err == nil {
+		err = s.revokeToken(buildCallerContext(request, authorization), tokenString)
+	}
+	recognizeFormCredential(request, err)
+	if err != nil {
+		writeOAuthError(response, request, err, http.StatusBadRequest)
+		return
+	}
+	writeHeader(response, http.StatusOK)
+}
+
+// revokeToken commits a revocation even for a token that is invalid now, since a restore could make it
+// valid, or an import. Only a string that can never be valid needs none.
+func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
+	if id, isPossible := token.IdentifySecret(tokenString); isPossible {
+		_, err := s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
+		return err
+	}
+	principal, err := s.Authenticate(ctx)
+	if err != nil {
+		return err
+	}
+	access := registry.NewAccess(principal)
+	return access.RequireAny(registry.PermissionRevoke)
+}
+
+// parseOAuthRequest returns the caller's credentials and the token parameter. It never takes a token from the
+// query, which access logs record, and ignores token_type_hint, because there is one type of token. It adds a scope or
+// an audience to buffers.parameters. It builds no url.Values, to save that map's allocations on every check.
+func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, request *http.Request) (authorization []string, tokenString string, err error) {
+	if !hasFormContentType(request) {
+		return nil, "", newArgumentError("Content-Type must be %s", formContentType)
+	}
+	body, err := buffers.readSmallBody(response, request)
+	if err != nil {
+		return nil, "", err
+	}
+	authorization = convertBasicCredential(request)
+	tokenCount := 0
+	for parameter := range strings.SplitSeq(shareAsString(body), "&") {
+		name, value, err := buffers.parameters.decodeParameter(parameter)
+		switch {
+		case err != nil:
+			return nil, "", newArgumentError("the body is not a valid form")
+		case name == scopeParameter || name == audienceParameter:
+			if err := buffers.parameters.addRequirement(name, value); err != nil {
+				return nil, "", err
+			}
+		case name == "token":
+			tokenString, tokenCount = value, tokenCount+1
+		case name == "client_secret" && value != "":
+			// The services reject a caller with several credentials.
+			authorization = append(slices.Clip(authorization), "Bearer "+value)
+		}
+	}
+	if tokenCount != 1 || tokenString == "" {
+		return nil, "", newArgumentError("the body must have exactly one non-empty token parameter")
+	}
+	return authorization, tokenString, nil
+}
+
+func hasFormContentType(request *http.Request) bool {
+	values := request.Header["Content-Type"]
+	if len(values) == 0 {
+		return false
+	}
+	mediaType, _, _ := strings.Cut(values[0], ";")
+	return mediaType == formContentType || strings.EqualFold(strings.TrimSpace(mediaType), formContentType)
+}
+
+// convertBasicCredential returns the Authorization values, with an admin token that was sent as a client
+// secret (RFC 6749 section 2.3.1) as a bearer credential. The client ID is ignored.
+func convertBasicCredential(request *http.Request) (authorization []string) {
+	if authorization = request.Header["Authorization"]; len(authorization) != 1 {
+		return authorization
+	}
+	_, password, isBasic := request.BasicAuth()
+	if secret, err := url.QueryUnescape(password); isBasic && err == nil {
+		return []string{"Bearer " + secret}
+	}
+	return authorization
+}
+
+// writeOAuthError sends an error of RFC 6749 section 5.2. After 503 a client must assume that a token which
+// it tried to revoke is still valid, so that status also covers rate limits and unknown outcomes.
+func writeOAuthError(response http.ResponseWriter, request *http.Request, err error, permissionDeniedStatus int) {
+	statusCode, errorCode := http.StatusServiceUnavailable, "temporarily_unavailable"
+	switch apierror.ReasonOf(err) {
+	case tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT:
+		statusCode, errorCode = http.StatusBadRequest, "invalid_request"
+	case tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED:
+		statusCode, errorCode = http.StatusUnauthorized, "invalid_client"
+	case tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+		statusCode, errorCode = permissionDeniedStatus, "unauthorized_client"
+	default:
+	}
+	if _, _, isBasic := request.BasicAuth(); isBasic && statusCode == http.StatusUnauthorized {
+		response.Header().Set("WWW-Authenticate", `Basic realm="tessaly"`)
+	}
+	// The RFC allows no quotation mark in a description.
+	description := strings.ReplaceAll(apierror.ToProto(err).GetMessage(), `"`, "'")
+	writeJSON(response, statusCode, map[string]string{"error": errorCode, "error_description": description})
+}

@@ -1,0 +1,125 @@
+package adapter
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+	"unicode"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+)
+
+const (
+	subrequestPath        = "/v1/auth"
+	invalidTokenChallenge = bearerChallenge + `, error="invalid_token"`
+	// insufficientScopeChallenge also covers the audience, for which RFC 6750 has no error of its own.
+	insufficientScopeChallenge = bearerChallenge + `, error="insufficient_scope"`
+
+	// These headers add to the requirement, for a proxy that cannot set the query. An end user who sends one
+	// can only make the check stricter.
+	requiredScopeHeader    = "Tessaly-Required-Scope"
+	requiredAudienceHeader = "Tessaly-Required-Audience"
+)
+
+var insufficientScopeDocument = []byte(`{"error":"insufficient_scope"}`)
+
+// identityHeaders are set on every allowed request, even if empty, so that they replace an end user's.
+var identityHeaders = [...]string{"Tessaly-Account", "Tessaly-Account-Uid", "Tessaly-Scopes", "Tessaly-Audiences"}
+
+// listIdentityValues returns the value of each of identityHeaders.
+func listIdentityValues(checked *tessalyv1.CheckResponse) [len(identityHeaders)]string {
+	return [...]string{
+		checked.GetAccount(), string(appendUID(make([]byte, 0, 16), checked.GetAccountUid())),
+		strings.Join(checked.GetScopes(), " "), strings.Join(checked.GetAudiences(), " "),
+	}
+}
+
+// refuseIdentityAlias fails for another spelling of one of identityHeaders, such as Tessaly_Account. A proxy does not
+// replace that header, and CGI-style servers give it to the application under the identity header's name.
+func refuseIdentityAlias(name string) error {
+	for _, identity := range identityHeaders {
+		if len(name) == len(identity) && !strings.EqualFold(name, identity) && strings.EqualFold(strings.Map(replaceSeparator, name), identity) {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "header=%q is another spelling of %s", name, identity)
+		}
+	}
+	return nil
+}
+
+func replaceSeparator(character rune) rune {
+	if unicode.IsLetter(character) || unicode.IsDigit(character) {
+		return character
+	}
+	return '-'
+}
+
+// parseSubrequest fills parameters, and refuses an alias of an identity header.
+func parseSubrequest(request *http.Request, parameters *checkParameters) (err error) {
+	if request.URL.Path == subrequestPath {
+		err = parameters.addQuery(request.URL.RawQuery, "")
+	}
+	for name := range request.Header {
+		err = cmp.Or(err, refuseIdentityAlias(name))
+	}
+	for _, scope := range request.Header[requiredScopeHeader] {
+		err = cmp.Or(err, parameters.addRequirement(scopeParameter, scope))
+	}
+	for _, audience := range request.Header[requiredAudienceHeader] {
+		err = cmp.Or(err, parameters.addRequirement(audienceParameter, audience))
+	}
+	return err
+}
+
+// handleSubrequest serves nginx auth_request, Traefik ForwardAuth and Envoy's HTTP mode, which keeps the end
+// user's method and appends the end user's path and query. Authorization holds the token under test, so
+// the proxy authenticates with a certificate.
+func handleSubrequest(response http.ResponseWriter, request *http.Request) {
+	var tokenString string
+	if values := request.Header["Authorization"]; len(values) == 1 {
+		tokenString = parseBearerToken(values[0])
+	}
+	buffers := acquireBuffers()
+	defer buffers.release()
+	var checked *tessalyv1.CheckResponse
+	err := parseSubrequest(request, &buffers.parameters)
+	if err == nil {
+		checked, err = buffers.checkToken(request, nil, tokenString, buffers.parameters.readSendTime(request))
+	}
+	switch header := response.Header(); {
+	case err != nil:
+		writeJSON(response, classifyProxyError(err), map[string]string{"message": err.Error()})
+	case isValid(checked):
+		values := listIdentityValues(checked)
+		for index, name := range identityHeaders {
+			header[name] = values[index : index+1 : index+1]
+		}
+		writeHeader(response, http.StatusOK)
+	case isRequirementUnmet(checked):
+		header.Set("WWW-Authenticate", insufficientScopeChallenge)
+		writeEncodedJSON(response, http.StatusForbidden, insufficientScopeDocument)
+	default:
+		header.Set("WWW-Authenticate", selectChallenge(tokenString))
+		writeHeader(response, http.StatusUnauthorized)
+	}
+}
+
+// classifyProxyError returns 403 for a fault in the proxy's own credential, 400 for one in its parameters, and
+// otherwise 503. Proxies pass the status on, and 401 would tell the end user to discard a token that was never checked.
+func classifyProxyError(err error) (statusCode int) {
+	switch apierror.ReasonOf(err) {
+	case tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+		return http.StatusForbidden
+	case tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT:
+		return http.StatusBadRequest
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+// selectChallenge names an error only if the request had a token (RFC 6750 section 3.1).
+func selectChallenge(tokenString string) string {
+	if tokenString == "" {
+		return bearerChallenge
+	}
+	return invalidTokenChallenge
+}

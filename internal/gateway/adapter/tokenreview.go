@@ -1,0 +1,142 @@
+package adapter
+
+import (
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/go-faster/jx"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/registry"
+)
+
+const (
+	tokenReviewPath = "/v1/tokenreview"
+	tokenReviewKind = "TokenReview"
+	// timeoutParameter is what kube-apiserver adds to the query.
+	timeoutParameter = "timeout"
+	// kubernetesNamePrefix starts every user and group. Without it, whoever may create an account could take
+	// the name system:kube-scheduler, or a scope named system:masters.
+	kubernetesNamePrefix = "tessaly:"
+)
+
+var tokenReviewVersions = []string{"authentication.k8s.io/v1", "authentication.k8s.io/v1beta1"}
+
+// tokenReview holds the fields of a request that the answer depends on.
+type tokenReview struct {
+	apiVersion, kind, token string
+	audiences               []string
+	hasToken                bool
+}
+
+// handleTokenReview serves kube-apiserver's token authentication webhook. A refusal is an HTTP error,
+// because kube-apiserver caches "authenticated": false.
+func handleTokenReview(response http.ResponseWriter, request *http.Request) {
+	buffers := acquireBuffers()
+	defer buffers.release()
+	review, err := parseTokenReview(buffers, response, request)
+	if err == nil {
+		err = addTokenReviewParameters(&buffers.parameters, request.URL)
+	}
+	var checked *tessalyv1.CheckResponse
+	if err == nil {
+		checked, err = buffers.checkToken(request, request.Header["Authorization"], review.token, buffers.parameters.readSendTime(request))
+	}
+	if err != nil {
+		writeStatus(response, err)
+		return
+	}
+	if audience := buffers.parameters.audience; len(review.audiences) == 0 && audience != "" {
+		review.audiences = append(review.audiences, audience)
+	}
+	buffers.writeDocument(response, func(document *jx.Writer) { review.encodeResponse(document, checked) })
+}
+
+// addTokenReviewParameters also reads the rest of the path as a query, because kube-apiserver discards the query
+// of its webhook's URL.
+func addTokenReviewParameters(parameters *checkParameters, target *url.URL) error {
+	if target.Path != tokenReviewPath {
+		query := strings.TrimPrefix(target.EscapedPath(), tokenReviewPath+"/")
+		if err := parameters.addQuery(query, ""); err != nil {
+			return err
+		}
+	}
+	return parameters.addQuery(target.RawQuery, timeoutParameter)
+}
+
+func parseTokenReview(buffers *requestBuffers, response http.ResponseWriter, request *http.Request) (review tokenReview, err error) {
+	body, err := buffers.readSmallBody(response, request)
+	if err != nil {
+		return review, err
+	}
+	review.audiences = buffers.audiences[:0]
+	// The decoder's error is omitted, because it may quote the token.
+	if decodeObject(body, review.decodeField) != nil {
+		return review, newArgumentError("the body is not a TokenReview in JSON with at most one token")
+	}
+	if review.kind != tokenReviewKind || !slices.Contains(tokenReviewVersions, review.apiVersion) {
+		return review, newArgumentError("expected kind=%s and an apiVersion in %v", tokenReviewKind, tokenReviewVersions)
+	}
+	return review, nil
+}
+
+func (r *tokenReview) decodeField(input *jx.Decoder, key []byte) (err error) {
+	switch {
+	case string(key) == "apiVersion":
+		r.apiVersion, err = decodeString(input)
+	case string(key) == "kind":
+		r.kind, err = decodeString(input)
+	case string(key) == "spec" && input.Next() != jx.Null:
+		err = input.ObjBytes(r.decodeSpecField)
+	default:
+		err = input.Skip()
+	}
+	return err
+}
+
+func (r *tokenReview) decodeSpecField(input *jx.Decoder, key []byte) (err error) {
+	switch isPresent := input.Next() != jx.Null; {
+	case string(key) == "token" && r.hasToken:
+		err = errors.New("token is repeated")
+	case string(key) == "token" && isPresent:
+		r.token, err = decodeString(input)
+		r.hasToken = true
+	case string(key) == "audiences" && isPresent:
+		err = input.Arr(func(input *jx.Decoder) error {
+			audience, err := decodeString(input)
+			r.audiences = append(r.audiences, audience)
+			return err
+		})
+	default:
+		err = input.Skip()
+	}
+	return err
+}
+
+// encodeResponse omits the spec, which holds the secret. It accepts a token only for the requested audiences that
+// the token names. Otherwise any service that receives a token without audiences could use it at the API server.
+func (r *tokenReview) encodeResponse(document *jx.Writer, checked *tessalyv1.CheckResponse) {
+	audiences := make([]string, 0, registry.MaxAudienceCount)
+	for _, audience := range checked.GetAudiences() {
+		if slices.Contains(r.audiences, audience) {
+			audiences = append(audiences, audience)
+		}
+	}
+	addString(document, `{"kind":"`+tokenReviewKind+`","apiVersion":`, r.apiVersion)
+	if !isValid(checked) || len(audiences) == 0 {
+		document.RawStr(`,"status":{"authenticated":false}}`)
+		return
+	}
+	document.RawStr(`,"status":{"authenticated":true,"user":{"username":`)
+	addPrefixedString(document, kubernetesNamePrefix, checked.GetAccount())
+	addUID(document, `,"uid":`, checked.GetAccountUid())
+	if scopes := checked.GetScopes(); len(scopes) > 0 {
+		addStrings(document, `,"groups":`, kubernetesNamePrefix, scopes)
+	}
+	document.ObjEnd()
+	addStrings(document, `,"audiences":`, "", audiences)
+	document.RawStr("}}")
+}

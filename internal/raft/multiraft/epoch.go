@@ -1,0 +1,157 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/raftlog"
+)
+
+// A group whose quorum is lost continues in a new epoch: from a term and an index, both equal to the epoch, that
+// exceed every earlier one. To Raft the earlier replicas are then members that lag, or no members at all, so they
+// can neither win a vote nor overwrite an entry. One store, the seed, installs the first state with ReplaceState.
+// The other voters do the same if they can derive that state, and otherwise call CreateReplica and receive a snapshot.
+
+// tailReadBytes bounds one read of ReadTail.
+const tailReadBytes = 4 << 20
+
+// NewEpochState returns the applied state from which an epoch continues.
+func NewEpochState(epoch uint64, voters []uint64) AppliedState {
+	return AppliedState{Index: epoch, Term: epoch, Configuration: Configuration{Voters: sortUnique(voters)}}
+}
+
+// Inspect describes the replica's log and state, also if it is unverified or retired. It does no I/O.
+func (r *Replica) Inspect() *nodepb.InspectedReplica {
+	inspected, _ := r.inspectState()
+	return inspected
+}
+
+// InspectWithLog is Inspect with the voters of the configuration changes that are only in the log.
+func (r *Replica) InspectWithLog() *nodepb.InspectedReplica {
+	inspected, configurationIndex := r.inspectState()
+	changes, err := readLoggedChanges(r.log, configurationIndex)
+	inspected.LogUnreadable = err != nil
+	voters := inspected.Voters
+	for _, change := range changes {
+		voters = slices.DeleteFunc(sortUnique(slices.Concat(voters, change.added)), func(storeID uint64) bool { return slices.Contains(change.removed, storeID) })
+		inspected.LoggedVoters = append(inspected.LoggedVoters, &nodepb.VoterSet{Index: change.index, StoreIds: voters})
+	}
+	return inspected
+}
+
+// inspectState also returns the index through which the reported voters include every change.
+func (r *Replica) inspectState() (*nodepb.InspectedReplica, uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := r.log.LastPosition()
+	// A restart can take the state machine back to an earlier configuration, where it stays until the replica is verified.
+	configuration, index := r.applied.Configuration, r.applied.Index
+	switch recorded := r.record.AppliedVoters; {
+	case recorded.GetIndex() <= r.applied.Index:
+	case !recorded.Joint:
+		configuration, index = Configuration{Voters: recorded.StoreIds}, recorded.Index
+	case len(recorded.OutgoingStoreIds) > 0:
+		configuration, index = Configuration{Voters: recorded.IncomingStoreIds, OutgoingVoters: recorded.OutgoingStoreIds}, recorded.Index
+	}
+	return &nodepb.InspectedReplica{
+		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
+		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
+		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters,
+		FloorTerm: r.record.FloorTerm, FloorIndex: r.record.FloorIndex, OlderCopy: r.verifier.verification != nil && r.host.mark.isOlderCopy.Load(),
+	}, index
+}
+
+// Retire ends the replica's part in its group unless it has reached epoch, and keeps its log and state. It lasts
+// until the replica is removed or replaced, or the host restarts. It reports whether the replica is retired.
+func (r *Replica) Retire(epoch uint64) bool {
+	r.mutex.Lock()
+	if !r.isRetired && r.applied.Index < epoch {
+		r.isRetired = true
+		r.logger.Warn("retiring a replica of an earlier epoch", "applied_index", r.applied.Index, "epoch", epoch)
+	}
+	isRetired := r.isRetired
+	r.mutex.Unlock()
+	if isRetired {
+		r.stop()
+	}
+	return isRetired
+}
+
+// IsRetired reports whether Retire has stopped the replica.
+func (r *Replica) IsRetired() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isRetired
+}
+
+// ReadTail returns the entries from index first on, committed or not, and the highest index that is known to be
+// committed. Unless the replica is retired, the log can change meanwhile.
+func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, err error) {
+	if r.IsRetired() {
+		r.tasks.Wait()
+	}
+	if err := r.host.log.WaitDurable(); err != nil {
+		return nil, 0, err
+	}
+	for end := r.log.LastPosition().Index + 1; first < end; {
+		stored, err := r.log.ReadEntries(first, end, tailReadBytes)
+		if err != nil {
+			return nil, 0, fmt.Errorf("read tail: group=%d first_index=%d: %w", r.group, first, err)
+		}
+		entries, first = append(entries, convertEntries(stored)...), first+uint64(len(stored))
+	}
+	return entries, max(r.log.HardState().Commit, r.getApplied().Index), nil
+}
+
+// ReadAfter returns the entries of a retired replica that follow index, or nil if the log lacks some or they exceed maxBytes.
+func (r *Replica) ReadAfter(index uint64, maxBytes uint64) []Entry {
+	lastIndex := r.log.LastPosition().Index
+	if index >= lastIndex {
+		return nil
+	}
+	stored, err := r.log.ReadEntries(index+1, lastIndex+1, maxBytes)
+	if err != nil || uint64(len(stored)) < lastIndex-index {
+		return nil
+	}
+	return convertEntries(stored)
+}
+
+// CreateReplica creates an empty replica unless the store has one. A leader's heartbeat does the same, but the
+// first leader of an epoch needs the votes of such replicas.
+func (h *Host) CreateReplica(group uint32) error {
+	return h.changeLifecycle("create replica", group, func(log *raftlog.Group, record *nodepb.ReplicaRecord) error {
+		if h.Replica(group) != nil {
+			return nil
+		}
+		return h.createReplica(log, record, raftlog.Write{})
+	})
+}
+
+// ReplaceState closes a retired replica's state machine, calls install, and opens the replica again. install must
+// atomically and durably store data with a NewEpochState; as after a snapshot, the log then restarts from there.
+// An error from install stops the host.
+func (h *Host) ReplaceState(retired *Replica, install func() error) error {
+	isCurrent := false
+	err := h.changeLifecycle("replace state", retired.group, func(log *raftlog.Group, record *nodepb.ReplicaRecord) error {
+		if isCurrent = h.Replica(retired.group) == retired; !isCurrent {
+			return nil
+		}
+		retired.tasks.Wait()
+		h.unregisterReplica(retired.group)
+		if err := retired.machine.Close(); err != nil {
+			return err
+		}
+		if err := h.log.WaitDurable(); err != nil {
+			return err
+		}
+		if err := install(); err != nil {
+			return err
+		}
+		return h.openReplica(log, record)
+	})
+	if err == nil && !isCurrent {
+		return fmt.Errorf("replace state: group=%d: %w", retired.group, ErrStopped)
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/raftlog"
+)
+
+// verificationRoundCount is two because a leader can commit with this replica's old acknowledgement and
+// that of a follower which has already replied, and then lose its own unsynced copy in a crash. Once
+// every voter has replied, no such commit can follow, and the second round sees all earlier ones.
+const verificationRoundCount = 2
+
+// verification decides when the reports of other stores bound everything that a replica may have promised
+// and then lost with its disk: its votes by a term, its acknowledgements by a log position. It
+// performs no I/O and reads no clock.
+type verification struct {
+	storeID uint64
+	// incarnation is the store's. A report counts only if its sender has seen no higher one.
+	incarnation uint64
+	// isResuming means that the replica was verified in this incarnation. Every voter would know of a later
+	// one, so the report of one suffices.
+	isResuming bool
+	// round counts the completed rounds. A report counts only if it was requested in the current one.
+	round   int
+	replied map[uint64]bool
+	// reports holds each store's latest report, this store's included.
+	reports map[uint64]*nodepb.ReplicaReport
+	// contacts have sent Raft messages. They may know a newer configuration than the voters asked.
+	contacts map[uint64]bool
+
+	highestTerm    uint64
+	newestPosition raftlog.Position
+	// tail is set once the verification is complete.
+	tail *tailCopy
+}
+
+func newVerification(storeID uint64, own *nodepb.ReplicaReport) *verification {
+	q := &verification{storeID: storeID, replied: map[uint64]bool{}, reports: map[uint64]*nodepb.ReplicaReport{}, contacts: map[uint64]bool{}}
+	q.addReport(storeID, 0, own)
+	return q
+}
+
+func getReportedPosition(report *nodepb.ReplicaReport) raftlog.Position {
+	return raftlog.Position{Index: report.GetLogIndex(), Term: report.GetLogTerm()}
+}
+
+func (q *verification) addContact(storeID uint64) { q.contacts[storeID] = true }
+
+func (q *verification) isComplete() bool { return q.round == verificationRoundCount }
+
+// canResume reports whether the replica has lost nothing, and may start as it is.
+func (q *verification) canResume() bool {
+	return q.isResuming && (q.round > 0 || slices.ContainsFunc(q.listVoters(), func(storeID uint64) bool {
+		return storeID != q.storeID && q.replied[storeID]
+	}))
+}
+
+// addReport records a reply to a request that was sent while q.round was requestRound.
+func (q *verification) addReport(storeID uint64, requestRound int, report *nodepb.ReplicaReport) {
+	if requestRound != q.round || q.isComplete() {
+		return
+	}
+	q.reports[storeID], q.replied[storeID] = report, true
+	q.highestTerm = max(q.highestTerm, report.GetTerm())
+	if position := getReportedPosition(report); q.newestPosition.IsOlderThan(position) {
+		q.newestPosition = position
+	}
+	for !q.isComplete() && (q.haveAllVotersReplied() || q.isConfirmedNonVoter()) {
+		q.round++
+		clear(q.replied)
+	}
+}
+
+// listVoters returns the voters of the newest applied configuration and of all later changes.
+func (q *verification) listVoters() []uint64 {
+	var newest *nodepb.VoterSet
+	for _, report := range q.reports {
+		if report.GetApplied().GetIndex() > newest.GetIndex() {
+			newest = report.GetApplied()
+		}
+	}
+	voters := slices.Clone(newest.GetStoreIds())
+	for _, report := range q.reports {
+		for _, pending := range report.GetPending() {
+			if pending.GetIndex() > newest.GetIndex() {
+				voters = append(voters, pending.GetStoreIds()...)
+			}
+		}
+	}
+	return sortUnique(voters)
+}
+
+// listAwaitedStores returns the other voters that have not replied in this round, or may have entries to copy.
+func (q *verification) listAwaitedStores() []uint64 {
+	return slices.DeleteFunc(q.listVoters(), func(storeID uint64) bool {
+		return storeID == q.storeID || q.replied[storeID] || q.tail != nil && q.tail.isUnable[storeID]
+	})
+}
+
+// listRecipients returns the stores to ask. It includes those that have replied, because a later
+// reply can name a leader or a newer configuration.
+func (q *verification) listRecipients() []uint64 {
+	recipients := sortUnique(slices.AppendSeq(q.listVoters(), maps.Keys(q.contacts)))
+	return slices.DeleteFunc(recipients, func(storeID uint64) bool { return storeID == q.storeID })
+}
+
+// haveAllVotersReplied requires every other voter, not just enough to intersect each quorum: a
+// candidate or leader that has not replied may still complete a quorum with this replica's old vote
+// or acknowledgement. With three voters the two conditions are the same.
+func (q *verification) haveAllVotersReplied() bool {
+	return len(q.listVoters()) > 0 && len(q.listAwaitedStores()) == 0
+}
+
+// isConfirmedNonVoter lets a learner start while a voter is down, as it must to replace that voter.
+// If the leader of the highest term has a settled configuration without this store as a voter, and a
+// majority of its voters knows no later term, then no quorum that counts this store is being formed.
+func (q *verification) isConfirmedNonVoter() bool {
+	for storeID := range q.replied {
+		report := q.reports[storeID]
+		voters := report.GetApplied().GetStoreIds()
+		if report.GetLeading() && report.GetTerm() == q.highestTerm && len(report.GetPending()) == 0 && !report.GetApplied().GetJoint() &&
+			!slices.Contains(voters, q.storeID) && hasMajority(voters, func(voterID uint64) bool { return q.replied[voterID] }) {
+			return true
+		}
+	}
+	return false
+}
+
+// conclude returns the hard state and vote floor with which the replica may start. The replica may
+// have voted in the highest reported term, so its vote there is spent, on itself.
+func (q *verification) conclude(state raftlog.HardState, last raftlog.Position) (raftlog.HardState, raftlog.Position) {
+	if state.Term < q.highestTerm || state.Vote == 0 {
+		state.Term, state.Vote = q.highestTerm, q.storeID
+	}
+	if last.IsOlderThan(q.newestPosition) {
+		return state, q.newestPosition
+	}
+	return state, raftlog.Position{}
+}

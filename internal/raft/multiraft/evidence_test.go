@@ -1,0 +1,64 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/raftlog"
+)
+
+// Random schedules rarely reach the cases of this file. Store 1 is the one that may have an older disk.
+
+func buildTestReport(voterCount, term, logIndex uint64) *nodepb.ReplicaReport {
+	voters := &nodepb.VoterSet{Index: bootstrapPosition.Index}
+	for id := range voterCount {
+		voters.StoreIds = append(voters.StoreIds, id+1)
+	}
+	return &nodepb.ReplicaReport{Term: term, LogTerm: 2, LogIndex: logIndex, Applied: voters}
+}
+
+// After store 3 has replied, leader 2 commits entry 6 with the acknowledgements of stores 1 and 3, and is killed before
+// its own fsync. Only a second reply of store 3 shows that entry.
+func TestVerificationCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
+	withoutEntry, withEntry := buildTestReport(3, 2, 5), buildTestReport(3, 2, 6)
+	q := newVerification(1, withoutEntry)
+	q.addReport(3, 0, withoutEntry)
+	q.addReport(2, 0, withoutEntry)
+	q.addReport(2, q.round, withoutEntry)
+	q.addReport(3, 0, withoutEntry) // A late reply to a request of the first round.
+	require.False(t, q.isComplete())
+
+	q.addReport(3, q.round, withEntry)
+	require.True(t, q.isComplete())
+	_, floor := q.conclude(raftlog.HardState{Term: 2, Vote: 2}, getReportedPosition(withoutEntry))
+	require.Equal(t, getReportedPosition(withEntry), floor)
+}
+
+// Three replies of four intersect every quorum, but leader 5 may still complete one with the lost acknowledgement.
+func TestVerificationAwaitsEveryOtherVoter(t *testing.T) {
+	report := buildTestReport(5, 2, 5)
+	q := newVerification(1, report)
+	for range verificationRoundCount {
+		for storeID := uint64(2); storeID <= 4; storeID++ {
+			q.addReport(storeID, q.round, report)
+		}
+	}
+	require.False(t, q.isComplete())
+	require.Equal(t, []uint64{5}, q.listAwaitedStores())
+}
+
+// Store 2 has won term 3 with a vote that store 1 has lost, and no log shows that term. A second vote in it could elect store 3.
+func TestVerificationSpendsTheVoteOfTheHighestReportedTerm(t *testing.T) {
+	older := buildTestReport(3, 2, 5)
+	q := newVerification(1, older)
+	for round := range verificationRoundCount {
+		q.addReport(2, round, buildTestReport(3, 3, 5))
+		q.addReport(3, round, older)
+	}
+	for _, stored := range []raftlog.HardState{{Term: 2, Vote: 2}, {Term: 3}} {
+		state, _ := q.conclude(stored, getReportedPosition(older))
+		require.Equal(t, raftlog.HardState{Term: 3, Vote: 1}, state)
+	}
+}

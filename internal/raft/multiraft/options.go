@@ -1,0 +1,121 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/tessaly/registry/internal/raft/raftlog"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// MaxProposalSize is the largest proposal or snapshot chunk, in bytes.
+	MaxProposalSize = raftlog.MaxEntrySize
+	// MaxMessageSize is the receive limit that the node listener's gRPC server needs, in bytes.
+	MaxMessageSize = MaxProposalSize + 4<<20
+	// MaxMemberCount bounds the voters and learners of one group.
+	MaxMemberCount = 16
+
+	// DefaultElectionTimeout is the default of Options.ElectionTimeout.
+	DefaultElectionTimeout = 200 * time.Millisecond
+	// DefaultRetainedLogBytes is the default of Options.RetainedLogBytes.
+	DefaultRetainedLogBytes = 512 << 20
+
+	minElectionTimeout = 10 * time.Millisecond
+)
+
+// Dialer returns the shared connection of one lane to a store. It must not block.
+type Dialer interface {
+	DialStore(storeID uint64, lane transport.Lane) (grpc.ClientConnInterface, error)
+}
+
+// Options configures a Host. The fields through OpenStateMachine are required.
+type Options struct {
+	// StoreID is this store's Raft ID in every group.
+	StoreID uint64
+	// Directory holds the Raft log and nothing else.
+	Directory string
+	Dialer    Dialer
+	// AuthorizeStore returns nil if the peer of the incoming call ctx is the store storeID.
+	AuthorizeStore func(ctx context.Context, storeID uint64) error
+	// OpenStateMachine opens or creates the state of replica.Group(). It is called by Open for each
+	// existing replica, by Bootstrap, and when a leader first contacts a new member. The state
+	// machine may keep replica, but must not call its other methods before this function returns.
+	OpenStateMachine func(replica *Replica) (StateMachine, error)
+
+	// RuntimeDirectory holds the high-water mark that proves, within one boot, that Directory is not
+	// an older copy. If it is empty or not on tmpfs, every restart needs replies from all other voters.
+	RuntimeDirectory string
+	// Multiplexer, if set, runs the first apply worker as its task, which usually needs no other thread.
+	Multiplexer *transport.Multiplexer
+	// BootID identifies the current boot. The default is the kernel's boot ID.
+	BootID string
+	// ElectionTimeout is the silence after which followers replace their leader. Later attempts wait up to twice that.
+	ElectionTimeout time.Duration
+	// ValidateVoters can veto the voter set of a configuration change. It must not call the host.
+	ValidateVoters func(group uint32, voters []uint64) error
+	// CanLead is polled several times per election timeout and must not block. While it returns
+	// false the store refuses proposals, hands over its leaderships and leaves elections to others.
+	CanLead func() bool
+	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
+	// leader that hands over chooses such a store only if it has no other successor.
+	IsLagging func() bool
+	// HasApplyBacklog is polled like CanLead, and reports that committed entries arrive faster than the state
+	// machines store them. See Host.IsOverloaded.
+	HasApplyBacklog func() bool
+	// IsStarved is called once per tick, and reports that the process cannot keep up with its peers' messages.
+	// Election timeouts then stand still, and leaders go on sending heartbeats. The default probes the run queue.
+	IsStarved func() bool
+	// RetainedLogBytes is the amount of newest log, over all groups, that is kept even if the state
+	// machines allow truncation, so that a restarted follower needs no snapshot.
+	RetainedLogBytes int64
+	// SnapshotBytesPerSecond bounds the snapshot data that the store sends, and separately what it
+	// receives, so that rebalancing leaves the links and disks to the writes. Zero is unlimited.
+	SnapshotBytesPerSecond int64
+	// SegmentSize is the size of one log file. The default is raftlog.DefaultSegmentSize.
+	SegmentSize int64
+	// FS holds Directory and RuntimeDirectory. The default is vfs.Default.
+	FS      vfs.FS
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// normalize validates the options and fills in defaults.
+func (o *Options) normalize() error {
+	if o.StoreID == 0 || o.Directory == "" || o.Dialer == nil || o.AuthorizeStore == nil || o.OpenStateMachine == nil {
+		return errors.New("StoreID, Directory, Dialer, AuthorizeStore and OpenStateMachine are required")
+	}
+	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, DefaultElectionTimeout)
+	if o.ElectionTimeout < minElectionTimeout {
+		return fmt.Errorf("election_timeout=%s, expected at least %s", o.ElectionTimeout, minElectionTimeout)
+	}
+	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, DefaultRetainedLogBytes)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.HasApplyBacklog == nil {
+		o.HasApplyBacklog = func() bool { return false }
+	}
+	if o.IsLagging == nil {
+		o.IsLagging = func() bool { return false }
+	}
+	if o.IsStarved == nil {
+		o.IsStarved = new(runQueueProbe).isStarved
+	}
+	if o.CanLead == nil {
+		o.CanLead = func() bool { return true }
+	}
+	if o.ValidateVoters == nil {
+		o.ValidateVoters = func(uint32, []uint64) error { return nil }
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessaly/registry/internal/cluster/probation"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/raftlog"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// Beyond these limits a peer's messages are dropped, which Raft repairs like any other loss.
+	maxControlQueueBytes = 8 << 20
+	maxAppendQueueBytes  = 128 << 20
+	// These bound the encoded size of a message, an entry without its data, and a claim.
+	messageOverhead = 96
+	entryOverhead   = 24
+	claimOverhead   = 16
+)
+
+// peer is what this store keeps about another.
+type peer struct {
+	controlLink *link
+	appendLink  *link
+	health      atomic.Pointer[storeHealth]
+	// probation belongs to the ticker's goroutine.
+	probation probation.Record
+	// incomingStreamCount counts the open SendMessages calls from the peer.
+	incomingStreamCount atomic.Int32
+	// pendingAcknowledgementCount counts the running log writes whose acknowledgement the peer waits for.
+	pendingAcknowledgementCount atomic.Int32
+	// isInspecting is set while an InspectReplicas call to the peer is running.
+	isInspecting atomic.Bool
+}
+
+func (h *Host) getPeer(storeID uint64) *peer {
+	h.peersMutex.RLock()
+	p := h.peers[storeID]
+	h.peersMutex.RUnlock()
+	if p != nil {
+		return p
+	}
+	h.peersMutex.Lock()
+	defer h.peersMutex.Unlock()
+	if h.peers[storeID] == nil {
+		h.peers[storeID] = &peer{
+			controlLink: h.startLink(storeID, transport.LaneControl, maxControlQueueBytes),
+			appendLink:  h.startLink(storeID, transport.LaneAppend, maxAppendQueueBytes),
+		}
+	}
+	return h.peers[storeID]
+}
+
+// sendMessage stages a message for the next Flush. Appends keep their order, and so do all other messages.
+func (h *Host) sendMessage(log *raftlog.Group, message *raftpb.Message, isDeferrable bool) {
+	p, item := h.getPeer(message.GetTo()), outgoing{log: log, message: message, isDeferrable: isDeferrable}
+	if message.GetType() == raftpb.MsgApp {
+		p.appendLink.enqueue(item)
+	} else {
+		p.controlLink.enqueue(item)
+	}
+}
+
+func (h *Host) dialPeer(storeID uint64, lane transport.Lane) (nodepb.RaftServiceClient, error) {
+	connection, err := h.options.Dialer.DialStore(storeID, lane)
+	if err != nil {
+		return nil, err
+	}
+	return nodepb.NewRaftServiceClient(connection), nil
+}
+
+// outgoing is one item of a batch: a group's message, or a request, response or health report.
+type outgoing struct {
+	log      *raftlog.Group
+	message  *raftpb.Message
+	request  *nodepb.ConfirmationRequest
+	response *nodepb.ConfirmationResponse
+	health   *nodepb.StoreHealth
+
+	// isDeferrable lets the item wait up to deferralTimeout for a batch that is sent anyway.
+	isDeferrable bool
+}
+
+func (o outgoing) estimateSize() int {
+	size := messageOverhead + claimOverhead*(len(o.request.GetGroups())+len(o.response.GetConfirmed()))
+	for _, entry := range o.message.GetEntries() {
+		size += entryOverhead + len(entry.GetData())
+	}
+	return size
+}
+
+// sleepContext reports whether the whole duration passed before ctx ended.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// explainSendError replaces the io.EOF of a failed Send with the stream's status.
+func explainSendError(err error, closeAndReceive func() (*nodepb.RaftStreamEnd, error)) error {
+	if errors.Is(err, io.EOF) {
+		if _, statusErr := closeAndReceive(); statusErr != nil {
+			return statusErr
+		}
+	}
+	return err
+}

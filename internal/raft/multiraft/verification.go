@@ -1,0 +1,325 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/raftlog"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+const (
+	// inspectionTimeout bounds one InspectReplicas call, which waits for the peer's queued writes.
+	inspectionTimeout = 10 * time.Second
+	// waitLogInterval separates the log messages that say what unverified replicas wait for.
+	waitLogInterval = 5 * time.Second
+)
+
+// IsVerified reports whether the replica has established that its disk is not an older copy, or has
+// learned what it may have lost. Until then it takes no part in the group, and must not serve.
+func (r *Replica) IsVerified() bool { return r.view.Load() != nil }
+
+// diskVerifier keeps a replica out of its group until the other voters have ruled out that it has forgotten a promise.
+type diskVerifier struct {
+	replica *Replica
+	// verification is set while the replica collects reports about its disk.
+	verification *verification
+}
+
+// startVerification requires the replica's mutex.
+func (v *diskVerifier) startVerification(own *nodepb.ReplicaReport) {
+	r := v.replica
+	v.verification = newVerification(r.host.options.StoreID, own)
+	v.verification.incarnation = r.host.incarnations.getOwn()
+	v.verification.isResuming = r.record.VerifiedEpoch == v.verification.incarnation
+}
+
+// getVoteFloor requires the replica's mutex.
+func (r *Replica) getVoteFloor() raftlog.Position {
+	return raftlog.Position{Index: r.record.FloorIndex, Term: r.record.FloorTerm}
+}
+
+// storeVerification starts Raft once the result of the verification is durable. It requires the replica's mutex.
+func (v *diskVerifier) storeVerification() {
+	r := v.replica
+	hardState, floor := v.verification.conclude(r.log.HardState(), r.log.LastPosition())
+	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, floor.Index, floor.Term
+	v.verification = nil
+	metadata, err := r.record.MarshalVT()
+	if err == nil {
+		// A failure of the log stops the host.
+		err = r.log.Enqueue(raftlog.Write{HardState: &hardState, Metadata: metadata}, func(err error) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			if err == nil && r.ctx.Err() == nil {
+				r.startRaft()
+			}
+		})
+	}
+	if err != nil {
+		r.host.fail(err)
+	}
+}
+
+// recordVoters stores the configuration that was applied at index. A restart can take the state machine back
+// to an earlier one, and a verification would then wait forever for a voter that has been replaced. It requires the replica's mutex.
+func (r *Replica) recordVoters(index uint64) {
+	if index <= r.record.AppliedVoters.GetIndex() {
+		return
+	}
+	r.record.AppliedVoters = &nodepb.VoterSet{Index: index, StoreIds: r.configuration.listVoters(), Joint: r.configuration.IsJoint()}
+	if recorded := r.record.AppliedVoters; recorded.Joint {
+		recorded.IncomingStoreIds, recorded.OutgoingStoreIds = r.configuration.Voters, r.configuration.OutgoingVoters
+	}
+	metadata, err := r.record.MarshalVT()
+	if err == nil {
+		err = r.log.Enqueue(raftlog.Write{Metadata: metadata}, func(err error) {
+			if err != nil {
+				r.host.fail(err)
+			}
+		})
+	}
+	if err != nil {
+		r.host.fail(err)
+	}
+}
+
+// reportRequest asks a peer about one replica in one round of its verification.
+type reportRequest struct {
+	replica      *Replica
+	verification *verification
+	round        int
+}
+
+func (h *Host) runVerifier() {
+	nextLogTime := time.Now().Add(waitLogInterval)
+	h.repeatTask(heartbeatTicks*h.tickInterval, h.verifierSignal, func() {
+		requests, isWaiting := map[uint64][]reportRequest{}, false
+		for _, r := range h.getReplicaMap() {
+			if !r.IsVerified() {
+				isWaiting = r.verifier.addRequests(requests) || isWaiting
+			}
+		}
+		for storeID, peerRequests := range requests {
+			if p := h.getPeer(storeID); p.isInspecting.CompareAndSwap(false, true) {
+				h.startTask(func() { h.askPeer(p, storeID, peerRequests) })
+			}
+		}
+		if now := time.Now(); !isWaiting {
+			nextLogTime = now.Add(waitLogInterval)
+		} else if now.After(nextLogTime) {
+			nextLogTime = now.Add(waitLogInterval)
+			h.logAwaitedStores()
+		}
+	})
+}
+
+func (h *Host) logAwaitedStores() {
+	var groups []uint32
+	var storeIDs []uint64
+	for _, r := range h.Replicas() {
+		if status := r.Status(); !status.Verified {
+			groups, storeIDs = append(groups, r.group), append(storeIDs, status.AwaitedStores...)
+		}
+	}
+	h.logger.Warn("replicas cannot rule out an older disk, and wait for the other voters",
+		"groups", groups, "awaited_stores", fmt.Sprintf("%016x", sortUnique(storeIDs)))
+}
+
+// addRequests concludes a complete verification, and otherwise lists what to ask each peer. It reports whether
+// the verification continues.
+func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
+	r := v.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	q := v.verification
+	switch {
+	case q == nil:
+	case q.incarnation != r.host.incarnations.getOwn():
+		v.startVerification(q.reports[q.storeID])
+		sendSignal(r.host.verifierSignal)
+	case !q.canResume() && !q.isComplete():
+		for _, storeID := range q.listRecipients() {
+			requests[storeID] = append(requests[storeID], reportRequest{replica: r, verification: q, round: q.round})
+		}
+	case !q.canResume() && v.continueTailCopy(q):
+	case !r.host.incarnations.use(q.incarnation):
+	case q.canResume():
+		v.verification = nil
+		r.startRaft()
+	default:
+		v.storeVerification()
+	}
+	return v.verification != nil
+}
+
+// askPeer makes one attempt; runVerifier repeats it.
+func (h *Host) askPeer(p *peer, storeID uint64, requests []reportRequest) {
+	reports, err := h.requestReports(storeID, requests)
+	p.isInspecting.Store(false)
+	if err != nil {
+		h.logger.Debug("replica inspection failed", "peer", formatStoreID(storeID), "error", err)
+		return
+	}
+	hasAdvanced := false
+	for i, q := range requests {
+		r := q.replica
+		r.mutex.Lock()
+		if r.verifier.verification == q.verification {
+			r.verifier.verification.addReport(storeID, q.round, reports[i])
+			hasAdvanced = hasAdvanced || r.verifier.verification.round > q.round || r.verifier.verification.canResume()
+		}
+		r.mutex.Unlock()
+	}
+	if hasAdvanced {
+		sendSignal(h.verifierSignal)
+	}
+}
+
+func (h *Host) requestReports(storeID uint64, requests []reportRequest) ([]*nodepb.ReplicaReport, error) {
+	ctx, cancel := context.WithTimeout(h.ctx, inspectionTimeout)
+	defer cancel()
+	request := &nodepb.InspectReplicasRequest{Header: h.newHeader(storeID)}
+	for _, q := range requests {
+		request.Groups = append(request.Groups, q.replica.group)
+	}
+	client, err := h.dialPeer(storeID, transport.LaneControl)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.InspectReplicas(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if newest := response.NewestIncarnation; newest > request.Header.Incarnation {
+		h.observeOwnIncarnation(storeID, newest)
+		return nil, fmt.Errorf("newest_incarnation=%016x, expected %016x", newest, request.Header.Incarnation)
+	}
+	if len(response.Reports) != len(requests) {
+		return nil, fmt.Errorf("report_count=%d, expected %d", len(response.Reports), len(requests))
+	}
+	return response.Reports, nil
+}
+
+// inspectReplicas reports durable state that covers every message sent before the call. Reporting an
+// entry that a crash could still erase would leave the asker with a floor that no log meets.
+func (h *Host) inspectReplicas(groups []uint32) ([]*nodepb.ReplicaReport, error) {
+	for _, group := range groups {
+		if r := h.Replica(group); r != nil {
+			r.flushLocking() // A flush in progress may have sent messages and not yet queued its write.
+		}
+	}
+	if err := h.log.WaitDurable(); err != nil {
+		return nil, err
+	}
+	reports := make([]*nodepb.ReplicaReport, len(groups))
+	for i, group := range groups {
+		var err error
+		if reports[i], err = h.inspectReplica(group); err != nil {
+			return nil, fmt.Errorf("group=%d: %w", group, err)
+		}
+	}
+	return reports, nil
+}
+
+func (h *Host) inspectReplica(group uint32) (*nodepb.ReplicaReport, error) {
+	log, r := h.log.FindGroup(group), h.Replica(group)
+	if log == nil {
+		return &nodepb.ReplicaReport{}, nil
+	}
+	var applied AppliedState
+	if r != nil {
+		applied = r.getApplied()
+	}
+	report, err := buildReport(log, applied)
+	if err != nil {
+		return nil, err
+	}
+	report.Leading = r != nil && r.isLeading(report.Term)
+	return report, nil
+}
+
+var errLogChanged = errors.New("the log changed during the inspection")
+
+// buildReport reads the record last, because a concurrent removal moves everything into it.
+func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaReport, error) {
+	last := log.LastPosition()
+	pending, err := listPendingVoters(log, applied.Index)
+	if err != nil {
+		return nil, err
+	}
+	record, err := readRecord(log)
+	if err != nil {
+		return nil, err
+	}
+	if floor := (raftlog.Position{Index: record.FloorIndex, Term: record.FloorTerm}); last.IsOlderThan(floor) {
+		last = floor
+	}
+	report := &nodepb.ReplicaReport{
+		Term: log.HardState().Term, LogTerm: last.Term, LogIndex: last.Index, Pending: pending,
+		Applied: &nodepb.VoterSet{Index: applied.Index, StoreIds: applied.Configuration.listVoters(), Joint: applied.Configuration.IsJoint()},
+	}
+	final := record.FinalReport
+	for _, recorded := range []*nodepb.VoterSet{final.GetApplied(), record.AppliedVoters} {
+		if recorded.GetIndex() > report.Applied.Index {
+			report.Applied = recorded
+		}
+	}
+	if log.LastPosition().IsOlderThan(getReportedPosition(final)) {
+		report.Pending = slices.Concat(report.Pending, final.Pending)
+	}
+	return report, nil
+}
+
+// loggedChange is a configuration change in a replica's log.
+type loggedChange struct {
+	index          uint64
+	added, removed []uint64
+}
+
+// readLoggedChanges returns how each configuration change after appliedIndex changes the voters.
+func readLoggedChanges(log *raftlog.Group, appliedIndex uint64) ([]loggedChange, error) {
+	indexes := log.FindConfigurationIndexes(appliedIndex)
+	if log.FirstIndex() > appliedIndex+1 {
+		return nil, errLogChanged
+	}
+	changes := make([]loggedChange, len(indexes))
+	for position, index := range indexes {
+		entries, err := log.ReadEntries(index, index+1, 0)
+		if err != nil {
+			return nil, err
+		}
+		if entries[0].GetType() == raftpb.EntryNormal {
+			return nil, errLogChanged
+		}
+		decoded, err := decodeConfigurationChange(entries[0])
+		if err != nil {
+			return nil, err
+		}
+		change := &changes[position]
+		change.index = index
+		for _, single := range decoded.GetChanges() {
+			if single.GetType() == raftpb.ConfChangeAddNode {
+				change.added = append(change.added, single.GetNodeId())
+			} else {
+				change.removed = append(change.removed, single.GetNodeId())
+			}
+		}
+	}
+	return changes, nil
+}
+
+// listPendingVoters returns the voters that each configuration change after appliedIndex adds.
+func listPendingVoters(log *raftlog.Group, appliedIndex uint64) (pending []*nodepb.VoterSet, err error) {
+	changes, err := readLoggedChanges(log, appliedIndex)
+	for _, change := range changes {
+		pending = append(pending, &nodepb.VoterSet{Index: change.index, StoreIds: change.added})
+	}
+	return pending, err
+}

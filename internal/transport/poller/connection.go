@@ -1,0 +1,353 @@
+package poller
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessaly/registry/internal/transport/nonblocking"
+)
+
+const (
+	// minMessagesBetweenDetaches amortizes the system calls that move a connection between the two pollers.
+	minMessagesBetweenDetaches = 8
+	// maxBytesPerResume bounds the input that a runner handles for one connection. More gets its own goroutine.
+	maxBytesPerResume = 2 << 10
+)
+
+// ErrNoInput is the result of a read that began a message on a detached connection without input. It is
+// temporary in the sense of net.Error, so a tls.Conn remains usable.
+var ErrNoInput error = noInputError{}
+
+type noInputError struct{}
+
+func (noInputError) Error() string   { return "the connection has no input" }
+func (noInputError) Timeout() bool   { return false }
+func (noInputError) Temporary() bool { return true }
+
+// Connection is a net.Conn whose reader can return instead of waiting for the next message. The reader calls
+// RunTasks and BeginMessage before each message, reads it through WrapReader's result, and calls Pause after ErrNoInput.
+type Connection struct {
+	// SetPoller sets these fields.
+	poller *Poller
+	resume func()
+
+	// Only the reader uses these fields.
+	isAtBoundary bool
+	// skippedMessageCount is the number of calls of SuggestDetach that are still to be ignored.
+	skippedMessageCount int
+	workingSet          WorkingSet
+
+	// hasTasks mirrors len(tasks) > 0.
+	hasTasks atomic.Bool
+
+	// mutex guards the remaining fields. It is held during a system call on fileDescriptor, but never during a wait.
+	mutex sync.Mutex
+	// attached is nil while the connection is detached, and fileDescriptor is then valid.
+	attached       *nonblocking.Connection
+	fileDescriptor int
+	// runner has resumed the reader last, which has since read byteCount bytes.
+	runner    *runner
+	byteCount int
+	// mayHaveInput is false from a read that has emptied the socket until the next event.
+	mayHaveInput, hasEnded, isPaused bool
+	// tasks is empty while the connection is attached.
+	tasks []Task
+	// A deadline or an unfinished write keeps the connection attached.
+	hasReadDeadline, hasWriteDeadline bool
+	writerCount                       int
+
+	localAddress, remoteAddress net.Addr
+}
+
+// NewConnection wraps socket, which must not be used otherwise.
+func NewConnection(socket net.Conn) *Connection {
+	return &Connection{attached: nonblocking.NewConnection(socket), localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
+}
+
+// SetPoller must precede SuggestDetach. resume continues the reader after Pause. It runs on a goroutine that other
+// connections need, so it must call ReleaseRunner before it waits for anything but this connection's Read or Write.
+func (c *Connection) SetPoller(poller *Poller, resume func()) { c.poller, c.resume = poller, resume }
+
+// BeginMessage lets reads fail with ErrNoInput until WrapReader's result has returned a byte.
+func (c *Connection) BeginMessage() { c.isAtBoundary = true }
+
+// WrapReader returns the reader of messages. source reads from c, for example through TLS.
+func (c *Connection) WrapReader(source io.Reader) io.Reader { return &messageReader{c, source} }
+
+type messageReader struct {
+	connection *Connection
+	source     io.Reader
+}
+
+func (r *messageReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if count > 0 {
+		// TLS may read ahead after it has filled buffer.
+		if r.connection.isAtBoundary = false; errors.Is(err, ErrNoInput) {
+			err = nil
+		}
+	}
+	return count, err
+}
+
+// Pause returns true if the reader must return, because resume will replace it. Otherwise it must read again.
+func (c *Connection) Pause() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPaused = c.attached == nil && !c.mayHaveInput && len(c.tasks) == 0
+	return c.isPaused
+}
+
+// Task is work for a connection that does not follow from its input. If isReader is true, it runs in the place of the
+// reader and under the rules of resume, and returns false if it has passed that role to another goroutine.
+type Task func(isReader bool) (isStillReader bool)
+
+// Post runs task later, and never blocks. A detached connection's reader runs it, which needs no goroutine.
+func (c *Connection) Post(task Task) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached != nil {
+		c.startTask(task)
+		return
+	}
+	c.hasTasks.Store(true)
+	if c.tasks = append(c.tasks, task); c.isPaused && len(c.tasks) == 1 {
+		c.poller.addPosted(c.fileDescriptor)
+	}
+}
+
+func (c *Connection) startTask(task Task) {
+	if run := func() { task(false) }; c.poller != nil {
+		c.poller.start(run)
+	} else {
+		go run()
+	}
+}
+
+// RunTasks is called by the reader before each message. It returns false if the caller is no longer the reader.
+func (c *Connection) RunTasks() (isStillReader bool) {
+	for c.hasTasks.Load() {
+		if task := c.takeTask(); task != nil && !task(true) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Connection) takeTask() (task Task) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.tasks) > 0 {
+		task, c.tasks[0], c.tasks = c.tasks[0], nil, c.tasks[1:]
+	}
+	c.hasTasks.Store(len(c.tasks) > 0)
+	return task
+}
+
+// claimReader records an event, and returns true if claimant must call resume.
+func (c *Connection) claimReader(claimant *runner, cause event) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.mayHaveInput, c.hasEnded = c.mayHaveInput || cause.hasInput, c.hasEnded || cause.hasEnded
+	if !c.isPaused {
+		return false
+	}
+	c.isPaused, c.runner, c.byteCount = false, claimant, 0
+	claimant.current.Store(c)
+	return true
+}
+
+// HasRunner reports whether ReleaseRunner would have an effect.
+func (c *Connection) HasRunner() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.runner != nil && c.runner.current.Load() == c
+}
+
+// ReleaseRunner passes the other connections to a new goroutine if they are waiting for this one's resume.
+func (c *Connection) ReleaseRunner() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.releaseRunner()
+}
+
+func (c *Connection) releaseRunner() {
+	if c.runner != nil && c.runner.current.CompareAndSwap(c, nil) {
+		c.poller.start(c.runner.run)
+	}
+	c.runner = nil
+}
+
+// SuggestDetach is called by the reader after each message that suits the poller. It detaches the connection at
+// the first call, and again after several more. If that fails, for example for lack of a file descriptor, the connection stays attached.
+// It returns true if this call has detached the connection.
+func (c *Connection) SuggestDetach() (hasDetached bool) {
+	if c.skippedMessageCount--; c.skippedMessageCount > 0 || c.poller == nil {
+		return false
+	}
+	c.skippedMessageCount = minMessagesBetweenDetaches
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached == nil || c.writerCount > 0 || c.hasReadDeadline || c.hasWriteDeadline || runtime.GOMAXPROCS(0) < minProcessorCount {
+		return false
+	}
+	// Closing its file descriptor is the only way to take a socket out of the runtime's poller.
+	duplicate, err := c.attached.DuplicateDescriptor()
+	if err != nil {
+		return false
+	}
+	if !c.poller.addConnection(duplicate, c) {
+		_ = unix.Close(duplicate)
+		return false
+	}
+	_ = c.attached.Close()
+	c.attached, c.fileDescriptor, c.mayHaveInput = nil, duplicate, true
+	return true
+}
+
+// SetWorkingSet is called by the reader, with the memory that resume uses.
+func (c *Connection) SetWorkingSet(set WorkingSet) { c.workingSet = set }
+
+func (c *Connection) attach() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.attachLocked()
+}
+
+// attachLocked returns the connection that can wait.
+func (c *Connection) attachLocked() *nonblocking.Connection {
+	if c.attached == nil {
+		c.poller.removeConnection(c.fileDescriptor)
+		// Unlike net.FileConn, this needs no second file descriptor, and so cannot fail.
+		c.attached = nonblocking.NewConnection(fileConnection{os.NewFile(uintptr(c.fileDescriptor), "socket"), c})
+		for _, task := range c.tasks {
+			c.startTask(task)
+		}
+		c.tasks = nil
+		if c.releaseRunner(); c.isPaused {
+			c.isPaused = false
+			c.poller.start(c.resume)
+		}
+	}
+	return c.attached
+}
+
+// fileConnection is a socket's file as a net.Conn.
+type fileConnection struct {
+	*os.File
+	owner *Connection
+}
+
+func (f fileConnection) LocalAddr() net.Addr  { return f.owner.localAddress }
+func (f fileConnection) RemoteAddr() net.Addr { return f.owner.remoteAddress }
+
+func (c *Connection) Read(buffer []byte) (int, error) {
+	c.mutex.Lock()
+	if c.attached == nil {
+		if count, err := c.readDetached(buffer); c.isAtBoundary || !errors.Is(err, ErrNoInput) {
+			c.mutex.Unlock()
+			return count, err
+		}
+	}
+	attached := c.attachLocked()
+	c.mutex.Unlock()
+	return attached.Read(buffer)
+}
+
+// WaitForInput attaches the connection, and calls nonblocking.Connection.WaitForInput.
+func (c *Connection) WaitForInput(timeout time.Duration) bool {
+	c.mutex.Lock()
+	attached := c.attachLocked()
+	c.mutex.Unlock()
+	return attached.WaitForInput(timeout)
+}
+
+// readDetached makes no system call if the last one has emptied the socket.
+func (c *Connection) readDetached(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	} else if !c.mayHaveInput {
+		return 0, ErrNoInput
+	}
+	count, err := nonblocking.Read(uintptr(c.fileDescriptor), buffer)
+	c.mayHaveInput = count == len(buffer) || count > 0 && c.hasEnded
+	switch {
+	case count > 0:
+		if c.byteCount += count; c.byteCount > maxBytesPerResume {
+			c.releaseRunner()
+		}
+		return count, nil
+	case err == nil:
+		c.mayHaveInput = true
+		return 0, io.EOF
+	case errors.Is(err, unix.EAGAIN):
+		return 0, ErrNoInput
+	default:
+		c.mayHaveInput = true
+		return 0, os.NewSyscallError("read", err)
+	}
+}
+
+// Write must not be called concurrently with itself.
+func (c *Connection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := 0
+	if c.attached == nil {
+		var err error
+		if count, err = nonblocking.Write(uintptr(c.fileDescriptor), data); err != nil && !errors.Is(err, unix.EAGAIN) {
+			return 0, os.NewSyscallError("write", err)
+		} else if count == len(data) {
+			return count, nil
+		}
+	}
+	attached := c.attachLocked()
+	c.writerCount++
+	c.mutex.Unlock()
+	remainingCount, err := attached.Write(data[count:])
+	c.mutex.Lock()
+	c.writerCount--
+	return count + remainingCount, err
+}
+
+// Close resumes a paused reader, whose read then fails.
+func (c *Connection) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.attachLocked().Close()
+}
+
+// SetDeadline implements net.Conn.
+func (c *Connection) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Connection) SetReadDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasReadDeadline = !deadline.IsZero()
+	return c.attachLocked().SetReadDeadline(deadline)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Connection) SetWriteDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasWriteDeadline = !deadline.IsZero()
+	return c.attachLocked().SetWriteDeadline(deadline)
+}
+
+// LocalAddr implements net.Conn.
+func (c *Connection) LocalAddr() net.Addr { return c.localAddress }
+
+// RemoteAddr implements net.Conn.
+func (c *Connection) RemoteAddr() net.Addr { return c.remoteAddress }
