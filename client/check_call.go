@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/transport/grpcstream"
 )
 
@@ -45,7 +46,7 @@ func (s *checkStream) run() {
 		}
 		s.evictChecks(failure)
 		if !failure.isRetryable() {
-			sleep(lifetime, rejectionDelay)
+			wakeup.Sleep(lifetime, rejectionDelay)
 		}
 	}
 	s.mutex.Lock()
@@ -110,7 +111,7 @@ func (s *checkStream) sendAndUnlock() {
 	for !s.isSending && s.nextSendID < s.dueEndID {
 		call := s.call.Load()
 		if call == nil {
-			sendSignal(s.openSignal)
+			wakeup.Signal(s.openSignal)
 			return
 		}
 		if !call.IsWritable() || !s.takeBatch() {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 const (
@@ -108,7 +110,7 @@ func (c *Client) resendCheck(check *pendingCheck, g *gateway, now time.Duration)
 // replaces a timer per check.
 func (c *Client) runScanner() {
 	wasPostponed := false
-	for previousTime := c.readElapsed(); sleep(c.lifetime, scanInterval); previousTime = c.readElapsed() {
+	for previousTime := c.readElapsed(); wakeup.Sleep(c.lifetime, scanInterval); previousTime = c.readElapsed() {
 		now := c.readElapsed()
 		// After a stall of this process, answers may be unread in the sockets and every gateway looks
 		// silent. One more interval lets the receivers run first.

@@ -1,6 +1,10 @@
 package client
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
+)
 
 const (
 	// maxStreamsPerGateway bounds the gateway cores, and the connections, that one client's checks use.
@@ -48,6 +52,6 @@ func (p *streamPool) selectStream() {
 	}
 	p.current.Store(selected)
 	if selectedCount >= saturatedCheckCount && unopened != nil && p.streams[0].call.Load() != nil {
-		sendSignal(unopened.openSignal)
+		wakeup.Signal(unopened.openSignal)
 	}
 }

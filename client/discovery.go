@@ -5,6 +5,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 const (
@@ -20,7 +21,7 @@ func (c *Client) runDiscovery() {
 		if c.refreshEndpoints() != nil {
 			delay = discoveryRetryDelay
 		}
-		if !sleep(c.lifetime, delay) {
+		if !wakeup.Sleep(c.lifetime, delay) {
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
 
@@ -151,15 +152,7 @@ func (g *gateway) markUnhealthy(level health) {
 		return
 	}
 	g.client.setHealth(g, level)
-	sendSignal(g.probeSignal)
-}
-
-// sendSignal wakes the receiver of a channel with capacity one, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(g.probeSignal)
 }
 
 // waitForSignal returns true on a signal, and false once ctx has ended.
@@ -167,18 +160,6 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
 	select {
 	case <-signal:
 		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// sleep returns true after duration, and false once ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
 	case <-ctx.Done():
 		return false
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 // A check is hedged, that is, also sent to another gateway, once it has taken several times as long as the gateways usually do.
@@ -103,7 +105,7 @@ func (c *Client) openStandby(current *routing) {
 	})
 	if !isOpen(standby) {
 		standby.isStandby = true
-		sendSignal(standby.probeSignal)
+		wakeup.Signal(standby.probeSignal)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
@@ -33,7 +34,7 @@ func (g *gateway) runProber() {
 func (g *gateway) probeUntilHealthy() {
 	startTime := time.Now()
 	for promptCount := 0; g.loadHealth() != healthy; {
-		if !sleep(g.lifetime, min(max(time.Since(startTime)/probeIntervalDivisor, time.Millisecond), maxProbeInterval)) {
+		if !wakeup.Sleep(g.lifetime, min(max(time.Since(startTime)/probeIntervalDivisor, time.Millisecond), maxProbeInterval)) {
 			return
 		}
 		isAnswered, isPrompt := g.sendProbe()

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/pki"
 )
@@ -86,7 +87,7 @@ func newProfileReloader(c *Client) *profileReloader {
 // run reloads until the client closes. It logs an error once, not every second.
 func (r *profileReloader) run() {
 	var loggedError string
-	for sleep(r.client.lifetime, profileReloadInterval) {
+	for wakeup.Sleep(r.client.lifetime, profileReloadInterval) {
 		if err := r.reload(); err == nil {
 			loggedError = ""
 		} else if err.Error() != loggedError {

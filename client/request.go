@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 const (
@@ -91,7 +93,7 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		if now-startTime >= attemptTimeout {
 			attemptTimeout *= 2
 		}
-		if latest.Reason == ReasonOverloaded && !c.waitForOverloadRetry(ctx) || !sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
+		if latest.Reason == ReasonOverloaded && !c.waitForOverloadRetry(ctx) || !wakeup.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
 			return failure.withContextError(ctx)
 		}
 		retryDelay = min(2*retryDelay, maxRetryDelay)

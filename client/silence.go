@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 // A paused or cut-off gateway keeps its connections open, so its requests neither fail nor finish. A
@@ -60,7 +61,7 @@ func (g *gateway) waitForFailure(ctx context.Context) bool {
 				return false
 			}
 		}
-		if !sleep(ctx, silenceCheckDelay) {
+		if !wakeup.Sleep(ctx, silenceCheckDelay) {
 			return false
 		}
 	}

@@ -15,7 +15,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 )
@@ -98,18 +101,10 @@ func openSecretFile(path string) (*secretFile, error) {
 		return nil, err
 	}
 	secrets := &secretFile{file: file, newIDs: map[string]string{}}
-	if err := errors.Join(secrets.load(), syncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(secrets.load(), durable.SyncDirectory(vfs.Default, filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return secrets, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // load reads the lines of earlier runs, and drops a last one that a crash has cut short.

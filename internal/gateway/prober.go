@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
@@ -25,7 +26,7 @@ func (p *prober) schedule(target *shard) {
 	p.mutex.Lock()
 	p.scheduled = append(p.scheduled, target)
 	p.mutex.Unlock()
-	sendSignal(p.signal)
+	wakeup.Signal(p.signal)
 }
 
 // takeScheduled empties the list, which continues in the capacity of spare.
@@ -43,7 +44,7 @@ func (p *prober) run(ctx context.Context, routes *router) {
 	probesByStore := make(map[uint64][]*nodepb.LogProbe)
 	// The runtime would round a sleep up to a millisecond whenever the process is idle.
 	spacingEnded := make(chan struct{}, 1)
-	spacingTimer := nonblocking.NewTimer(func() { sendSignal(spacingEnded) })
+	spacingTimer := nonblocking.NewTimer(func() { wakeup.Signal(spacingEnded) })
 	defer spacingTimer.Close()
 	for {
 		select {

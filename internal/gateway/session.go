@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessaly/registry/internal/admission/fanout"
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -77,7 +78,7 @@ func (s *session) schedule(target *shard) {
 	defer s.mutex.Unlock()
 	s.scheduled[target] = struct{}{}
 	if !s.isReceiving {
-		sendSignal(s.sendSignal)
+		wakeup.Signal(s.sendSignal)
 	}
 }
 
@@ -102,7 +103,7 @@ func (s *session) returnLease(leaseReturn *nodepb.LeaseReturn) {
 	s.mutex.Lock()
 	s.unsent.LeaseReturns = append(s.unsent.LeaseReturns, leaseReturn)
 	s.mutex.Unlock()
-	sendSignal(s.sendSignal)
+	wakeup.Signal(s.sendSignal)
 }
 
 // isResponsive reports whether the store has sent a message recently.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -69,7 +70,7 @@ func (s *sessionSender) sendWithoutBlocking() error {
 			return s.sendMessage()
 		}
 	}
-	sendSignal(s.session.sendSignal)
+	wakeup.Signal(s.session.sendSignal)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway/index"
@@ -254,7 +255,7 @@ func (s *shard) install(loaded *index.Index, id freshness.HolderID, position *lo
 func (s *shard) reloadLocked(hasDiverged bool) {
 	s.hasDiverged.Store(hasDiverged)
 	s.unloadLocked()
-	sendSignal(s.reloadSignal)
+	wakeup.Signal(s.reloadSignal)
 }
 
 func (s *shard) unload() {
@@ -274,12 +275,4 @@ func (s *shard) unloadLocked() {
 	}
 	s.index.Free()
 	s.index, s.holder = nil, nil
-}
-
-// sendSignal wakes the receiver of a channel with capacity one, without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
@@ -49,7 +50,7 @@ func (r *replica) saveAbandonedState(log *survivingLog) error {
 		options.Logger.Warn("saved a replica of an abandoned history, which may have writes that the recovery lacks; delete it when it is no longer needed",
 			"shard", r.shard, "sequence", sequence, "directory", directory)
 	}
-	return errors.Join(syncDirectory(options.FS, parent), syncDirectory(options.FS, options.DataDirectory))
+	return errors.Join(durable.SyncDirectory(options.FS, parent), durable.SyncDirectory(options.FS, options.DataDirectory))
 }
 
 // writeCheckpoint replaces directory with the replica's rows after log. See installEntries for repeated entries.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/store/storepb"
@@ -194,9 +195,9 @@ func (a *applier) enqueueTask(task applyTask) error {
 	a.tasks, a.queuedBytes = append(a.tasks, task), a.queuedBytes+task.byteCount
 	isFull := a.queuedBytes >= targetApplyBytes
 	a.mutex.Unlock()
-	sendSignal(a.queued)
+	wakeup.Signal(a.queued)
 	if isFull || task.run != nil || a.waiterCount.Load() > 0 {
-		sendSignal(a.urgent)
+		wakeup.Signal(a.urgent)
 	}
 	return nil
 }
@@ -218,7 +219,7 @@ func (a *applier) buildStoppedError() error {
 func (a *applier) waitUntil(ctx context.Context, condition func(*storepb.AppliedState) bool) error {
 	a.waiterCount.Add(1)
 	defer a.waiterCount.Add(-1)
-	sendSignal(a.urgent)
+	wakeup.Signal(a.urgent)
 	return a.applied.waitUntil(ctx, condition)
 }
 
@@ -238,12 +239,4 @@ func (a *applier) install(staged *statedb.Import, state *storepb.AppliedState) e
 	}
 	a.applied.set(state)
 	return nil
-}
-
-// sendSignal wakes the receiver of a channel with capacity one, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 // maxUnreleasedBytes is the size of one principal's entries of one priority that may await their release on a store.
@@ -83,7 +85,7 @@ func (j *job) addUnreleasedBytes(byteCount int64) {
 		defer store.mutex.RUnlock()
 		for _, woken := range store.replicas {
 			if running := woken.leader.Load(); running != nil {
-				sendSignal(running.handedOver)
+				wakeup.Signal(running.handedOver)
 			}
 		}
 	}

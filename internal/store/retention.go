@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/base/durable"
 )
 
 const (
@@ -149,7 +151,7 @@ func (r *replica) removeSavedEntries() error {
 	if len(saved.listFiles(r.shard)) == 0 {
 		return nil
 	}
-	return errors.Join(saved.removeFiles(r.shard, func(savedFile) bool { return true }), syncDirectory(saved.fs, saved.directory))
+	return errors.Join(saved.removeFiles(r.shard, func(savedFile) bool { return true }), durable.SyncDirectory(saved.fs, saved.directory))
 }
 
 // advanceTruncationLimits updates every replica's limit. After an error the log is kept for longer.

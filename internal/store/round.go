@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/follow"
 	"github.com/tessaly/registry/internal/transport"
@@ -63,7 +64,7 @@ func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host,
 func (s *roundScheduler) schedule(target *leader) {
 	byteCounts := target.queue.getByteCounts()
 	if byteCounts[PriorityBackground] > 0 || byteCounts[PriorityRevocation]+byteCounts[PriorityWrite] >= maxRoundQueueBytes {
-		sendSignal(target.handedOver)
+		wakeup.Signal(target.handedOver)
 		return
 	}
 	s.mutex.Lock()
@@ -129,7 +130,7 @@ func (s *roundScheduler) runRound() {
 		if scheduled.mutex.TryLock() {
 			drafts[index] = scheduled.evaluateQueuedJobs(maxRoundQueueBytes)
 		} else {
-			sendSignal(scheduled.handedOver)
+			wakeup.Signal(scheduled.handedOver)
 		}
 	}
 	// A slow evaluation may have outlasted the round's own cork.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -116,7 +117,7 @@ func (l *savedLog) add(shard uint32, firstSequence uint64, entries [][]byte, max
 		return false, nil
 	}
 	if len(l.listFiles(shard)) == 0 {
-		err = errors.Join(l.fs.MkdirAll(l.directory, 0o700), syncDirectory(l.fs, l.dataDirectory))
+		err = errors.Join(l.fs.MkdirAll(l.directory, 0o700), durable.SyncDirectory(l.fs, l.dataDirectory))
 	}
 	if err == nil {
 		err = writeFileDurably(l.fs, l.fs.PathJoin(l.directory, file.formatName()), content)

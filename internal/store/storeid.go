@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
@@ -69,13 +70,5 @@ func writeFileDurably(fileSystem vfs.FS, path string, content []byte) error {
 	if err := fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(path))
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }

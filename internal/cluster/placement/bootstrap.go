@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
@@ -46,7 +47,7 @@ func (m *Manager) Bootstrap(ctx context.Context, shardCount uint32) (*tessalyv1.
 	ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
 	defer cancel()
 	for view := m.buildView(); len(view.leaders) < len(view.groups); view = m.buildView() {
-		if !sleep(ctx, pollInterval) {
+		if !wakeup.Sleep(ctx, pollInterval) {
 			return nil, apierror.New(reasonUnavailable, "%d of %d groups have a leader; see 'tessaly cluster status'", len(view.leaders), len(view.groups))
 		}
 	}
@@ -137,7 +138,7 @@ func (m *Manager) createInitialReplicas(ctx context.Context) error {
 func campaignUntilLed(ctx context.Context, replicas []*multiraft.Replica) {
 	ctx, cancel := context.WithTimeout(ctx, campaignTimeout)
 	defer cancel()
-	for len(replicas) > 0 && sleep(ctx, 2*pollInterval) {
+	for len(replicas) > 0 && wakeup.Sleep(ctx, 2*pollInterval) {
 		replicas = slices.DeleteFunc(replicas, func(replica *multiraft.Replica) bool { return replica.Status().LeaderID != 0 })
 		for _, replica := range replicas {
 			_ = replica.Campaign() // It fails until the other voters exist, and is repeated.

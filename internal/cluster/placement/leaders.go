@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
@@ -178,7 +179,7 @@ func (m *Manager) acceptsLeaders() bool {
 func (m *Manager) WaitForHandover(ctx context.Context) {
 	hasSuccessor := func(status multiraft.Status) bool { return slices.ContainsFunc(status.Followers, canTakeOver) }
 	for slices.ContainsFunc(m.listLedReplicas(), hasSuccessor) {
-		if !sleep(ctx, pollInterval) {
+		if !wakeup.Sleep(ctx, pollInterval) {
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/cluster/peers"
 	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -127,7 +128,7 @@ func (m *Manager) Run(ctx context.Context) error {
 // keeps two stores from acting on the same outdated reports in every round.
 func (m *Manager) repeatStep(ctx context.Context, task string, step func(context.Context, *clusterView) error) {
 	var loggedError string
-	for sleep(ctx, stepInterval*3/4+rand.N(stepInterval/2)) {
+	for wakeup.Sleep(ctx, stepInterval*3/4+rand.N(stepInterval/2)) {
 		err := step(ctx, m.buildView())
 		if err == nil {
 			loggedError = ""
@@ -168,14 +169,4 @@ func (m *Manager) updateOwnMembership(ctx context.Context, view *clusterView) er
 	}
 	_, err := m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_UpdateNode{UpdateNode: m.options.Self}})
 	return err
-}
-
-// sleep reports whether the duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
@@ -81,7 +82,7 @@ func (m *Manager) submitChange(ctx context.Context, change *nodepb.TopologyChang
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
 			return nil, err
 		}
-		if !sleep(ctx, 5*pollInterval) {
+		if !wakeup.Sleep(ctx, 5*pollInterval) {
 			return nil, err
 		}
 	}
@@ -156,7 +157,7 @@ func (m *Manager) proposeTopology(ctx context.Context, replica *multiraft.Replic
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
 	for m.options.Topology.Get().Version < next.Version {
-		if !sleep(ctx, pollInterval) {
+		if !wakeup.Sleep(ctx, pollInterval) {
 			return apierror.New(reasonUnavailable, "topology_version=%d was not committed within %s", next.Version, proposalTimeout)
 		}
 	}

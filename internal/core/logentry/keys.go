@@ -201,3 +201,6 @@ func (k *Key) parseOwner(owner []byte) bool {
 	k.Name, k.UID = owner[:nameSize], binary.BigEndian.Uint64(owner[nameSize+1:])
 	return true
 }
+
+// IsDocument reports whether rows of a kind hold a stored document.
+func IsDocument(kind Kind) bool { return kind == KindAccountDocument || kind == KindTokenDocument }

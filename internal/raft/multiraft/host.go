@@ -257,12 +257,4 @@ func (h *Host) runTicker() {
 	})
 }
 
-// sendSignal wakes the reader of a channel with capacity 1.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 func formatStoreID(storeID uint64) string { return fmt.Sprintf("%016x", storeID) }

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 // retainLittle makes the host truncate as soon as the state machines allow it.
@@ -481,7 +483,7 @@ func (c *testCluster) startBackgroundLoad() (stop func()) {
 	for _, s := range c.stores {
 		host := s.host
 		tasks.Go(func() {
-			for sleepContext(ctx, 5*time.Millisecond) {
+			for wakeup.Sleep(ctx, 5*time.Millisecond) {
 				for _, replica := range host.Replicas() {
 					_, _ = replica.Propose(replica.Status().Term, fmt.Append(nil, rand.Uint64()))
 				}

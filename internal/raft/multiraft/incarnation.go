@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 )
@@ -116,6 +117,6 @@ func (h *Host) observeOwnIncarnation(peerID, newest uint64) {
 	case isSuperseded:
 		h.mark.isOlderCopy.Store(true)
 		h.logger.Warn("the store has run from another copy of its data or runtime directory", "peer", formatStoreID(peerID))
-		sendSignal(h.verifierSignal)
+		wakeup.Signal(h.verifierSignal)
 	}
 }

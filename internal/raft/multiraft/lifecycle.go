@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 )
@@ -148,7 +149,7 @@ func (h *Host) openReplica(log *raftlog.Group, record *nodepb.ReplicaRecord) (er
 	replicas := maps.Clone(h.getReplicaMap())
 	replicas[r.group] = r
 	h.replicas.Store(&replicas)
-	sendSignal(h.verifierSignal)
+	wakeup.Signal(h.verifierSignal)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 	"github.com/tessaly/registry/internal/transport"
@@ -108,7 +109,7 @@ func (l *link) flush() {
 		return
 	}
 	if len(l.queue) > 0 {
-		sendSignal(l.signal)
+		wakeup.Signal(l.signal)
 	}
 	l.mutex.Unlock()
 }
@@ -174,7 +175,7 @@ func (l *link) run() {
 		if status.Code(err) == codes.Aborted {
 			_, _ = h.requestReports(l.storeID, nil) // It learns the newer incarnation, or the next stream fails too.
 		}
-		if !sleepContext(h.ctx, h.tickInterval) {
+		if !wakeup.Sleep(h.ctx, h.tickInterval) {
 			return
 		}
 		errorLog.Do(func() {

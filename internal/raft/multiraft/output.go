@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
@@ -109,7 +110,7 @@ func (h *Host) Flush() {
 // requestFlush is Flush for a caller that holds a replica's lock.
 func (h *Host) requestFlush() {
 	if h.output.isStaged.Load() {
-		sendSignal(h.output.signal)
+		wakeup.Signal(h.output.signal)
 	}
 }
 

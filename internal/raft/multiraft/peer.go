@@ -1,11 +1,9 @@
 package multiraft
 
 import (
-	"context"
 	"errors"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -94,16 +92,6 @@ func (o outgoing) estimateSize() int {
 		size += entryOverhead + len(entry.GetData())
 	}
 	return size
-}
-
-// sleepContext reports whether the whole duration passed before ctx ended.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // explainSendError replaces the io.EOF of a failed Send with the stream's status.

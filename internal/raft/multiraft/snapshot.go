@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"golang.org/x/time/rate"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -45,7 +46,7 @@ func (s *snapshotSender) startSnapshotTransfer(followerID, term uint64) {
 		result := raft.SnapshotFinish
 		if err := s.sendSnapshot(followerID, term); err != nil {
 			result = raft.SnapshotFailure
-			if sleepContext(r.ctx, r.host.options.ElectionTimeout) {
+			if wakeup.Sleep(r.ctx, r.host.options.ElectionTimeout) {
 				r.logger.Warn("snapshot transfer failed", "follower", formatStoreID(followerID), "error", err)
 			}
 		}

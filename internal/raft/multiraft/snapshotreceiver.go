@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -74,7 +75,7 @@ func (s *snapshotReceiver) waitForCommittedEntries() bool {
 	r := s.replica
 	commitIndex := r.Status().CommitIndex
 	for r.getApplied().Index < commitIndex {
-		if !sleepContext(r.ctx, r.host.tickInterval) {
+		if !wakeup.Sleep(r.ctx, r.host.tickInterval) {
 			return false
 		}
 	}

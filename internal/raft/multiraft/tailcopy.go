@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 	"github.com/tessaly/registry/internal/transport"
@@ -89,7 +90,7 @@ func (v *diskVerifier) copyTailChunk(q *verification, storeID uint64, cursor raf
 		q.highestTerm = max(q.highestTerm, response.LastTerm)
 		v.writeTailChunk(q, entries, response.Commit)
 	}
-	sendSignal(r.host.verifierSignal)
+	wakeup.Signal(r.host.verifierSignal)
 }
 
 // writeTailChunk stores entries that follow the cursor, and advances it. It requires the replica's mutex.
@@ -115,7 +116,7 @@ func (v *diskVerifier) writeTailChunk(q *verification, entries []*raftpb.Entry, 
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		tail.isWriting = err != nil
-		sendSignal(r.host.verifierSignal)
+		wakeup.Signal(r.host.verifierSignal)
 	}); err != nil {
 		r.host.fail(err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 	"github.com/tessaly/registry/internal/transport"
@@ -143,7 +144,7 @@ func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
 	case q == nil:
 	case q.incarnation != r.host.incarnations.getOwn():
 		v.startVerification(q.reports[q.storeID])
-		sendSignal(r.host.verifierSignal)
+		wakeup.Signal(r.host.verifierSignal)
 	case !q.canResume() && !q.isComplete():
 		for _, storeID := range q.listRecipients() {
 			requests[storeID] = append(requests[storeID], reportRequest{replica: r, verification: q, round: q.round})
@@ -178,7 +179,7 @@ func (h *Host) askPeer(p *peer, storeID uint64, requests []reportRequest) {
 		r.mutex.Unlock()
 	}
 	if hasAdvanced {
-		sendSignal(h.verifierSignal)
+		wakeup.Signal(h.verifierSignal)
 	}
 }
 

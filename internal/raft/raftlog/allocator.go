@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/base/durable"
 )
 
 // Overwriting a block that has been written before changes no file system metadata, which halves the
@@ -139,7 +141,7 @@ func (a *segmentAllocator) createSegment(number uint32) (*segment, error) {
 		err = fs.Rename(path, a.options.formatPath(number, segmentSuffix))
 	}
 	if err == nil {
-		err = syncDirectory(fs, a.options.Directory)
+		err = durable.SyncDirectory(fs, a.options.Directory)
 	}
 	if err != nil {
 		err = errors.Join(fmt.Errorf("create segment=%d: %w", number, err), s.close())
@@ -179,7 +181,7 @@ func (a *segmentAllocator) releaseSegment(s *segment) error {
 	if err := errors.Join(s.close(), fs.Rename(a.options.formatPath(s.number, segmentSuffix), sparePath)); err != nil {
 		return err
 	}
-	if err := syncDirectory(fs, a.options.Directory); err != nil {
+	if err := durable.SyncDirectory(fs, a.options.Directory); err != nil {
 		return err
 	}
 	select {

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/base/durable"
 )
 
 // recoverSegments rebuilds the index from the files and returns the next unused segment number.
@@ -124,5 +126,5 @@ func (l *Log) finishRecovery(unusedPaths []string) error {
 			return err
 		}
 	}
-	return syncDirectory(l.options.FS, l.options.Directory)
+	return durable.SyncDirectory(l.options.FS, l.options.Directory)
 }

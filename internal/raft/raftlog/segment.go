@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/base/durable"
 )
 
 const (
@@ -101,17 +103,9 @@ func (o Options) formatPath(number uint32, suffix string) string {
 	return o.FS.PathJoin(o.Directory, fmt.Sprintf("%010d%s", number, suffix))
 }
 
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 func createDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fs, fs.PathDir(path))
+	return durable.SyncDirectory(fs, fs.PathDir(path))
 }

@@ -40,14 +40,10 @@ func IsIndexed(kind logentry.Kind) bool {
 	}
 }
 
-func isDocument(kind logentry.Kind) bool {
-	return kind == logentry.KindAccountDocument || kind == logentry.KindTokenDocument
-}
-
 // hasProvenance reports whether the versions of a kind record their time, principal and operation, which is a third
 // of a record. Documents and markers are written together with a row that has them.
 func hasProvenance(kind logentry.Kind) bool {
-	return !isDocument(kind) && kind != logentry.KindTokenMarker
+	return !logentry.IsDocument(kind) && kind != logentry.KindTokenMarker
 }
 
 // decodedFrame is a frame with its entries, or with none if it is part of an image.
@@ -189,7 +185,7 @@ func (f *frameIndexer) emitVersion(item segment.Item, rowKey, rowValue []byte, a
 	if hasProvenance(kind) {
 		record.CommitTime, record.ReceiptDelay, record.Principal, record.Operation = write.GetCommitTime(), write.GetReceiptDelay(), write.GetPrincipal(), write.GetOperation()
 	}
-	if isDocument(kind) && len(rowValue) > 0 {
+	if logentry.IsDocument(kind) && len(rowValue) > 0 {
 		digest := logentry.ComputeDigest(rowValue)
 		record.Value, record.DocumentOffset, record.DocumentSize, record.DocumentDigest = nil, findOffset(item, rowValue), uint32(len(rowValue)), digest[:]
 	}

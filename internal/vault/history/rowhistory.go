@@ -39,7 +39,7 @@ func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) it
 		}
 		state := r.GetState()
 		return r.scanRows(ctx, start, end, nil, func(c *cursor, _ []snapshot) error {
-			if key, _ := decodeRowPrefix(c.row); isDocument(logentry.KindOf(key)) {
+			if key, _ := decodeRowPrefix(c.row); logentry.IsDocument(logentry.KindOf(key)) {
 				return nil
 			}
 			row := RowHistory{Position: bytes.Clone(c.row)}

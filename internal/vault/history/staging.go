@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/directio"
 	"github.com/tessaly/registry/internal/vault/objectstore"
@@ -87,7 +88,7 @@ func (s *segmentStore) createSegment(after *logentry.Position, suffix string) (*
 	staged.file = directio.Wrap(staged.file)
 	staged.output = &hashingWriter{file: staged.file, hash: sha256.New()}
 	if staged.writer, err = segment.NewWriter(staged.output, s.options.Keys, header); err == nil && suffix == headSuffix {
-		err = errors.Join(objectstore.SyncDirectory(s.options.FS, path.Dir(staged.path)), s.putDescriptor(staged.descriptor))
+		err = errors.Join(durable.SyncDirectory(s.options.FS, path.Dir(staged.path)), s.putDescriptor(staged.descriptor))
 	}
 	if err != nil {
 		staged.discard()

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
 )
@@ -46,7 +47,7 @@ func newFollower(options *Options, shard *history.Shard) *follower {
 }
 
 func (f *follower) run(ctx context.Context) {
-	for more := true; more; more = sleep(ctx, f.options.FlushInterval) {
+	for more := true; more; more = wakeup.Sleep(ctx, f.options.FlushInterval) {
 		err := cmp.Or(f.shard.SealIfDue(ctx), f.applyRetention(ctx))
 		if err == nil {
 			err = f.advanceHead(ctx)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
@@ -192,7 +193,7 @@ func (g *Ingester) visitFollowers(ctx context.Context, task string, run func(*fo
 }
 
 func (g *Ingester) repeat(ctx context.Context, period int, run func()) {
-	for run(); sleep(ctx, time.Duration(period)*g.options.FlushInterval); {
+	for run(); wakeup.Sleep(ctx, time.Duration(period)*g.options.FlushInterval); {
 		run()
 	}
 }
@@ -232,13 +233,3 @@ func (g *Ingester) compareHeads(ctx context.Context, peer Peer) {
 }
 
 func formatCompareTask(peer Peer) string { return "compare with " + peer.Name }
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/vault/directio"
 )
 
@@ -73,7 +74,7 @@ func (d *Directory) Create(_ context.Context, name string, source Source, _ time
 	}
 	// An existing name is synced too: the call that linked it may have failed before its own sync.
 	if err == nil || errors.Is(err, ErrExists) {
-		if syncErr := SyncDirectory(d.fs, path.Dir(target)); syncErr != nil {
+		if syncErr := durable.SyncDirectory(d.fs, path.Dir(target)); syncErr != nil {
 			err = syncErr
 		}
 	}
@@ -213,18 +214,9 @@ func CreateDirectory(fileSystem vfs.FS, directory string) error {
 	}
 	for parent := path.Dir(directory); parent != directory; directory, parent = parent, path.Dir(parent) {
 		// An ancestor that cannot be opened was not created by this call.
-		if err := SyncDirectory(fileSystem, parent); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := durable.SyncDirectory(fileSystem, parent); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 	}
 	return nil
-}
-
-// SyncDirectory makes the entries of directory durable.
-func SyncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

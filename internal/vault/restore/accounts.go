@@ -64,7 +64,7 @@ func (a *accountChanges) addChange(change *rowChange, maxRows int) {
 	default:
 		a.rows = append(a.rows, change)
 	}
-	if isDocument(change.key.Kind) {
+	if logentry.IsDocument(change.key.Kind) {
 		return
 	}
 	for _, writer := range change.writers {

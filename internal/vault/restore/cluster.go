@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -132,14 +133,8 @@ func collectJobs(ctx context.Context, shardCount uint32, call func(context.Conte
 	return jobs, group.Wait()
 }
 
-// sleep returns ctx.Err() if ctx ends before duration has passed.
+// sleep returns the error of ctx if that ends within duration.
 func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	wakeup.Sleep(ctx, duration)
+	return ctx.Err()
 }

@@ -46,10 +46,6 @@ func compareOwnedKeys(left, right *logentry.Key) int {
 	return cmp.Or(cmp.Compare(left.UID, right.UID), bytes.Compare(left.TokenID[:], right.TokenID[:]))
 }
 
-func isDocument(kind logentry.Kind) bool {
-	return kind == logentry.KindAccountDocument || kind == logentry.KindTokenDocument
-}
-
 // scanChanges is a changeScanner.
 func (l *liveComparer) scanChanges(ctx context.Context, names registry.NameRange) iter.Seq2[*rowChange, error] {
 	return history.NewScan(func(emit func(*rowChange) error) error {
@@ -150,7 +146,7 @@ func (r liveRows) compareVersion(version *history.Version, emit func(*rowChange)
 		return emit(&rowChange{key: key, target: version, differs: true})
 	}
 	expected := version.Value
-	if isDocument(key.Kind) {
+	if logentry.IsDocument(key.Kind) {
 		digest := version.GetDigest()
 		expected = digest[:]
 	}

@@ -59,7 +59,7 @@ func (l *mockLeader) ReadLiveRows(_ context.Context, request *nodepb.ReadLiveRow
 	kind, stream := logentry.Kind(request.GetKind()), &mockRowStream{err: l.streamErr}
 	start, end := registry.NameRange{Start: string(request.GetStart()), End: string(request.GetEnd())}.KeyBounds(kind)
 	return stream, l.rows.Scan(start, end, func(key, value []byte) bool {
-		if digest := logentry.ComputeDigest(value); isDocument(kind) {
+		if digest := logentry.ComputeDigest(value); logentry.IsDocument(kind) {
 			value = digest[:]
 		}
 		stream.rows = append(stream.rows, &logentry.Row{Key: key, Value: value})

@@ -9,6 +9,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 const (
@@ -40,14 +42,14 @@ func (p *pipe) send(data []byte, err error) {
 		p.segments = append(p.segments, segment{GetElapsedTime() + p.link.drawDelay(), bytes.Clone(data), err})
 		p.byteCount += len(data)
 		if len(p.segments) == 1 {
-			sendSignal(p.readable)
+			wakeup.Signal(p.readable)
 		}
 	}
 }
 
 func (p *pipe) stall(duration time.Duration) {
 	p.stallEndTime = max(p.stallEndTime, GetElapsedTime()+duration)
-	sendSignal(p.readable)
+	wakeup.Signal(p.readable)
 }
 
 // getDeliveryDelay returns the time until the first segment can be read.
@@ -68,15 +70,8 @@ func (p *pipe) receive(buffer []byte) (count int) {
 		}
 	}
 	p.byteCount -= count
-	sendSignal(p.writable)
+	wakeup.Signal(p.writable)
 	return count
-}
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 // connection is one end of a TCP connection.
@@ -96,7 +91,7 @@ func (c *connection) sendReset() {
 	if !c.isReset {
 		c.isReset = true
 		c.output.send(nil, &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNRESET})
-		sendSignal(c.input.writable)
+		wakeup.Signal(c.input.writable)
 	}
 }
 
@@ -165,9 +160,9 @@ func (c *connection) Close() error {
 	}
 	c.input.isReaderClosed, c.input.segments = true, nil
 	c.output.send(nil, io.EOF)
-	sendSignal(c.input.readable)
-	sendSignal(c.input.writable)
-	sendSignal(c.output.writable)
+	wakeup.Signal(c.input.readable)
+	wakeup.Signal(c.input.writable)
+	wakeup.Signal(c.output.writable)
 	return nil
 }
 
@@ -181,12 +176,12 @@ func (c *connection) SetDeadline(deadline time.Time) error {
 
 func (c *connection) SetReadDeadline(deadline time.Time) error {
 	c.readDeadline = deadline
-	sendSignal(c.input.readable)
+	wakeup.Signal(c.input.readable)
 	return nil
 }
 
 func (c *connection) SetWriteDeadline(deadline time.Time) error {
 	c.writeDeadline = deadline
-	sendSignal(c.output.writable)
+	wakeup.Signal(c.output.writable)
 	return nil
 }

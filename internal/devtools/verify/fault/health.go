@@ -12,6 +12,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
@@ -34,7 +35,7 @@ func FindLogMarker(log []byte) string {
 
 // pollUntilSuccess repeats attempt until it succeeds, ctx ends or controlTimeout has passed, and returns its last error.
 func pollUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
-	for deadline := time.Now().Add(controlTimeout); ; sleep(ctx, pollInterval) {
+	for deadline := time.Now().Add(controlTimeout); ; wakeup.Sleep(ctx, pollInterval) {
 		// The attempt outlives ctx, so that the last error describes the cluster and not the deadline.
 		attemptCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		err := attempt(attemptCtx)

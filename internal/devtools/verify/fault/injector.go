@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
@@ -97,14 +98,14 @@ type injection struct {
 func (i *Injector) Run(ctx context.Context, duration time.Duration) error {
 	for deadline := time.Now().Add(duration); time.Until(deadline) > 0 && ctx.Err() == nil; {
 		if i.remaining = time.Until(deadline); len(i.Names) == 0 {
-			sleep(ctx, i.remaining)
+			wakeup.Sleep(ctx, i.remaining)
 			break
 		}
 		// Each episode has its own sequence, so that timing in one does not change the choices of the next.
 		i.episodeCount++
 		i.random = rand.New(rand.NewPCG(^i.Seed, i.episodeCount))
 		if i.isRecovered {
-			sleep(ctx, i.pickDuration(minimumHold, maximumIdleTime))
+			wakeup.Sleep(ctx, i.pickDuration(minimumHold, maximumIdleTime))
 		}
 		if err := i.runEpisode(ctx); errors.Is(err, errStalled) {
 			return nil
@@ -181,7 +182,7 @@ func (i *Injector) holdFaults(ctx context.Context, injections []*injection, hold
 	for _, injected := range injections {
 		hold, zones, excluded = max(hold, injected.hold), append(zones, injected.zones...), append(excluded, injected.excluded...)
 	}
-	sleep(ctx, hold)
+	wakeup.Sleep(ctx, hold)
 	slices.Sort(zones)
 	if zones = slices.Compact(zones); len(zones) > 1 {
 		return
@@ -256,11 +257,4 @@ func (i *Injector) pickDuration(minimum, maximum time.Duration) time.Duration {
 
 func pick[Element any](i *Injector, elements []Element) Element {
 	return elements[i.random.IntN(len(elements))]
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

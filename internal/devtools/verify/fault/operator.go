@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
@@ -101,7 +102,7 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 	if err := errors.Join(i.killNodes(stopped...), i.awaitServiceWithout(ctx, others[1])); err != nil {
 		return err
 	}
-	sleep(ctx, divergenceTime)
+	wakeup.Sleep(ctx, divergenceTime)
 	err := i.killNodes(append(i.listNodes(devcluster.RoleGateway, zone), trusted)...)
 	if isOlder {
 		err = errors.Join(err, i.Cluster.RestoreData(trusted))
@@ -162,7 +163,7 @@ func (i *Injector) destroyNodes(ctx context.Context, injected *injection, names 
 	if injected.Target = fmt.Sprintf("%v (vault behind=%t)", names, isVaultBehind); isVaultBehind {
 		err = i.killNodes(i.listNodes(devcluster.RoleVault, "")...)
 	}
-	sleep(ctx, divergenceTime)
+	wakeup.Sleep(ctx, divergenceTime)
 	err = errors.Join(err, i.killNodes(names...))
 	for _, name := range names {
 		err = errors.Join(err, i.Cluster.WipeData(name))
@@ -172,7 +173,7 @@ func (i *Injector) destroyNodes(ctx context.Context, injected *injection, names 
 
 // overrideQuorum runs a command that may lose the writes since lossStart, and completes the recovery as the documentation says.
 func (i *Injector) overrideQuorum(ctx context.Context, injected *injection, lossStart history.Time, command ...string) error {
-	sleep(ctx, outageTime)
+	wakeup.Sleep(ctx, outageTime)
 	injected.Loss = &history.Interval{Start: lossStart, End: i.Recorder.Now()}
 	return i.requireStep(ctx, history.AwaitRecovery, func(ctx context.Context) error {
 		if err := i.repeatCommand(ctx, command...); err != nil {
@@ -210,7 +211,7 @@ func (i *Injector) advanceRecovery(ctx context.Context, fault *history.Fault) er
 		return errors.Join(pending, i.runCommand(ctx, nil, "recovery", "approve"))
 	case counts["accepted"]+counts["quarantined"] == len(status.Shards):
 		// A failed attempt to accept may still take effect, so only the time before the first one counts.
-		if sleep(ctx, quarantineTime); counts["accepted"] == 0 && fault.QuarantineEnd == 0 {
+		if wakeup.Sleep(ctx, quarantineTime); counts["accepted"] == 0 && fault.QuarantineEnd == 0 {
 			fault.Loss.Start = min(max(fault.Loss.Start, history.Time(status.MissingSince.UnixNano())), fault.Loss.End)
 			fault.QuarantineEnd = i.Recorder.Now()
 		}

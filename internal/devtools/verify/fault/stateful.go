@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
@@ -98,7 +99,7 @@ func (i *Injector) rollBackDisk(ctx context.Context, zone string, injected *inje
 	if err := i.saveDisk(ctx, name); err != nil {
 		return err
 	}
-	sleep(ctx, divergenceTime)
+	wakeup.Sleep(ctx, divergenceTime)
 	return errors.Join(i.killNodes(name), i.startFromSavedDisk(name))
 }
 
@@ -119,7 +120,7 @@ func (i *Injector) rollBackMajority(ctx context.Context, zone string, injected *
 	if i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.Load.WaitUntilServing(ctx, []string{isolated}) }) != nil {
 		return errStalled
 	}
-	sleep(ctx, divergenceTime)
+	wakeup.Sleep(ctx, divergenceTime)
 	injected.Minority = []string{older, isolated}
 	return errors.Join(i.killNodes(older, down), i.startFromSavedDisk(older), i.Cluster.Heal())
 }
