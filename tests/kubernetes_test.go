@@ -45,7 +45,7 @@ func (c *testCluster) startAPIServer(address string) protocolCaller {
 		append(c.listCredentialReplacements(), "10.0.1.1:7401/v1/tokenreview", address+"/v1/tokenreview/scope="+kubernetesScope)...))
 }
 
-// runAPIServer returns a user of a kube-apiserver. It borrows c1's certificate and key, for TLS and for
+// runAPIServer returns a user of a kube-apiserver. It uses c1's certificate and key, for TLS and for
 // service accounts.
 func (c *testCluster) runAPIServer(kubeconfig string) protocolCaller {
 	etcdURL, peerURL := "http://"+loopbacktest.ReserveAddress(c.t), "http://"+loopbacktest.ReserveAddress(c.t)

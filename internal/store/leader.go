@@ -54,7 +54,7 @@ type leader struct {
 	// handedOver has a value if the leader's own goroutine must propose the queued jobs.
 	handedOver chan struct{}
 
-	// mutex is held from the start of a draft until it is proposed, and guards the remaining fields.
+	// mutex is held from the start of a pending proposal until it is proposed, and guards the remaining fields.
 	mutex sync.Mutex
 	// position is that of the last accepted proposal. overlay holds the entries between the applied state and it.
 	position *logentry.Position
@@ -70,8 +70,8 @@ type leader struct {
 	nextSweepTime time.Duration
 }
 
-// draft is a proposal under construction.
-type draft struct {
+// pendingProposal is a proposal under construction.
+type pendingProposal struct {
 	position *logentry.Position
 	entries  [][]byte
 	// decoded has the same entries.
@@ -165,8 +165,8 @@ func (l *leader) run(ctx context.Context) {
 	}
 }
 
-// evaluateQueuedJobs returns a draft of the first queued job, and of further ones up to targetBytes.
-func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
+// evaluateQueuedJobs returns a pending proposal of the first queued job, and of further ones up to targetBytes.
+func (l *leader) evaluateQueuedJobs(targetBytes int) *pendingProposal {
 	if sequence := l.replica.applier.applied.get().GetPosition().GetSequence(); sequence != l.appliedSequence {
 		// Every later view contains the removed entries.
 		l.closeView()
@@ -176,7 +176,7 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *draft {
 	if l.overlay.ByteCount() < maxInFlightBytes[PriorityWrite] && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
 		l.replica.recordServingTime()
 	}
-	proposal := &draft{position: l.position}
+	proposal := &pendingProposal{position: l.position}
 	for next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt); next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetBytes-proposal.byteCount) {
 		proposal.takenCount++
 		err := next.submission.checkDeadline()
@@ -199,9 +199,9 @@ func (l *leader) closeView() {
 	}
 }
 
-// proposeJobs finishes a draft from evaluateQueuedJobs, and schedules the jobs that it has left. If it could take
+// proposeJobs finishes a pending proposal from evaluateQueuedJobs, and schedules the jobs that it has left. If it could take
 // none, those wait for the applier, which run notices at its next tick at the latest.
-func (l *leader) proposeJobs(proposal *draft) {
+func (l *leader) proposeJobs(proposal *pendingProposal) {
 	if len(proposal.entries) == 0 && len(proposal.jobs) > 0 {
 		l.finishWithoutEntry(proposal.jobs)
 		l.queueSuccessors(proposal.jobs)
@@ -246,7 +246,7 @@ func (l *leader) proposeSweepStep() {
 
 // proposeOwnEntry proposes an entry that nobody waits for, and reports whether it entered the log.
 func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environment) (registry.Outcome, error)) bool {
-	proposal := &draft{position: l.position}
+	proposal := &pendingProposal{position: l.position}
 	if _, err := l.evaluateTask(proposal, &Task{Evaluate: evaluate}, registry.Quota{}); err != nil {
 		l.replica.logger.Error("shard's own entry was not evaluated", "error", err)
 	}
@@ -254,7 +254,7 @@ func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environ
 }
 
 // evaluateTask appends the task's entry, if it needs one, to proposal and to the overlay. After an error both are unchanged.
-func (l *leader) evaluateTask(proposal *draft, task *Task, quota registry.Quota) (outcome registry.Outcome, err error) {
+func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota registry.Quota) (outcome registry.Outcome, err error) {
 	if l.view == nil {
 		if l.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
 			return registry.Outcome{}, err
@@ -310,10 +310,10 @@ func computeCommitTime(now, previous, observed int64) int64 {
 	return max(now, previous+1, observed+1)
 }
 
-// propose finishes a draft and reports whether it entered the log. Its jobs finish upon the release of
-// its last entry. If it did not enter the log, they fail and the in-flight state is as before the draft.
+// propose finishes a pending proposal and reports whether it entered the log. Its jobs finish upon the release of
+// its last entry. If it did not enter the log, they fail and the in-flight state is as before the pending proposal.
 // The caller then calls multiraft.Host.Flush.
-func (l *leader) propose(proposal *draft) bool {
+func (l *leader) propose(proposal *pendingProposal) bool {
 	if len(proposal.entries) == 0 {
 		return false
 	}

@@ -87,7 +87,7 @@ func (a *indexAccount) isMeasuredNearLimit() bool {
 }
 
 // evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
-func (l *leader) evaluateJob(proposal *draft, evaluated *job) (err error) {
+func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err error) {
 	usage, now := evaluated.submission.usage, l.options.Clock.Monotonic()
 	var quota registry.Quota
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {

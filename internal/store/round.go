@@ -125,10 +125,10 @@ func (s *roundScheduler) finishRound() {
 func (s *roundScheduler) runRound() {
 	defer s.finishRound()
 	leaders := s.takeLeaders()
-	drafts := make([]*draft, len(leaders))
+	proposals := make([]*pendingProposal, len(leaders))
 	for index, scheduled := range leaders {
 		if scheduled.mutex.TryLock() {
-			drafts[index] = scheduled.evaluateQueuedJobs(maxRoundQueueBytes)
+			proposals[index] = scheduled.evaluateQueuedJobs(maxRoundQueueBytes)
 		} else {
 			wakeup.Signal(scheduled.handedOver)
 		}
@@ -137,8 +137,8 @@ func (s *roundScheduler) runRound() {
 	defer s.multiplexer.Cork().Release()
 	s.hub.DispatchRound(func() {
 		for index, scheduled := range leaders {
-			if drafts[index] != nil {
-				scheduled.proposeJobs(drafts[index])
+			if proposals[index] != nil {
+				scheduled.proposeJobs(proposals[index])
 				scheduled.mutex.Unlock()
 			}
 		}

@@ -73,8 +73,8 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 	return stream.Send(&nodepb.ImportShardResponse{Recovery: row})
 }
 
-// waitForVoters returns once survey.canSeed holds. The voters may need a moment to agree on the topology version.
-func (m *Manager) waitForVoters(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) (survey, error) {
+// waitForVoters returns once inventory.canSeed holds. The voters may need a moment to agree on the topology version.
+func (m *Manager) waitForVoters(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) (inventory, error) {
 	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
 	for {

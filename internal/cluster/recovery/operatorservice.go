@@ -48,7 +48,7 @@ func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecov
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	inspect := sync.OnceValue(func() survey {
+	inspect := sync.OnceValue(func() inventory {
 		answers, _ := m.inspectNodes(ctx, listNames(current.Nodes))
 		return answers
 	})
@@ -83,7 +83,7 @@ func (m *Manager) waitForPeersTopology(ctx context.Context) (*nodepb.Topology, e
 }
 
 // describeShard asks the shard's leader, and without one says what the shard waits for.
-func (m *Manager) describeShard(ctx context.Context, described *tessalyv1.ShardRecovery, placed *nodepb.GroupPlacement, inspect func() survey) {
+func (m *Manager) describeShard(ctx context.Context, described *tessalyv1.ShardRecovery, placed *nodepb.GroupPlacement, inspect func() inventory) {
 	described.State = tessalyv1.RecoveryState_RECOVERY_STATE_FORMING
 	if leader, err := m.dialLeader(described.Shard, described.Epoch); err == nil {
 		if row, err := leader.GetShardRecovery(ctx, &nodepb.GetShardRecoveryRequest{Shard: described.Shard}); err == nil {

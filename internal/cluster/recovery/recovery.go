@@ -1,7 +1,7 @@
 // Package recovery re-forms Raft groups whose quorum is lost for good. Rebuilding a cluster from the vault is the
 // case in which every group is lost and no replica survives. docs/disaster-recovery.md describes it for operators.
 //
-//  1. An operator's call surveys the nodes and installs a topology that gives each lost group a new epoch and
+//  1. An operator's call inventories the nodes and installs a topology that gives each lost group a new epoch and
 //     reachable voters. It spreads through the ordinary probes.
 //  2. Every store retires its replicas of earlier epochs, and every gateway drops its index of those shards.
 //  3. The first voter, the seed, installs the newer of its own replica and the vault's state, with a quarantine.

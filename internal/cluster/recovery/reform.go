@@ -63,7 +63,7 @@ func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacem
 		}
 	}
 	answers, _ := m.inspectVoters(ctx, pendingVoters)
-	inspectStores := sync.OnceValue(func() survey { return m.inspectStores(ctx) })
+	inspectStores := sync.OnceValue(func() inventory { return m.inspectStores(ctx) })
 	for group, placed := range groups {
 		if mutex := &m.groupMutexes[group]; placed.Epoch != 0 && mutex.TryLock() {
 			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers, inspectStores); stepErr != nil {
@@ -94,7 +94,7 @@ func (m *Manager) isPendingSeed(placed *nodepb.GroupPlacement) bool {
 
 // inspectVoters leaves out, and counts, each store with another topology version: it may not have retired its replicas yet, or may
 // know that the recovery is over.
-func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (answers survey, mismatchCount int) {
+func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (answers inventory, mismatchCount int) {
 	if len(storeIDs) == 0 {
 		return nil, 0
 	}
@@ -107,7 +107,7 @@ func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (answers
 
 // reformGroup takes this store's next step for one group. A retired replica is kept until the new epoch has a state
 // elsewhere, because a repeated recovery may need it.
-func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers survey, inspectStores func() survey) error {
+func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers inventory, inspectStores func() inventory) error {
 	host := m.options.Store.Host()
 	joinsEpoch := m.isPendingVoter(placed) && answers.isSeeded(group, placed.Epoch)
 	if placed.Recovery == nil {
@@ -159,9 +159,9 @@ func (m *Manager) deriveEpoch(ctx context.Context, group uint32, placed *nodepb.
 	})
 }
 
-// seedGroup installs the first state of the group's epoch. It requires the group's mutex, and survey.canSeed. The
+// seedGroup installs the first state of the group's epoch. It requires the group's mutex, and inventory.canSeed. The
 // result is nil for the metadata group.
-func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers survey, archived *store.ArchivedState) (*logentry.RecoveryRow, error) {
+func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers inventory, archived *store.ArchivedState) (*logentry.RecoveryRow, error) {
 	host := m.options.Store.Host()
 	if err := host.CreateReplica(group); err != nil {
 		return nil, err

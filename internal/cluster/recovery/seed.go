@@ -16,7 +16,7 @@ const storeWaitTimeout = 3 * time.Second
 
 // startSeed seeds a group whose voters have all answered, unless another store has a newer log. inspectStores is called
 // only if those answers do not rule that out.
-func (m *Manager) startSeed(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers survey, inspectStores func() survey) error {
+func (m *Manager) startSeed(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers inventory, inspectStores func() inventory) error {
 	if replica := m.options.Store.Host().Replica(group); replica != nil && group != placement.MetadataGroup {
 		if own := replica.InspectWithLog(); !answers.confirmsNewestLog(group, own) {
 			if answers = inspectStores(); !answers.canSeed(group, placed) {
@@ -33,7 +33,7 @@ func (m *Manager) startSeed(ctx context.Context, group uint32, placed *nodepb.Gr
 
 // inspectStores returns the answers of the stores that have this node's topology, and so have retired their replicas. It
 // waits briefly for those with another topology, and for the absent stores in the placement of a group that this one seeds.
-func (m *Manager) inspectStores(ctx context.Context) survey {
+func (m *Manager) inspectStores(ctx context.Context) inventory {
 	var storeIDs, awaitedIDs []uint64
 	current := m.options.Topology.Get()
 	for _, placed := range placement.ListGroups(current) {
@@ -55,18 +55,18 @@ func (m *Manager) inspectStores(ctx context.Context) survey {
 }
 
 // hasNewerLog reports whether a store has a newer log of the group than own.
-func (s survey) hasNewerLog(group uint32, own *nodepb.InspectedReplica) bool {
+func (s inventory) hasNewerLog(group uint32, own *nodepb.InspectedReplica) bool {
 	return getLastPosition(own).IsOlderThan(getLastPosition(s.findSurvivor(group).GetReplicas()[group]))
 }
 
 // confirmsNewestLog reports whether the answers, which are from retired replicas, show that own has every committed entry.
-func (s survey) confirmsNewestLog(group uint32, own *nodepb.InspectedReplica) bool {
+func (s inventory) confirmsNewestLog(group uint32, own *nodepb.InspectedReplica) bool {
 	isAbsent := func(storeID uint64) bool { return s.findStore(storeID).GetReplicas()[group].GetAppliedIndex() == 0 }
 	return own.AppliedIndex > 0 && !mayHaveCommitted(own, isAbsent) && !s.hasNewerLog(group, own)
 }
 
 // replaceSeed gives a group that this store has not seeded a further epoch, whose seed has the newest log of answers.
-func (m *Manager) replaceSeed(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers survey) error {
+func (m *Manager) replaceSeed(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers inventory) error {
 	a := &assessment{topology: m.options.Topology.Get(), answers: answers}
 	if placement.ListGroups(a.topology)[group].GetEpoch() != placed.Epoch {
 		return nil

@@ -18,7 +18,7 @@ import (
 type assessment struct {
 	// topology has version zero if no node has one.
 	topology *nodepb.Topology
-	answers  survey
+	answers  inventory
 	// members are the reachable members in name order, and newNodes those to add.
 	members, newNodes []*nodepb.Node
 	plan              *tessalyv1.RecoveryPlan

@@ -73,7 +73,7 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 }
 
 // compareShard lists who contradicts the newest reachable log of a shard's group.
-func (m *Manager) compareShard(ctx context.Context, answers survey, group uint32, fromVault bool) (*tessalyv1.TrustedShard, error) {
+func (m *Manager) compareShard(ctx context.Context, answers inventory, group uint32, fromVault bool) (*tessalyv1.TrustedShard, error) {
 	survivor := answers.findSurvivor(group)
 	described := &tessalyv1.TrustedShard{Shard: group - store.GetGroup(0), Source: survivor.Node.Name}
 	request, vaultCopies, witnesses := new(nodepb.CompareHistoryRequest), map[string]bool{}, map[string]bool{}
@@ -112,7 +112,7 @@ func (m *Manager) compareShard(ctx context.Context, answers survey, group uint32
 // awaitsTrust reports whether the group lacks a quorum, will go on lacking it, and has a replica in every quorum if the
 // named stores, or without names all stores, are trusted. Those replicas then hold every committed entry unless a disk
 // is older. A leader makes no difference: on a starved store it can outlast its quorum by seconds.
-func (s survey) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
+func (s inventory) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
 	newest := s.findSurvivor(group).GetReplicas()[group]
 	if newest == nil || !s.lacksQuorum(group, placed, false) {
 		return false
@@ -148,7 +148,7 @@ func mayHaveCommitted(replica *nodepb.InspectedReplica, include func(storeID uin
 }
 
 // listAwaitedVoters returns the stores whose reports an unverified replica waits for.
-func (s survey) listAwaitedVoters(group uint32, newest *nodepb.InspectedReplica) []uint64 {
+func (s inventory) listAwaitedVoters(group uint32, newest *nodepb.InspectedReplica) []uint64 {
 	voters := slices.Concat(newest.Voters, newest.OutgoingVoters)
 	for _, answer := range s {
 		for _, logged := range answer.GetReplicas()[group].GetLoggedVoters() {
@@ -160,7 +160,7 @@ func (s survey) listAwaitedVoters(group uint32, newest *nodepb.InspectedReplica)
 	return voters
 }
 
-func (s survey) isVaultUnknown() bool {
+func (s inventory) isVaultUnknown() bool {
 	return slices.ContainsFunc(s, (*nodepb.InspectGroupsResponse).GetExpectsVault) &&
 		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return len(answer.VaultPositions) > 0 })
 }

@@ -41,28 +41,28 @@ func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 	leader := running(1)
 	leader.Replicas[group].Leading = true
 	for name, test := range map[string]struct {
-		answers  survey
+		answers  inventory
 		names    []string
 		expected bool
 	}{
-		"two running voters":              {answers: survey{running(1), running(2)}},
-		"every voter will report":         {answers: survey{running(1), rebooted(2), rebooted(3)}},
-		"two voters are down":             {answers: survey{rebooted(1)}},
-		"one voter is down":               {answers: survey{running(1), rebooted(2)}, expected: true},
-		"the leader has not stepped down": {answers: survey{leader, rebooted(2)}, expected: true},
-		"the rebooted store is named":     {answers: survey{running(1), rebooted(2)}, names: []string{"b1"}, expected: true},
-		"another store is named":          {answers: survey{running(1), rebooted(2)}, names: []string{"a1"}},
-		"one of two rebooted is named":    {answers: survey{rebooted(1), rebooted(2)}, names: []string{"b1"}},
-		"one of only two voters is down":  {answers: survey{buildAnswer(1, threeVoters[:2], true, 0)}, expected: true},
-		"one joint voter is down":         {answers: survey{joint(2), joint(3), joint(4)}, expected: true},
-		"two incoming voters are down":    {answers: survey{joint(2), joint(3)}},
-		"two outgoing voters are down":    {answers: survey{joint(2), joint(4)}},
-		"one logged voter is down":        {answers: survey{logged(2, 1, 2, 4), rebooted(3), rebooted(4)}, expected: true},
-		"two logged voters are down":      {answers: survey{logged(2, 1, 2, 4), rebooted(3)}},
-		"only a logged voter is down":     {answers: survey{rebooted(1), logged(2, 1, 2, 4), rebooted(3)}, expected: true},
-		"the newest log is unreadable":    {answers: survey{unreadable, rebooted(2)}},
+		"two running voters":              {answers: inventory{running(1), running(2)}},
+		"every voter will report":         {answers: inventory{running(1), rebooted(2), rebooted(3)}},
+		"two voters are down":             {answers: inventory{rebooted(1)}},
+		"one voter is down":               {answers: inventory{running(1), rebooted(2)}, expected: true},
+		"the leader has not stepped down": {answers: inventory{leader, rebooted(2)}, expected: true},
+		"the rebooted store is named":     {answers: inventory{running(1), rebooted(2)}, names: []string{"b1"}, expected: true},
+		"another store is named":          {answers: inventory{running(1), rebooted(2)}, names: []string{"a1"}},
+		"one of two rebooted is named":    {answers: inventory{rebooted(1), rebooted(2)}, names: []string{"b1"}},
+		"one of only two voters is down":  {answers: inventory{buildAnswer(1, threeVoters[:2], true, 0)}, expected: true},
+		"one joint voter is down":         {answers: inventory{joint(2), joint(3), joint(4)}, expected: true},
+		"two incoming voters are down":    {answers: inventory{joint(2), joint(3)}},
+		"two outgoing voters are down":    {answers: inventory{joint(2), joint(4)}},
+		"one logged voter is down":        {answers: inventory{logged(2, 1, 2, 4), rebooted(3), rebooted(4)}, expected: true},
+		"two logged voters are down":      {answers: inventory{logged(2, 1, 2, 4), rebooted(3)}},
+		"only a logged voter is down":     {answers: inventory{rebooted(1), logged(2, 1, 2, 4), rebooted(3)}, expected: true},
+		"the newest log is unreadable":    {answers: inventory{unreadable, rebooted(2)}},
 		"no log meets the floor": {
-			answers: survey{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
+			answers: inventory{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
 		},
 	} {
 		assert.Equal(t, test.expected, test.answers.awaitsTrust(group, new(nodepb.GroupPlacement), test.names), name)
@@ -75,10 +75,10 @@ func TestSeedTrustsItsLogOnlyWithAStoppedStoreOfEveryQuorum(t *testing.T) {
 		return &nodepb.InspectedReplica{AppliedIndex: 5, LastTerm: 2, LastIndex: lastIndex, Voters: []uint64{1, 2, 3}}
 	}
 	own := buildReplica(9)
-	assert.True(t, buildSurvey(own, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
-	assert.False(t, buildSurvey(own, nil, buildReplica(10)).confirmsNewestLog(testGroup, own))
-	assert.False(t, buildSurvey(nil, nil).confirmsNewestLog(testGroup, new(nodepb.InspectedReplica)))
-	assert.False(t, buildSurvey(own, nil, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
+	assert.True(t, buildInventory(own, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
+	assert.False(t, buildInventory(own, nil, buildReplica(10)).confirmsNewestLog(testGroup, own))
+	assert.False(t, buildInventory(nil, nil).confirmsNewestLog(testGroup, new(nodepb.InspectedReplica)))
+	assert.False(t, buildInventory(own, nil, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
 }
 
 func TestTrustingEveryStoreMustBeExplicit(t *testing.T) {

@@ -11,7 +11,7 @@ const wallOrigin = int64(1000 * time.Hour)
 
 // simulatedGateway plays the gateway's part around freshness.Holder.
 type simulatedGateway struct {
-	world       *world
+	simulator   *simulator
 	number      int
 	incarnation int
 	table       *table
@@ -26,9 +26,9 @@ type simulatedGateway struct {
 	isolatedWith          *simulatedLeader
 }
 
-func newSimulatedGateway(w *world, number int) *simulatedGateway {
+func newSimulatedGateway(w *simulator, number int) *simulatedGateway {
 	// A clock that is 4% slow uses most of the margin of the longest lease.
-	gateway := &simulatedGateway{world: w, number: number, clockRate: pickOne(w, 1, 1, 0.96)}
+	gateway := &simulatedGateway{simulator: w, number: number, clockRate: pickOne(w, 1, 1, 0.96)}
 	gateway.start()
 	w.repeat(20*time.Millisecond, func() bool {
 		if w.now >= gateway.pausedUntil {
@@ -41,39 +41,39 @@ func newSimulatedGateway(w *world, number int) *simulatedGateway {
 
 // start loads a snapshot from a replica that may lag, or that may have applied unreleased entries.
 func (g *simulatedGateway) start() {
-	last := g.world.history.lastSequence()
-	sequence := last - min(last, pickOne[uint64](g.world, 0, 0, 1, 30))
-	g.table, _ = g.world.history.buildState(sequence)
+	last := g.simulator.history.lastSequence()
+	sequence := last - min(last, pickOne[uint64](g.simulator, 0, 0, 1, 30))
+	g.table, _ = g.simulator.history.buildState(sequence)
 	g.incarnation++
 	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table,
-		freshness.Position{Sequence: sequence, Hash: g.world.history.entries[sequence].hash}, pickOne[freshness.Witness](g.world, nil, witness{g.world, g.number}))
+		freshness.Position{Sequence: sequence, Hash: g.simulator.history.entries[sequence].hash}, pickOne[freshness.Witness](g.simulator, nil, witness{g.simulator, g.number}))
 	g.leader = nil
 }
 
 func (g *simulatedGateway) readClocks() freshness.Instant {
-	elapsed := time.Duration(float64(g.world.now) * g.clockRate)
-	if g.world.callersHaveClocks {
-		return freshness.Instant{Monotonic: elapsed - g.monotonicLag, Wall: wallOrigin + int64(g.world.now-g.wallLag)}
+	elapsed := time.Duration(float64(g.simulator.now) * g.clockRate)
+	if g.simulator.callersHaveClocks {
+		return freshness.Instant{Monotonic: elapsed - g.monotonicLag, Wall: wallOrigin + int64(g.simulator.now-g.wallLag)}
 	}
 	return freshness.Instant{Monotonic: elapsed - g.monotonicLag, Wall: wallOrigin + int64(elapsed-g.wallLag)}
 }
 
 // execute runs action now, or in random order with the other delayed actions when a pause ends.
 func (g *simulatedGateway) execute(action func()) {
-	if remaining := g.pausedUntil - g.world.now; remaining > 0 {
-		g.world.schedule(remaining+g.world.drawDuration(time.Millisecond), func() { g.execute(action) })
+	if remaining := g.pausedUntil - g.simulator.now; remaining > 0 {
+		g.simulator.schedule(remaining+g.simulator.drawDuration(time.Millisecond), func() { g.execute(action) })
 		return
 	}
 	action()
 }
 
 func (g *simulatedGateway) deliver(from *simulatedLeader, action func()) {
-	g.world.transmit(g, from, func() { g.execute(action) })
+	g.simulator.transmit(g, from, func() { g.execute(action) })
 }
 
 func (g *simulatedGateway) send(action func(*simulatedLeader)) {
 	if leader := g.leader; leader != nil {
-		g.world.transmit(g, leader, func() {
+		g.simulator.transmit(g, leader, func() {
 			if leader.protocol != nil {
 				action(leader)
 			}
@@ -82,7 +82,7 @@ func (g *simulatedGateway) send(action func(*simulatedLeader)) {
 }
 
 func (g *simulatedGateway) injectFault() {
-	w := g.world
+	w := g.simulator
 	if w.now < g.pausedUntil {
 		return
 	}
@@ -110,7 +110,7 @@ func (g *simulatedGateway) injectFault() {
 
 // pause stops the process, and with it neither clock, one, or both. The wall clock is corrected later.
 func (g *simulatedGateway) pause(duration time.Duration) {
-	w := g.world
+	w := g.simulator
 	g.pausedUntil = w.now + duration
 	stopsMonotonic, stopsWall := pickOne(w, true, false), pickOne(w, true, false)
 	if stopsMonotonic && (w.callersHaveClocks || !stopsWall && g.wallLag == 0) {
@@ -123,7 +123,7 @@ func (g *simulatedGateway) pause(duration time.Duration) {
 }
 
 func (g *simulatedGateway) tick() {
-	w := g.world
+	w := g.simulator
 	switch current := w.currentLeader(); {
 	case g.leader != current && current.protocol != nil && w.now >= g.isolatedUntil && w.random.IntN(2) == 0:
 		g.subscribe(current)
@@ -138,7 +138,7 @@ func (g *simulatedGateway) tick() {
 }
 
 func (g *simulatedGateway) subscribe(leader *simulatedLeader) {
-	w, previous := g.world, g.leader
+	w, previous := g.simulator, g.leader
 	if !g.holder.Subscribe(leader.term) {
 		return
 	}
@@ -162,7 +162,7 @@ func (g *simulatedGateway) requestRetransmission() {
 }
 
 func (g *simulatedGateway) sendRequests() {
-	w, now := g.world, g.readClocks()
+	w, now := g.simulator, g.readClocks()
 	if g.holder.NeedsRequest() {
 		request := g.holder.CreateRequest(now, true)
 		g.send(func(leader *simulatedLeader) { leader.handleGrantRequest(g, request) })
@@ -200,7 +200,7 @@ func (g *simulatedGateway) receiveUpdate(from *simulatedLeader, update freshness
 
 // witness is the store in a gateway's process. It leads every gatewayCount-th term.
 type witness struct {
-	*world
+	*simulator
 	gatewayNumber int
 }
 
@@ -213,20 +213,20 @@ func (w witness) ReadReleasedFloor(term uint64) uint64 {
 
 // query adapts functions to freshness.Query.
 type query struct {
-	world  *world
-	read   func() freshness.Dependencies
-	answer func(floor uint64)
+	simulator *simulator
+	read      func() freshness.Dependencies
+	answer    func(floor uint64)
 }
 
 func (q query) Read() freshness.Dependencies { return q.read() }
 func (query) IsAffectedBy(change) bool       { return true }
 func (q query) Answer(floor uint64)          { q.answer(floor) }
-func (q query) Refuse()                      { q.world.refusals++ }
+func (q query) Refuse()                      { q.simulator.refusals++ }
 
 func readNothing() freshness.Dependencies { return freshness.Dependencies{} }
 
 func (g *simulatedGateway) startCheck() {
-	w := g.world
+	w := g.simulator
 	revealedAtStart, token, sendTime := w.history.revealed, w.random.IntN(tokenCount), int64(1)
 	if w.callersHaveClocks {
 		sendTime = wallOrigin + int64(w.now-w.drawDuration(clock.MaxSkew))
@@ -279,7 +279,7 @@ func (g *simulatedGateway) startCheck() {
 // startRecordRead obtains a barrier, reads a replica that has applied at least that much, and waits for
 // the release of what it read.
 func (g *simulatedGateway) startRecordRead() {
-	w := g.world
+	w := g.simulator
 	revealedAtStart := w.history.revealed
 	readReplica := func(floor uint64) {
 		w.schedule(w.drawDelay(), func() {

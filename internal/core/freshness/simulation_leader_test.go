@@ -9,9 +9,9 @@ import (
 
 // simulatedLeader is a store during one term. It plays the store's part around freshness.Leader.
 type simulatedLeader struct {
-	world  *world
-	term   uint64
-	config freshness.LeaderConfig
+	simulator *simulator
+	term      uint64
+	config    freshness.LeaderConfig
 	// protocol is nil until the inherited log is applied, and again after the leader has stepped down.
 	protocol *freshness.Leader
 	// log has the inherited entries and the proposals, of which the first committedCount have reached a quorum.
@@ -29,18 +29,18 @@ type simulatedLeader struct {
 
 type pendingWrite struct{ sequence, revealedAtStart uint64 }
 
-func (w *world) currentLeader() *simulatedLeader { return w.leaders[len(w.leaders)-1] }
+func (w *simulator) currentLeader() *simulatedLeader { return w.leaders[len(w.leaders)-1] }
 
 // ReadTerm and ConfirmTerm are those of every gateway's freshness.Witness.
-func (w *world) ReadTerm() uint64 { return w.currentLeader().term }
+func (w *simulator) ReadTerm() uint64 { return w.currentLeader().term }
 
-func (w *world) ConfirmTerm() uint64 {
+func (w *simulator) ConfirmTerm() uint64 {
 	w.confirmationTime = w.now
 	return w.ReadTerm()
 }
 
 // electLeader starts a term. The previous leader keeps running for a while, but reaches no quorum.
-func (w *world) electLeader() {
+func (w *simulator) electLeader() {
 	if len(w.leaders) > 0 {
 		deposed := w.currentLeader()
 		uncommitted := deposed.log[deposed.committedCount:]
@@ -49,7 +49,7 @@ func (w *world) electLeader() {
 		w.schedule(w.drawFaultDuration(), func() { deposed.protocol = nil })
 	}
 	elected := &simulatedLeader{
-		world:          w,
+		simulator:      w,
 		term:           uint64(len(w.leaders) + 1),
 		log:            slices.Clone(w.history.entries),
 		committedCount: len(w.history.entries),
@@ -78,13 +78,13 @@ func (l *simulatedLeader) tick() bool {
 	if l.protocol == nil {
 		return false
 	}
-	if roster, ok := l.protocol.ProposeRoster(l.world.now); ok {
-		_, previous := l.world.history.buildState(l.applied)
+	if roster, ok := l.protocol.ProposeRoster(l.simulator.now); ok {
+		_, previous := l.simulator.history.buildState(l.applied)
 		l.propose(logEntry{roster: &roster})
 		l.interruptRosterChange(len(previous.Holders) > 0 && roster.LeaseBound > previous.LeaseBound)
 	}
 	l.publish()
-	for _, gateway := range l.world.gateways {
+	for _, gateway := range l.simulator.gateways {
 		l.sendUpdate(gateway)
 	}
 	return true
@@ -93,7 +93,7 @@ func (l *simulatedLeader) tick() bool {
 // interruptRosterChange sometimes stalls replication and then cuts the leader's zone off, so that a term
 // ends with a roster change that may or may not survive. Random faults rarely hit that interval.
 func (l *simulatedLeader) interruptRosterChange(isBoundRaised bool) {
-	w := l.world
+	w := l.simulator
 	if w.now > faultPhase-10*time.Second || !isBoundRaised && w.random.IntN(4) != 0 {
 		return
 	}
@@ -109,24 +109,24 @@ func (l *simulatedLeader) interruptRosterChange(isBoundRaised bool) {
 }
 
 // cutZone leaves a gateway with the current leader, while the majority elects another.
-func (w *world) cutZone(gateway *simulatedGateway, duration time.Duration) {
+func (w *simulator) cutZone(gateway *simulatedGateway, duration time.Duration) {
 	gateway.isolatedUntil, gateway.isolatedWith = w.now+duration, w.currentLeader()
 	w.electLeader()
 }
 
 func (l *simulatedLeader) proposeWrite() {
 	// Writes that a stall leaves pending would block every check of the few rows, stale ones included.
-	if l.protocol == nil || l.world.now < l.stalledUntil {
+	if l.protocol == nil || l.simulator.now < l.stalledUntil {
 		return
 	}
 	sequence := uint64(len(l.log))
-	l.unacknowledged = append(l.unacknowledged, pendingWrite{sequence, l.world.history.revealed})
-	l.propose(logEntry{changes: []change{{row: l.world.random.IntN(len(table{})), version: sequence}}})
+	l.unacknowledged = append(l.unacknowledged, pendingWrite{sequence, l.simulator.history.revealed})
+	l.propose(logEntry{changes: []change{{row: l.simulator.random.IntN(len(table{})), version: sequence}}})
 }
 
 // propose streams the entry at once, commits the oldest proposal after a delay, and applies it after another.
 func (l *simulatedLeader) propose(entry logEntry) {
-	w := l.world
+	w := l.simulator
 	entry.hash = w.random.Uint64()
 	l.log = append(l.log, entry)
 	entryCount, voter := len(l.log), &w.voters[w.random.IntN(len(w.voters))]
@@ -136,7 +136,7 @@ func (l *simulatedLeader) propose(entry logEntry) {
 }
 
 func (l *simulatedLeader) commitOldest() {
-	w := l.world
+	w := l.simulator
 	if l != w.currentLeader() {
 		return
 	}
@@ -163,13 +163,13 @@ func (l *simulatedLeader) commitOldest() {
 // publish acknowledges the released writes and streams what is new.
 func (l *simulatedLeader) publish() {
 	previous := l.released
-	l.released, _ = l.protocol.Release(l.world.now)
+	l.released, _ = l.protocol.Release(l.simulator.now)
 	for ; len(l.unacknowledged) > 0 && l.unacknowledged[0].sequence <= l.released; l.unacknowledged = l.unacknowledged[1:] {
 		write := l.unacknowledged[0]
-		l.world.finishOperation("write", write.revealedAtStart, write.sequence, write.sequence)
-		l.world.acknowledgedWrites++
+		l.simulator.finishOperation("write", write.revealedAtStart, write.sequence, write.sequence)
+		l.simulator.acknowledgedWrites++
 	}
-	for _, gateway := range l.world.gateways {
+	for _, gateway := range l.simulator.gateways {
 		if l.sent[gateway] < uint64(len(l.log)-1) || l.released > previous {
 			l.sendUpdate(gateway)
 		}
@@ -196,7 +196,7 @@ func (l *simulatedLeader) subscribe(gateway *simulatedGateway, id freshness.Hold
 }
 
 func (l *simulatedLeader) acknowledge(id freshness.HolderID, received uint64) {
-	l.protocol.Acknowledge(l.world.now, id, received)
+	l.protocol.Acknowledge(l.simulator.now, id, received)
 	l.publish()
 }
 
@@ -204,7 +204,7 @@ func (l *simulatedLeader) acknowledge(id freshness.HolderID, received uint64) {
 // answer it. The answers may then be delayed past an election. A witness's term, which is the number of
 // leaders when the request was created, replaces the round however late it arrives.
 func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest) {
-	w := l.world
+	w := l.simulator
 	arrivalTime := w.now
 	sendGrant := func() {
 		if l.protocol != nil {
@@ -230,7 +230,7 @@ func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request 
 // deferPastElection returns a delivery that happens just after the gateway has subscribed to the next leader, and before it has
 // that leader's stream. Random faults rarely hit that interval.
 func (l *simulatedLeader) deferPastElection(gateway *simulatedGateway, receive func()) func() {
-	w := l.world
+	w := l.simulator
 	return func() {
 		w.schedule(w.drawDuration(20*time.Millisecond), func() {
 			gateway.execute(func() {

@@ -27,17 +27,17 @@ const (
 )
 
 func TestSimulationSafety(t *testing.T) {
-	runSeeds(t, 300, func(w *world) { w.runUntil(faultPhase) })
+	runSeeds(t, 300, func(w *simulator) { w.runUntil(faultPhase) })
 }
 
 func TestSimulationRecovery(t *testing.T) {
-	runSeeds(t, 100, func(w *world) {
+	runSeeds(t, 100, func(w *simulator) {
 		w.runUntil(faultPhase + recoveryPhase)
 		w.checkRecovery()
 	})
 }
 
-func runSeeds(t *testing.T, defaultSeedCount uint64, run func(*world)) {
+func runSeeds(t *testing.T, defaultSeedCount uint64, run func(*simulator)) {
 	t.Parallel()
 	firstSeed, seedCount := uint64(1), readEnvironmentNumber(t, "TESSALY_SEED_COUNT", defaultSeedCount)
 	if os.Getenv("TESSALY_SEED") != "" {
@@ -45,7 +45,7 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, run func(*world)) {
 	}
 	var total counters
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		simulated := newWorld(seed)
+		simulated := newSimulator(seed)
 		run(simulated)
 		require.NoError(t, simulated.violation, "replay with TESSALY_SEED=%d", seed)
 		total.leaseAnswers += simulated.leaseAnswers
@@ -91,7 +91,7 @@ func (q *eventQueue) Pop() any {
 	return last
 }
 
-type world struct {
+type simulator struct {
 	counters
 	random     *rand.Rand
 	now        time.Duration
@@ -115,8 +115,8 @@ type world struct {
 	confirmationTime time.Duration
 }
 
-func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), history: newHistory(), hasLateGrants: seed%8 == 0}
+func newSimulator(seed uint64) *simulator {
+	w := &simulator{random: rand.New(rand.NewPCG(seed, 0)), history: newHistory(), hasLateGrants: seed%8 == 0}
 	w.lossRate, w.delayRate = pickOne(w, 0, 0.01, 0.1), pickOne(w, 0, 0.01, 0.1)
 	w.reconnectRate = pickOne(w, 0, 0, 0.02)
 	w.callersHaveClocks = pickOne(w, true, false)
@@ -131,33 +131,35 @@ func newWorld(seed uint64) *world {
 	return w
 }
 
-func pickOne[Value any](w *world, values ...Value) Value { return values[w.random.IntN(len(values))] }
+func pickOne[Value any](w *simulator, values ...Value) Value {
+	return values[w.random.IntN(len(values))]
+}
 
-func (w *world) drawDuration(limit time.Duration) time.Duration {
+func (w *simulator) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(w.random.Int64N(int64(limit)))
 }
 
 // drawFaultDuration is spread over several orders of magnitude.
-func (w *world) drawFaultDuration() time.Duration {
+func (w *simulator) drawFaultDuration() time.Duration {
 	return w.drawDuration(pickOne(w, 50*time.Millisecond, time.Second, 3*time.Second, 6*time.Second))
 }
 
-func (w *world) hasFaults() bool { return w.now < faultPhase }
+func (w *simulator) hasFaults() bool { return w.now < faultPhase }
 
-func (w *world) drawDelay() time.Duration {
+func (w *simulator) drawDelay() time.Duration {
 	if w.hasFaults() && w.random.Float64() < w.delayRate {
 		return w.drawFaultDuration()
 	}
 	return w.drawDuration(4 * time.Millisecond)
 }
 
-func (w *world) schedule(delay time.Duration, action func()) {
+func (w *simulator) schedule(delay time.Duration, action func()) {
 	w.eventCount++
 	heap.Push(&w.events, event{w.now + delay, w.eventCount, action})
 }
 
 // repeat runs action at random intervals with the given mean, until it returns false.
-func (w *world) repeat(meanInterval time.Duration, action func() bool) {
+func (w *simulator) repeat(meanInterval time.Duration, action func() bool) {
 	w.schedule(w.drawDuration(2*meanInterval), func() {
 		if action() {
 			w.repeat(meanInterval, action)
@@ -166,14 +168,14 @@ func (w *world) repeat(meanInterval time.Duration, action func() bool) {
 }
 
 // transmit delivers a message to or from a gateway. Unlike TCP, it may lose and reorder messages.
-func (w *world) transmit(gateway *simulatedGateway, leader *simulatedLeader, deliver func()) {
+func (w *simulator) transmit(gateway *simulatedGateway, leader *simulatedLeader, deliver func()) {
 	isCut := w.now < gateway.isolatedUntil && leader != gateway.isolatedWith
 	if !isCut && (!w.hasFaults() || w.random.Float64() >= w.lossRate) {
 		w.schedule(w.drawDelay(), deliver)
 	}
 }
 
-func (w *world) start() {
+func (w *simulator) start() {
 	for number := range gatewayCount {
 		w.gateways = append(w.gateways, newSimulatedGateway(w, number))
 	}
@@ -195,7 +197,7 @@ func (w *world) start() {
 	repeatDuringFaults(50*time.Millisecond, func() { pickOne(w, w.gateways...).startRecordRead() })
 }
 
-func (w *world) runUntil(end time.Duration) {
+func (w *simulator) runUntil(end time.Duration) {
 	for w.violation == nil && w.events[0].time < end {
 		next := heap.Pop(&w.events).(event)
 		w.now = next.time
@@ -204,7 +206,7 @@ func (w *world) runUntil(end time.Duration) {
 }
 
 // checkRecovery requires a write and a check at each gateway to succeed, under a lease where one is due.
-func (w *world) checkRecovery() {
+func (w *simulator) checkRecovery() {
 	before := w.counters
 	for _, gateway := range w.gateways {
 		gateway.startCheck()
@@ -224,7 +226,7 @@ func (w *world) checkRecovery() {
 
 // finishOperation checks a reply that describes the sequences [first, last], and that was requested when
 // replies had revealed the sequence revealedAtStart.
-func (w *world) finishOperation(name string, revealedAtStart, first, last uint64) {
+func (w *simulator) finishOperation(name string, revealedAtStart, first, last uint64) {
 	if last < max(first, revealedAtStart) && w.violation == nil {
 		w.violation = fmt.Errorf("not linearizable: %s at time=%v describes sequences %d to %d, but sequence=%d was revealed before it started",
 			name, w.now, first, last, revealedAtStart)

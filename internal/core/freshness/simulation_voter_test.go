@@ -23,7 +23,7 @@ func (v *simulatedVoter) replicate(leader *simulatedLeader, entryCount int) {
 }
 
 // replicateToMajority leaves out the lagging voter, which the seed changes from time to time.
-func (w *world) replicateToMajority(leader *simulatedLeader, entryCount int) {
+func (w *simulator) replicateToMajority(leader *simulatedLeader, entryCount int) {
 	for index := range w.voters {
 		if index != w.laggingVoter {
 			w.voters[index].replicate(leader, entryCount)
@@ -31,7 +31,7 @@ func (w *world) replicateToMajority(leader *simulatedLeader, entryCount int) {
 	}
 }
 
-func (w *world) answerProbe(voterID uint64, probe freshness.Probe) freshness.ProbeReply[change] {
+func (w *simulator) answerProbe(voterID uint64, probe freshness.Probe) freshness.ProbeReply[change] {
 	voter := &w.voters[voterID]
 	reply := freshness.ProbeReply[change]{Holder: probe.Holder, Number: probe.Number, Voter: voterID}
 	if reply.IsRefused = probe.Base.Sequence >= uint64(len(voter.log)) || voter.log[probe.Base.Sequence].hash != probe.Base.Hash; !reply.IsRefused {
@@ -51,7 +51,7 @@ func (w *world) answerProbe(voterID uint64, probe freshness.Probe) freshness.Pro
 }
 
 // readReleasedFloor returns zero unless the leader of term is running, deposed or not.
-func (w *world) readReleasedFloor(term uint64) uint64 {
+func (w *simulator) readReleasedFloor(term uint64) uint64 {
 	if term == 0 || w.leaders[term-1].protocol == nil {
 		return 0
 	}

@@ -227,12 +227,12 @@ func TestCheckResponseEqualsProtobufJSON(t *testing.T) {
 }
 
 func TestEveryFormOfACheckReachesTheService(t *testing.T) {
-	for body, expectedUsual := range map[string]bool{
+	for body, expectedPlain := range map[string]bool{
 		`{"token": "secret", "send_time_unix_nanos": "1700"}`: true, ` {"sendTimeUnixNanos":1700,"token":"secret"}` + "\n": true,
 		`{"token": "\u0073ecret", "send_time_unix_nanos": "1700"}`: false, `{"token": "secret", "send_time_unix_nanos": 17e2}`: false,
 	} {
-		_, isUsual := parseUsualCheck([]byte(body))
-		require.Equal(t, expectedUsual, isUsual, body)
+		_, isPlain := parsePlainCheck([]byte(body))
+		require.Equal(t, expectedPlain, isPlain, body)
 		gateway := &mockGateway{}
 		response := gateway.serve(t, http.MethodPost, "/v1/check", strings.NewReader(body), "Authorization", "Bearer admin")
 		require.Equal(t, "no-store", response.Header().Get("Cache-Control"))

@@ -29,8 +29,8 @@ func newCheckHandler(generated http.Handler) http.Handler {
 			writeStatus(response, err)
 			return
 		}
-		parsed, isUsual := parseUsualCheck(body)
-		if !isUsual {
+		parsed, isPlain := parsePlainCheck(body)
+		if !isPlain {
 			request.Body = io.NopCloser(bytes.NewReader(body))
 			generated.ServeHTTP(response, request)
 			return
@@ -45,15 +45,15 @@ func newCheckHandler(generated http.Handler) http.Handler {
 	})
 }
 
-// usualCheck has the fields of a CheckRequest.
-type usualCheck struct {
+// plainCheck has the fields of a CheckRequest.
+type plainCheck struct {
 	token       string
 	sendTime    int64
 	requirement registry.Requirement
 }
 
-// parseUsualCheck accepts an object without escapes that has each field at most once, and no null.
-func parseUsualCheck(body []byte) (parsed usualCheck, isUsual bool) {
+// parsePlainCheck accepts an object without escapes that has each field at most once, and no null.
+func parsePlainCheck(body []byte) (parsed plainCheck, isPlain bool) {
 	if bytes.IndexByte(body, '\\') >= 0 || !utf8.Valid(body) {
 		return parsed, false
 	}

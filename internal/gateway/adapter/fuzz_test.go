@@ -48,14 +48,14 @@ func FuzzParseRequestBody(f *testing.F) {
 	})
 }
 
-// FuzzParseUsualCheck requires that the generated route would have decoded an accepted body to the same request.
-func FuzzParseUsualCheck(f *testing.F) {
+// FuzzParsePlainCheck requires that the generated route would have decoded an accepted body to the same request.
+func FuzzParsePlainCheck(f *testing.F) {
 	for _, seed := range []string{`{"token": "a", "send_time_unix_nanos": "17"}`, `{"sendTimeUnixNanos": 17}`, `{"send_time_unix_nanos": "017"}`, `{"token": "a", "token": "b"}`,
 		`{"scope": "a b", "audience": "c"}`, `{"scope": "a", "scope": ""}`} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if parsed, isUsual := parseUsualCheck(body); isUsual {
+		if parsed, isPlain := parsePlainCheck(body); isPlain {
 			expected := new(tessalyv1.CheckRequest)
 			require.NoError(t, jsonMarshaler.Unmarshal(body, expected))
 			require.Equal(t, expected.GetToken(), parsed.token)

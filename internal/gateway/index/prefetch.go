@@ -18,7 +18,7 @@ func (x *Index) Prefetch(ids []token.ID) (sum uint32) {
 	for _, hash := range hashes[:len(ids)] {
 		if partition := x.tokens.selectPartition(hash); partition.count > 0 {
 			// Most probes end within the cache line after their first.
-			first := partition.computeHomeIndex(hash)
+			first := partition.computeInitialIndex(hash)
 			entries = append(entries, partition.getEntry(first), partition.getEntry(partition.nextIndex(partition.nextIndex(first))))
 		}
 	}

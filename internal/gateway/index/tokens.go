@@ -86,8 +86,8 @@ func (t *tokenTable) selectPartition(hash uint64) *tokenPartition {
 	return &t.partitions[t.computePartitionIndex(hash)]
 }
 
-// computeHomeIndex is monotonic in the hash, so a resize reads and writes almost sequentially.
-func (p *tokenPartition) computeHomeIndex(hash uint64) int {
+// computeInitialIndex is monotonic in the hash, so a resize reads and writes almost sequentially.
+func (p *tokenPartition) computeInitialIndex(hash uint64) int {
 	return int(hash >> 32 * uint64(p.capacity()) >> 32)
 }
 
@@ -100,7 +100,7 @@ func (p *tokenPartition) nextIndex(index int) int {
 
 // probe returns the index of the entry for key, or of the free entry where it belongs.
 func (p *tokenPartition) probe(key *tokenKey, hash uint64) int {
-	index := p.computeHomeIndex(hash)
+	index := p.computeInitialIndex(hash)
 	for entry := p.getEntry(index); !entry.isFree() && !entry.hasKey(key); entry = p.getEntry(index) {
 		index = p.nextIndex(index)
 	}
@@ -162,8 +162,8 @@ func (t *tokenTable) clearFlag(id token.ID, flag uint16) (previous tokenEntry, w
 func (t *tokenTable) removeAt(partition *tokenPartition, hole int) {
 	capacity := partition.capacity()
 	for index := partition.nextIndex(hole); !partition.getEntry(index).isFree(); index = partition.nextIndex(index) {
-		home := partition.computeHomeIndex(t.hashKey(&partition.getEntry(index).key))
-		if (index-home+capacity)%capacity >= (index-hole+capacity)%capacity {
+		initial := partition.computeInitialIndex(t.hashKey(&partition.getEntry(index).key))
+		if (index-initial+capacity)%capacity >= (index-hole+capacity)%capacity {
 			*partition.getEntry(hole), hole = *partition.getEntry(index), index
 		}
 	}

@@ -14,14 +14,14 @@ import (
 // peerTimeout bounds one call to a node. It is below a client's timeout for one attempt.
 const peerTimeout = time.Second
 
-// survey holds the answers of the nodes that replied at about one instant.
-type survey []*nodepb.InspectGroupsResponse
+// inventory holds the answers of the nodes that replied at about one instant.
+type inventory []*nodepb.InspectGroupsResponse
 
 // inspectNodes asks the nodes in parallel, and also returns the names of those that did not answer.
-func (m *Manager) inspectNodes(ctx context.Context, names []string) (answers survey, unreachable []string) {
+func (m *Manager) inspectNodes(ctx context.Context, names []string) (answers inventory, unreachable []string) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	responses := make(survey, len(names))
+	responses := make(inventory, len(names))
 	var calls sync.WaitGroup
 	for index, name := range names {
 		calls.Go(func() {
@@ -42,35 +42,35 @@ func (m *Manager) inspectNodes(ctx context.Context, names []string) (answers sur
 }
 
 // findStore returns nil if the store did not answer.
-func (s survey) findStore(storeID uint64) *nodepb.InspectGroupsResponse {
+func (s inventory) findStore(storeID uint64) *nodepb.InspectGroupsResponse {
 	if index := slices.IndexFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return answer.GetNode().GetStoreId() == storeID }); index >= 0 {
 		return s[index]
 	}
 	return nil
 }
 
-func (s survey) hasReplica(group uint32, matches func(*nodepb.InspectedReplica) bool) bool {
+func (s inventory) hasReplica(group uint32, matches func(*nodepb.InspectedReplica) bool) bool {
 	return slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return matches(answer.GetReplicas()[group]) })
 }
 
 // isSeeded reports whether a store has the group's state in epoch.
-func (s survey) isSeeded(group uint32, epoch uint64) bool {
+func (s inventory) isSeeded(group uint32, epoch uint64) bool {
 	return s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return replica.GetAppliedIndex() >= epoch })
 }
 
 // canSeed reports whether every voter has answered, and none has seen a term of the epoch. Otherwise a seed whose
 // disk is an older copy could give the epoch a second, different first state.
-func (s survey) canSeed(group uint32, placed *nodepb.GroupPlacement) bool {
+func (s inventory) canSeed(group uint32, placed *nodepb.GroupPlacement) bool {
 	return s.hasAnswered(placed.GetBootstrapStoreIds()) &&
 		!s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return replica.GetTerm() >= placed.GetEpoch() })
 }
 
-func (s survey) hasAnswered(storeIDs []uint64) bool {
+func (s inventory) hasAnswered(storeIDs []uint64) bool {
 	return !slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return s.findStore(storeID) == nil })
 }
 
 // findSurvivor returns the store whose replica has state and the newest log by Raft's rule, or nil.
-func (s survey) findSurvivor(group uint32) (newest *nodepb.InspectGroupsResponse) {
+func (s inventory) findSurvivor(group uint32) (newest *nodepb.InspectGroupsResponse) {
 	for _, answer := range s {
 		replica, best := answer.GetReplicas()[group], newest.GetReplicas()[group]
 		if replica.GetAppliedIndex() > 0 && getLastPosition(best).IsOlderThan(getLastPosition(replica)) {
@@ -81,7 +81,7 @@ func (s survey) findSurvivor(group uint32) (newest *nodepb.InspectGroupsResponse
 }
 
 // isLost reports whether the group has no leader, and lacks a quorum.
-func (s survey) isLost(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
+func (s inventory) isLost(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
 	isLeading := func(replica *nodepb.InspectedReplica) bool {
 		return replica.GetLeading() && replica.GetTerm() >= placed.GetEpoch()
 	}
@@ -90,7 +90,7 @@ func (s survey) isLost(group uint32, placed *nodepb.GroupPlacement, withoutVault
 
 // lacksQuorum reports whether the stores that answered cannot elect a leader of the group. It is false if the group's
 // recovery can still finish, unless withoutVault ends its wait for the vault.
-func (s survey) lacksQuorum(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
+func (s inventory) lacksQuorum(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
 	epoch := placed.GetEpoch()
 	if pending := placed.GetRecovery(); pending != nil {
 		if s.isSeeded(group, epoch) && s.hasAnswered(placed.GetBootstrapStoreIds()) ||
@@ -106,7 +106,7 @@ func (s survey) lacksQuorum(group uint32, placed *nodepb.GroupPlacement, without
 }
 
 // findShortestLog returns the lowest last index among the group's replicas that have state.
-func (s survey) findShortestLog(group uint32) uint64 {
+func (s inventory) findShortestLog(group uint32) uint64 {
 	shortest := s.findSurvivor(group).GetReplicas()[group].GetLastIndex()
 	for _, answer := range s {
 		if replica := answer.GetReplicas()[group]; replica.GetAppliedIndex() > 0 {

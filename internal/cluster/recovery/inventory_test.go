@@ -13,8 +13,8 @@ const (
 	testEpoch = 1000
 )
 
-// buildSurvey returns answers from stores 1, 2 and so on. A nil replica is a store that answers without one.
-func buildSurvey(replicas ...*nodepb.InspectedReplica) (answers survey) {
+// buildInventory returns answers from stores 1, 2 and so on. A nil replica is a store that answers without one.
+func buildInventory(replicas ...*nodepb.InspectedReplica) (answers inventory) {
 	for index, replica := range replicas {
 		answers = append(answers, &nodepb.InspectGroupsResponse{
 			Node: &nodepb.Node{StoreId: uint64(index + 1)}, Replicas: map[uint32]*nodepb.InspectedReplica{testGroup: replica},
@@ -34,29 +34,29 @@ func TestIsLost(t *testing.T) {
 	original := &nodepb.GroupPlacement{StoreIds: voters}
 	pending := &nodepb.GroupPlacement{BootstrapStoreIds: voters, Epoch: testEpoch, Recovery: &nodepb.PendingRecovery{AwaitsVault: true}}
 	for name, test := range map[string]struct {
-		answers                survey
+		answers                inventory
 		placed                 *nodepb.GroupPlacement
 		withoutVault, expected bool
 	}{
-		"led":                           {answers: buildSurvey(leader), placed: original},
-		"between two leaders":           {answers: buildSurvey(follower, follower), placed: original},
-		"one survivor":                  {answers: buildSurvey(follower, nil, nil), placed: original, expected: true},
-		"no survivor":                   {answers: buildSurvey(nil, nil, nil), placed: original, expected: true},
-		"majority with an unknown disk": {answers: buildSurvey(follower, unverified), placed: original, expected: true},
-		"one side of a joint change":    {answers: buildSurvey(joint, follower), placed: original, expected: true},
-		"quorum of an earlier epoch":    {answers: buildSurvey(leader, follower), placed: &nodepb.GroupPlacement{Epoch: testEpoch}, expected: true},
-		"waiting for the vault":         {answers: buildSurvey(unverified, nil, nil), placed: pending},
-		"no longer waiting":             {answers: buildSurvey(unverified, nil, nil), placed: pending, withoutVault: true, expected: true},
-		"new voter lost":                {answers: buildSurvey(unverified, nil), placed: pending, expected: true},
-		"electing the seed":             {answers: buildSurvey(seeded, voted, nil), placed: pending, withoutVault: true},
-		"seed returned with old disk":   {answers: buildSurvey(unverified, voted, nil), placed: pending, expected: true},
+		"led":                           {answers: buildInventory(leader), placed: original},
+		"between two leaders":           {answers: buildInventory(follower, follower), placed: original},
+		"one survivor":                  {answers: buildInventory(follower, nil, nil), placed: original, expected: true},
+		"no survivor":                   {answers: buildInventory(nil, nil, nil), placed: original, expected: true},
+		"majority with an unknown disk": {answers: buildInventory(follower, unverified), placed: original, expected: true},
+		"one side of a joint change":    {answers: buildInventory(joint, follower), placed: original, expected: true},
+		"quorum of an earlier epoch":    {answers: buildInventory(leader, follower), placed: &nodepb.GroupPlacement{Epoch: testEpoch}, expected: true},
+		"waiting for the vault":         {answers: buildInventory(unverified, nil, nil), placed: pending},
+		"no longer waiting":             {answers: buildInventory(unverified, nil, nil), placed: pending, withoutVault: true, expected: true},
+		"new voter lost":                {answers: buildInventory(unverified, nil), placed: pending, expected: true},
+		"electing the seed":             {answers: buildInventory(seeded, voted, nil), placed: pending, withoutVault: true},
+		"seed returned with old disk":   {answers: buildInventory(unverified, voted, nil), placed: pending, expected: true},
 	} {
 		require.Equal(t, test.expected, test.answers.isLost(testGroup, test.placed, test.withoutVault), name)
 	}
 }
 
 func TestSurvivorHasTheNewestLogNotTheLongest(t *testing.T) {
-	answers := buildSurvey(
+	answers := buildInventory(
 		&nodepb.InspectedReplica{AppliedIndex: 5, LastTerm: 2, LastIndex: 90},
 		&nodepb.InspectedReplica{AppliedIndex: 4, LastTerm: 3, LastIndex: 10},
 		&nodepb.InspectedReplica{LastTerm: 4, LastIndex: 99},
