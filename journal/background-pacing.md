@@ -179,6 +179,9 @@ The import is within twice that normal run, but not within twice the 2.9 ms of t
 overwrite and the flushes after it. At its minimum rate it adds 1.2 cores to a node's 2.5, and a profile has no large part: TLS with its sockets 17%, scheduling 12%, copying 8%, SHA-256 6%, flushes 6%.
 On six cores, either the rate or the tail can be had. `vault.minimum_restore_rate` chooses.
 
+The deletion of 300,000 varied accounts without documents was restored in 9.2 s at `59fc9a8`, the plan's 1.3 s included, against 5.4 s at `2f7d8ba`: the rate no longer rises above its minimum under this load. That one run's
+check p99 of 43 ms shows little, because the vCPUs waited 265 s, and it ended before its comparison of the records. So both of that restore's targets are missed.
+
 The overwrite is ordinary batches, which nothing paces. `Task.Pacer` could do that, but a batch that is delayed beyond the client's 2 s is sent again. That was not built.
 
 ### An import on an idle cluster

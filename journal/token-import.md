@@ -93,7 +93,7 @@ names, from CSV. The import left 8.8 GB on disk, so 30 million did not fit. One 
 | 8 of 4,000 in flight, 10 s timeout | **Failed** after 1.08 million in 141 s. 575,000 were sent more than once: batches outlasted the client's first attempt of 2 s, and the repeats added load. 282 µs of live CPU per token. |
 | 8 of 125 to 4,000, sized to take 300 to 600 ms | 2 million in 67 s, or 30,000/s; 9,000 repeated. CPU per token: 157 µs on the three live nodes, 45 µs on the vault, 9 µs in the command. |
 
-The target of 30 million in 10 minutes is 50,000/s, which is 11 cores at that cost. It is not shown. Evaluation is 38% of a node's CPU, mostly point reads, of which
+The target of 30 million in 10 minutes is 50,000/s, which is 11 cores at that cost. [A later run](#30-million) met it. Evaluation is 38% of a node's CPU, mostly point reads, of which
 the validating step repeats about half; they will get slower when the rows outgrow the cache. Each shard evaluates serially, so 12 shards allow about 200,000/s.
 
 An alias takes 30.8 bytes of gateway memory (target 40). Parsing and both look-ups took 3.8, 2.9, 3.3 and 3.2 µs for imported secrets against 4.6, 2.5, 2.3 and 2.4 µs for native
@@ -123,6 +123,27 @@ would slow down with the size was mostly wrong: without the vault, 7 million wen
 
 Five of the ten reads were for revocations by name and tombstones, which are rare, and took 15% of a node's CPU. The leader's filter for absent rows now answers them; that gain was not timed by itself.
 Validating against the gateway's index would save the first step, and was not built. [Pacing](background-pacing.md#what-delays-a-check-during-bulk-work) has the effect on checks.
+
+## 30 million
+
+```sh
+tessaly bench check --config client.toml --vault-config vault-client.toml --tokens 3000 --rate 10 --write-rate 0 --warm-up 1s --duration 1s --import-tokens 30000000
+```
+
+One run of `57c508d` on a quiet machine with 32 vCPUs, against `tessaly dev up --set heap_headroom=256MiB`, with uniform data on 2 million accounts. The disk had 79 GB free, so two of the three vault copies were on tmpfs.
+
+| | |
+|---|---|
+| `tessaly token import` from CSV | **407 s**, or 73,700/s: 99,000/s at first, and about 60,000/s in the last 150 s. A sample of 100,000 secrets was then valid. |
+| CPU | 14.8 cores on the live nodes, and 0.6 in the command |
+| Gateway index | 80.5 bytes per token with its alias and account, against 47 to 52 in earlier runs with native tokens |
+| Disk | 4.1 GB of state per store, and 23 to 25 GB per vault copy |
+| Vault lag over all copies | p50 9.2 s, **maximum 37 s** |
+
+The lag is a fault that remains. The import slows down only while *every* copy is 5 s behind, so one can fall further; which one did was not recorded. Each vault node had two processors. Watching the slowest copy
+that still acknowledges would bound the lag.
+
+On a machine with a load average of 100, with everything on disk, the same import reached 8.0 million in 223 s, or 36,000/s, and was stopped there. Varied data needs about 120 GB, and was not run at this size.
 
 ## As a user
 
