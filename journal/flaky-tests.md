@@ -35,8 +35,21 @@ The first runs raised the number of slots through `GOMAXPROCS`. Every node inher
 | `TestTokenImportCommand`, `TestLifeCycleEqualsModel`, the quota test | A repeated attempt reports tokens as existing, with a later commit time, or a refusal without its limit. | The tests |
 | The start of any cluster; `TestGatewayIsReplacedUnderLoad` | Under saturation some gateway is always on probation, so the wait for all leases never ended. | The tests |
 | `TestSeededFaults`, the varied restore benchmark | Timeouts with the race detector. One run took 145 s with four cores per cluster, and each wait had 120 s. | Longer timeouts, for the first only with the detector |
+| `TestStoresAreReplacedUnderLoad`, again | The first fix read the status once, probably from a node that did not know of the removal yet. | The command, which polls |
+| `TestStalledShardDoesNotStopAWriteStream`, again | Its new second attempt found the disks still stalled: an fsync that had begun kept its injected delay. | The fault hook |
+| `TestDemoPassesAndRemovesItsCluster` | One step made 6,000 requests in sequence within 2 minutes. | The demo |
+| The quota test, again; `TestRevocationRateLimitCoversReservations` | The load caused elections. A new leader has a full token bucket, and no measurement of the index until the next write. | The tests, with `avoidElections` |
+| `TestForcedRecoveryUsesTheNewestCopy` | A gateway that survived probably committed an abandoned attempt again after the recovery. | The test, and those of `trust-disk` likewise |
+| `TestFailedReadReportsTheExactGapInEveryCopy` | The mock stores were silent when idle, so the vault raised an alarm after 3 s. | The mock |
+| `TestDirectStreamKeepsOrderAndContents`, `TestDeniedCertificateLosesItsOpenConnections` | Inferred: large allocations kept an end from receiving for 3 s; a refused POST ended the connection. | The tests |
 
 Most have one of two forms. A test assumed that a request is sent once, although any pause of 200 ms makes the client repeat it. Or it observed one node, and assumed that the others knew the same.
+
+## Not fixed
+
+- `TestGracefulStopFailsNoHTTPRequest` lost one request once, at a load average of 80 on 8 cores. A connection in the accept queue is reset when the port closes, and an idle one can close under a request. Which happened is not known.
+- One `verify` run, at a load average of 185, got no answer within the Go client's 200 ms for two minutes.
+- `TestLifeCycleEqualsModel` failed once on a quiet machine, and its log was not kept. The next 50 runs of that test alone passed.
 
 ## The duration of CI
 
