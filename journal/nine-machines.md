@@ -36,3 +36,31 @@ A trace showed a convoy at the lock of the admin token's shard: every write wait
 The gateway's process CPU time would be the direct measure of "busy", but would make the simulation's replay inexact. The check rate also is what the barrier path's cost follows.
 
 The barrier path still costs about twice the lease path, so a gateway at this load cannot absorb the loss of its leases for long.
+
+## Result
+
+Commit `59fc9a8`, 24 shards and the default configuration, apart from the profiler's endpoint. Both layouts have 3 stores and 3 vault nodes. No answer was wrong.
+
+| Machines | Tokens, seconds | Checks/s | Writes/s | Failed checks; writes | Check p50 / p99 | Check p99 at the healthy gateways | Bare round trip p50 / p99 | Vault lag p99, s |
+|---|---|---|---|---|---|---|---|---|
+| 9: three gateways | 30 million, 60 | 1,477,267 | 53,104 | 18%; 12% | 23 / timeout | 68 to 106 | 5.2 / 17 | 0.65 |
+| | The same | 1,393,555 | 50,185 | 23%; 16% | 8.5 / timeout | 14 to 36 | 3.4 / 15 | 0.66 |
+| | The same | 1,319,759 | 51,343 | 27%; 15% | 13 / timeout | 35 to 46 | 3.5 / 15 | 0.70 |
+| | 30 million, 35, profiled | 1,794,260 | 59,985 | 0.3%; 0 | 12 / 467 | | 2.9 / 20 | 0.72 |
+| 10: four gateways | 6 million, 35 | 1,430,354 | 50,927 | 21%; 15% | 7.9 / timeout | 18 to 44 | 4.1 / 16 | 1.5 |
+| | The same | 1,443,024 | 53,055 | 20%; 11% | 6.6 / timeout | 21 to 31 | 3.4 / 20 | 0.65 |
+| | The same | 1,428,507 | 53,921 | 21%; 10% | 7.2 / timeout | 20 to 33 | 3.2 / 13 | 0.65 |
+| | 6 million, 30, profiled, offered 2 million | **2,000,171** | 59,973 | **0; 0** | 8.1 / 45 | | 3.2 / 14 | 0.65 |
+
+**The target is missed, and no layout held in three runs.** The CPU time suffices. On nine machines a healthy gateway used 3.7 to 4.4 cores, a store 2.7 to 4.2 and a vault node 1.3 to 2.2, and two of the three gateways answered all
+of their 600,000 checks/s in the three long runs. Every failure of the six unprofiled runs was at one gateway, always on the same machine, which lost 4 to 17% of its time to its host. The generators do not fail over.
+
+That gateway **collapses**. It answers its full rate for 1 to 28 s, then misses the leases of one store, and from then on answers about 100,000 checks/s on 5 cores, until the writes stop. Its validity stream falls behind until the
+inbox's 16 MiB end it, and writes take up to 47 s. So tolerating a busy gateway's lateness removed one trigger, but not the instability. Three things probably sustain it:
+
+- Every update, grant and probe reply passes over all waiters of its shard under the exclusive lock, and the waiters grow with the stream's lag. That pass was 12% of a profile of the overloaded barrier path above.
+- Each write and each batch that waits for its admin token takes a goroutine, and the stream's reader competes with them all.
+- A collapsed gateway answers too few checks to count as busy.
+
+This is not isolated, because the gateway did not collapse in the two runs in which it was profiled. Its steal time at their start was 0 and 5%, but the profiler's signals may also have had an effect.
+The next design should keep the waiters ordered by what they wait for, so that a message costs only those that it answers, and should stop reading callers' streams while a validity stream has a backlog.
