@@ -16,6 +16,9 @@ const (
 	minimumExcess = 10
 )
 
+// minBaselineBucketCount is the shortest window whose lower quartile is not its minimum. A shorter one has no baseline.
+const minBaselineBucketCount = 5
+
 // creationWeight is the weight of an operation that destroys nothing.
 const creationWeight = 1
 
@@ -87,7 +90,7 @@ func findBurst(series *vaultv1.TimelineSeries, windowBucketCount int) (found Ano
 // computeBaseline returns the lower quartile of the counts, empty buckets included. Unlike the median, it stays
 // at the normal rate when the incident fills most of the window.
 func computeBaseline(buckets []*vaultv1.TimelineBucket, windowBucketCount int) uint64 {
-	if windowBucketCount == 1 {
+	if windowBucketCount < minBaselineBucketCount {
 		return 0
 	}
 	counts := make([]uint64, max(windowBucketCount, len(buckets)))

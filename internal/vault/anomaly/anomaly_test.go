@@ -54,3 +54,13 @@ func TestNormalTrafficHasNoAnomaly(t *testing.T) {
 		buildSeries("restore:1", "restore", 0, 0, 0, 5000),
 	}, 0, 7))
 }
+
+// The history of a new cluster has only a few buckets, and one burst can fill all of them.
+func TestBurstThatFillsAShortWindowIsAnomalous(t *testing.T) {
+	anomalies := anomaly.Find([]*vaultv1.TimelineSeries{
+		buildSeries("operator:alice", "create_account", 1100),
+		buildSeries("job", "delete_account", 768, 332),
+	}, 0, 1)
+	require.NotEmpty(t, anomalies)
+	require.Equal(t, "job", anomalies[0].Principal)
+}
