@@ -62,3 +62,30 @@ tessaly bench check --dataset varied --tokens 1500000 --warm-up 8s --duration 8s
 | The same without core sets | 2.7 | 50 | 132 | 152 | 6.7 s | 17.2 | 2 s |
 
 The overwrite is not paced, and the slowest seconds are the first, while it runs. At `173ce7c`, a similar run with the restore failed 84,250 checks; see [the probes' window](quorum-barrier.md#a-collapse-on-separate-machines).
+
+## After the quorum barrier and the shared links
+
+No request failed in these alternating runs. Each commit used its own benchmark and client. The vCPUs waited at most 4 s for their host in a run.
+
+```sh
+tessaly bench check --tokens 600000 --warm-up 6s --duration 6s
+tessaly bench check --tokens 600000 --warm-up 4s --duration 11s --fault-at 1s --failover --fault kill-zone
+```
+
+| | `173ce7c` | `67ce6ce` | Ratio |
+|---|---|---|---|
+| Check p50 | 0.34; 0.34; 0.34 | 0.35; 0.34; 0.33 | 1.0 |
+| Check p99 | 1.12; 1.11; 1.07 | 0.96; 0.92; 0.82 | 1.21 |
+| Check p99.9 | 3.3; 3.2; 3.0 | 2.7; 2.7; 2.5 | 1.20 |
+| Revocation p50 | 7.4; 7.5; 7.4 | 9.3; 9.2; 9.1 | 0.81 |
+| Revocation p99 | 11.0; 11.7; 11.1 | 12.4; 13.4; 12.3 | 0.90 |
+| CPU per check, µs | 13.9; 13.5; 13.5 | 13.2; 12.4; 12.4 | 1.09 |
+| CPU per write, µs | 814; 813; 769 | 905; 873; 808 | 0.93 |
+| Zone killed: check p99 | 2.4; 1.9; 2.2 | 18.1; 16.6; 17.5 | 0.12 |
+| Zone killed: check p99.9 | 11.7; 6.0; 7.2 | 33; 23; 33 | 0.22 |
+| Zone killed: longest write | 260; 266; 272 | 1,327; 1,278; 1,352 | 0.20 |
+
+Checks without a fault are slower than in the first release. One cause is that gateways receive a change with its proposal, so it is pending for longer.
+
+The [current figures](../docs/performance.md#against-the-first-release) have the same check p99 ratio, although a [leader now lowers floors](released-floor.md#the-lease-path): what that gained,
+the [write path's savings](write-wake-ups.md#results) probably spent. They follow the [restructuring](code-layout.md), which was not timed by itself.

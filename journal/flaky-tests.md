@@ -57,3 +57,8 @@ With the race detector `tests` is bound by the CPUs: 3,718 s of cluster time at 
 
 - Parallel subtests queue behind all top-level tests, and five of the seven longest runs were subtests. They now start with the others.
 - The race build, the linter and the protobuf compiler fill their caches at the lowest priority during `make test`.
+
+## A timeline that named the wrong principal
+
+One full run on 32 cores failed `TestRunbookForBadAutomationUndoesEarlierWritesAndKeepsTheJobDisabled`: the suspect was the operator, who had created the accounts. The timeline of that run was not kept. But a fast machine
+reaches the deletions in the cluster's first second, and if they continue into the second one, they fill the whole window and are their own baseline. A unit test with those buckets gave the same answer. A window of under five buckets now has no baseline.
