@@ -43,6 +43,7 @@ The first runs raised the number of slots through `GOMAXPROCS`. Every node inher
 | `TestFailedReadReportsTheExactGapInEveryCopy` | The mock stores were silent when idle, so the vault raised an alarm after 3 s. Keeping their streams alive exposed the first cause: a redundant image raises an alarm that only the next entry ends. | The mock and the test |
 | `TestChecksLeaveAGatewayThatIsSlowerThanAnother` | The client probes a standby gateway once. After a first probe of 8 ms, none of 150 checks left a gateway that took 20 ms. Longer delays in the test made it fail always. | The test, which now gives the client samples first. The client should probe again, and does not yet. |
 | `TestDirectStreamKeepsOrderAndContents`, `TestDeniedCertificateLosesItsOpenConnections` | Inferred: large allocations kept an end from receiving for 3 s; a refused POST ended the connection. | The tests |
+| `TestPollWaiterLetsAGoroutineWithInputRun` | It required an order of goroutines in each of 100 rounds. Inferred: another thread took the event and lost its CPU. | The test, which counts the rounds. It still fails with `runtime.Gosched`. |
 
 Most have one of two forms. A test assumed that a request is sent once, although any pause of 200 ms makes the client repeat it. Or it observed one node, and assumed that the others knew the same.
 

@@ -26,7 +26,9 @@ func TestPollWaiterLetsAGoroutineWithInputRun(t *testing.T) {
 			}
 		}
 	}()
-	for range 100 {
+	const roundCount = 100
+	promptCount := 0
+	for range roundCount {
 		waiter.Wait(0)
 		_, err := writer.Write([]byte{1})
 		require.NoError(t, err)
@@ -34,7 +36,9 @@ func TestPollWaiterLetsAGoroutineWithInputRun(t *testing.T) {
 		for range 10 {
 			waiter.Wait(time.Minute)
 		}
-		require.Len(t, received, 1)
+		promptCount += len(received)
 		<-received
 	}
+	// Another thread can take the reader's event and then lose its CPU. With runtime.Gosched, hardly any round is prompt.
+	require.Greater(t, promptCount, roundCount*3/4)
 }
