@@ -102,7 +102,7 @@ With the wait, 107 of 108 runs passed. The other one reported no stalled recover
 ## A false violation in a quarantine
 
 One of 108 runs of `verify --duration 5s --seed 273792565 --recovery-timeout 15s` had failed, and its log was lost. In a loop of three such runs on 8 cores, the
-failure of the 53rd was kept. Its history showed this order, within one forced recovery:
+first failure, after 39 passes, was kept. Its history showed this order, within one forced recovery:
 
 1. An issue went to the gateway that had just been killed, and got no answer.
 2. Another client revoked that ID. The revocation was acknowledged, by the two stores that were destroyed a second later, with the vault down.
