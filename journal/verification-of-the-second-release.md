@@ -10,13 +10,19 @@ Virtual machines of 8 vCPU, each with up to two runs at once.
 
 | Seed and options | Duration | Operations | Faults | Restores | Result |
 |---|---|---|---|---|---|
+| 41001, `--faults all` | 26 of 30 min | 3,898,992 | 167 | 143 | **`recovery` failed**; the other 16 checkers passed |
+| 42001, `--faults all --nodes-per-zone 2` | 30 min | 7,243,434 | 291 | 220 | passed |
 | 42002, `--faults all --gateways-per-zone 1` | 10 min | 1,895,653 | 71 | 67 | passed |
 | 43001, 43002, `--upgrade-from` 67ce6ce | 1 min each | 190,877; 255,729 | 3 zones each | 22; 25 | passed; none of 113,146 checks with failover failed |
 | 43003, 43004, the same with 11 kinds of fault | 2 min each | 267,305; 248,284 | 43; 42 | 22; 18 | passed |
 
+In seed 41001 a vault copy was erased after 24 minutes. It refilled without a pause, but needed about 190 s, and a rebuild that began meanwhile waited only 2 minutes for it. The run ended there. The copy reported an open gap throughout,
+and every final step passed. Why the refill is that slow, across about 20 epochs, was not isolated. The run was not repeated with a longer `--recovery-timeout`.
+
 The simulation passed seeds 600000 to 609999, in 11 minutes on four such machines.
 
-The demo passed from an export of that commit.
+From an export of that commit, the demo passed. The README's `go test` **failed one test** in 20 minutes, `TestRebuildFromTheVaultAlone`. The balancer moved a leader 78 ms after a restore had opened. The vault's
+comparison of revocations does not wait for a leader, and the command does not repeat it, so `restore run` cancelled its job and asked to be repeated.
 
 ## Separate machines
 
