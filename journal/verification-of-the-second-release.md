@@ -22,7 +22,7 @@ and every final step passed. Why the refill is that slow, across about 20 epochs
 The simulation passed seeds 600000 to 609999, in 11 minutes on four such machines.
 
 From an export of that commit, the demo passed. The README's `go test` **failed one test** in 20 minutes, `TestRebuildFromTheVaultAlone`. The balancer moved a leader 78 ms after a restore had opened. The vault's
-comparison of revocations does not wait for a leader, and the command does not repeat it, so `restore run` cancelled its job and asked to be repeated.
+comparison of revocations did not wait for a leader, so `restore run` cancelled its job and asked to be repeated. It now waits; that change came after every run on this page.
 
 ## Separate machines
 

@@ -80,17 +80,16 @@ func (l *liveComparer) openRows(ctx context.Context, names registry.NameRange) (
 	return rows, nil
 }
 
-// openLiveStream returns a stream at its first row. It ends with ctx.
+// openLiveStream returns a stream at its first row, and waits for a change of leader. It ends with ctx.
 func openLiveStream(ctx context.Context, find FindLeaderFunc, request *nodepb.ReadLiveRowsRequest) (*liveStream, error) {
-	client, err := find.getClient(request.GetShard())
-	if err != nil {
-		return nil, err
-	}
 	s := new(liveStream)
-	if s.stream, err = client.ReadLiveRows(ctx, request); err != nil {
-		return nil, err
-	}
-	return s, s.advance()
+	// The stream outlives the context of the retries.
+	return s, find.retry(ctx, request.GetShard(), jobCallTimeout, func(_ context.Context, client nodepb.RestoreApplyServiceClient) (err error) {
+		if s.stream, err = client.ReadLiveRows(ctx, request); err != nil {
+			return err
+		}
+		return s.advance()
+	})
 }
 
 func (s *liveStream) advance() (err error) {
