@@ -26,8 +26,10 @@ type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's version, or zero.
 	TopologyVersion uint64 `protobuf:"varint,1,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Requests ProbeResponse.backlogs, which may take disk reads.
+	DescribeBacklogs bool `protobuf:"varint,2,opt,name=describe_backlogs,json=describeBacklogs,proto3" json:"describe_backlogs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -67,6 +69,13 @@ func (x *ProbeRequest) GetTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetDescribeBacklogs() bool {
+	if x != nil {
+		return x.DescribeBacklogs
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node as its configuration and data directory describe it.
@@ -86,7 +95,13 @@ type ProbeResponse struct {
 	EarliestTime int64 `protobuf:"fixed64,9,opt,name=earliest_time,json=earliestTime,proto3" json:"earliest_time,omitempty"`
 	LatestTime   int64 `protobuf:"fixed64,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// Less than half of store.minimum_free_space is free.
-	OutOfSpace    bool `protobuf:"varint,11,opt,name=out_of_space,json=outOfSpace,proto3" json:"out_of_space,omitempty"`
+	OutOfSpace bool `protobuf:"varint,11,opt,name=out_of_space,json=outOfSpace,proto3" json:"out_of_space,omitempty"`
+	// The groups that are placed on this store, and whose placement it has not durably recorded as the voters.
+	UnsettledGroups []uint32 `protobuf:"varint,12,rep,packed,name=unsettled_groups,json=unsettledGroups,proto3" json:"unsettled_groups,omitempty"`
+	// The vault's backlog in each of the store's shard replicas, by group.
+	Backlogs map[uint32]*ArchiveBacklog `protobuf:"bytes,13,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// An fsync of the Raft log has been running for two election timeouts.
+	DiskStalled   bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +213,81 @@ func (x *ProbeResponse) GetOutOfSpace() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetUnsettledGroups() []uint32 {
+	if x != nil {
+		return x.UnsettledGroups
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetBacklogs() map[uint32]*ArchiveBacklog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
+}
+
+type ArchiveBacklog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica keeps entries for the vault.
+	HasEntries bool `protobuf:"varint,1,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
+	// The replica lacks the entry that follows those of the most complete vault copy.
+	LacksNextEntry bool `protobuf:"varint,2,opt,name=lacks_next_entry,json=lacksNextEntry,proto3" json:"lacks_next_entry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ArchiveBacklog) Reset() {
+	*x = ArchiveBacklog{}
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveBacklog) ProtoMessage() {}
+
+func (x *ArchiveBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveBacklog.ProtoReflect.Descriptor instead.
+func (*ArchiveBacklog) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveBacklog) GetHasEntries() bool {
+	if x != nil {
+		return x.HasEntries
+	}
+	return false
+}
+
+func (x *ArchiveBacklog) GetLacksNextEntry() bool {
+	if x != nil {
+		return x.LacksNextEntry
+	}
+	return false
+}
+
 // LedGroup is the state of a group at its leader.
 type LedGroup struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -213,7 +303,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +315,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +328,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LedGroup) GetGroup() uint32 {
@@ -284,7 +374,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +386,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +399,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -394,7 +484,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +496,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +509,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MetadataEntry) GetTopology() *Topology {
@@ -433,9 +523,10 @@ var File_internal_nodepb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"9\n" +
+	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"f\n" +
 	"\fProbeRequest\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xd5\x03\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
+	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\"\xcb\x05\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -452,7 +543,17 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	" \x01(\x10R\n" +
 	"latestTime\x12 \n" +
 	"\fout_of_space\x18\v \x01(\bR\n" +
-	"outOfSpace\"~\n" +
+	"outOfSpace\x12)\n" +
+	"\x10unsettled_groups\x18\f \x03(\rR\x0funsettledGroups\x12H\n" +
+	"\bbacklogs\x18\r \x03(\v2,.tessaly.node.v1.ProbeResponse.BacklogsEntryR\bbacklogs\x12!\n" +
+	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x1a\\\n" +
+	"\rBacklogsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"[\n" +
+	"\x0eArchiveBacklog\x12\x1f\n" +
+	"\vhas_entries\x18\x01 \x01(\bR\n" +
+	"hasEntries\x12(\n" +
+	"\x10lacks_next_entry\x18\x02 \x01(\bR\x0elacksNextEntry\"~\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1d\n" +
@@ -489,42 +590,46 @@ func file_internal_nodepb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_membership_proto_rawDescData
 }
 
-var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*ProbeRequest)(nil),            // 0: tessaly.node.v1.ProbeRequest
 	(*ProbeResponse)(nil),           // 1: tessaly.node.v1.ProbeResponse
-	(*LedGroup)(nil),                // 2: tessaly.node.v1.LedGroup
-	(*TopologyChange)(nil),          // 3: tessaly.node.v1.TopologyChange
-	(*MetadataEntry)(nil),           // 4: tessaly.node.v1.MetadataEntry
-	(*Node)(nil),                    // 5: tessaly.node.v1.Node
-	(*Topology)(nil),                // 6: tessaly.node.v1.Topology
-	(*v1.DrainNodeRequest)(nil),     // 7: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),    // 8: tessaly.v1.RemoveNodeRequest
-	(*v1.GetNodeStatusRequest)(nil), // 9: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),           // 10: tessaly.v1.NodeStatus
+	(*ArchiveBacklog)(nil),          // 2: tessaly.node.v1.ArchiveBacklog
+	(*LedGroup)(nil),                // 3: tessaly.node.v1.LedGroup
+	(*TopologyChange)(nil),          // 4: tessaly.node.v1.TopologyChange
+	(*MetadataEntry)(nil),           // 5: tessaly.node.v1.MetadataEntry
+	nil,                             // 6: tessaly.node.v1.ProbeResponse.BacklogsEntry
+	(*Node)(nil),                    // 7: tessaly.node.v1.Node
+	(*Topology)(nil),                // 8: tessaly.node.v1.Topology
+	(*v1.DrainNodeRequest)(nil),     // 9: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),    // 10: tessaly.v1.RemoveNodeRequest
+	(*v1.GetNodeStatusRequest)(nil), // 11: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),           // 12: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
-	5,  // 0: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
-	6,  // 1: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
-	2,  // 2: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
-	5,  // 3: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	5,  // 4: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	7,  // 5: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	8,  // 6: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	6,  // 7: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	0,  // 8: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	6,  // 9: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	3,  // 10: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	9,  // 11: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 12: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	6,  // 13: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	6,  // 14: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	10, // 15: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 0: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
+	8,  // 1: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
+	3,  // 2: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
+	6,  // 3: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
+	7,  // 4: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	7,  // 5: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	9,  // 6: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	10, // 7: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	8,  // 8: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	2,  // 9: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	0,  // 10: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	8,  // 11: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	4,  // 12: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	11, // 13: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 14: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	8,  // 15: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	8,  // 16: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	12, // 17: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }
@@ -533,7 +638,7 @@ func file_internal_nodepb_membership_proto_init() {
 		return
 	}
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_membership_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_nodepb_membership_proto_msgTypes[4].OneofWrappers = []any{
 		(*TopologyChange_AddNode)(nil),
 		(*TopologyChange_UpdateNode)(nil),
 		(*TopologyChange_DrainNode)(nil),
@@ -545,7 +650,7 @@ func file_internal_nodepb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_membership_proto_rawDesc), len(file_internal_nodepb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

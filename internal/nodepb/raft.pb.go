@@ -82,9 +82,12 @@ type RaftHeader struct {
 	ToStoreId       uint64                 `protobuf:"fixed64,3,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
 	// The sender's incarnation, or zero from a version that has none. A stream of a lower one than the receiver
 	// has seen fails with ABORTED.
-	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The highest incarnation of each store that the sender knows. The receiver records them before it handles
+	// the message. A stream repeats its header when they change.
+	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,5,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftHeader) Reset() {
@@ -143,6 +146,13 @@ func (x *RaftHeader) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *RaftHeader) GetKnownIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.KnownIncarnations
+	}
+	return nil
 }
 
 type RaftStreamEnd struct {
@@ -264,10 +274,11 @@ type RaftMessage struct {
 	Type  int32                  `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
 	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// In a heartbeat, the term of the entry at index commit.
-	LogTerm    uint64 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index      uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Commit     uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject     bool   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
+	LogTerm uint64 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index   uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Commit  uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject  bool   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
+	// In a pre-vote request, the term of the entry at index commit.
 	RejectHint uint64 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	// In a vote, the nanoseconds since the voter last confirmed a leader, as a signed varint.
 	Context []byte `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
@@ -904,6 +915,8 @@ type InspectReplicasResponse struct {
 	Reports []*ReplicaReport `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The caller's highest incarnation that the called store has made durable, this call's included.
 	NewestIncarnation uint64 `protobuf:"fixed64,2,opt,name=newest_incarnation,json=newestIncarnation,proto3" json:"newest_incarnation,omitempty"`
+	// As in RaftHeader.
+	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,3,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -950,6 +963,13 @@ func (x *InspectReplicasResponse) GetNewestIncarnation() uint64 {
 		return x.NewestIncarnation
 	}
 	return 0
+}
+
+func (x *InspectReplicasResponse) GetKnownIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.KnownIncarnations
+	}
+	return nil
 }
 
 // ReadLogRequest asks for the entries that follow one position of the caller's log.
@@ -1029,10 +1049,12 @@ type ReadLogResponse struct {
 	// The log has been truncated beyond after_index.
 	Truncated bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// entries[i] has index after_index + 1 + i. There are none unless the log contains the requested position.
-	Entries       []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	Commit        uint64       `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit  uint64       `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// As in RaftHeader.
+	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,6,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadLogResponse) Reset() {
@@ -1098,6 +1120,13 @@ func (x *ReadLogResponse) GetCommit() uint64 {
 		return x.Commit
 	}
 	return 0
+}
+
+func (x *ReadLogResponse) GetKnownIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.KnownIncarnations
+	}
+	return nil
 }
 
 // ReplicaReport describes what a store has made durable for a group. It is empty if the store never
@@ -1285,7 +1314,11 @@ type ReplicaRecord struct {
 	AppliedVoters *VoterSet `protobuf:"bytes,8,opt,name=applied_voters,json=appliedVoters,proto3" json:"applied_voters,omitempty"`
 	// The highest incarnation of each store, this one included. It is set only in the record of the group with
 	// the highest ID, which has no replica.
-	Incarnations  map[uint64]uint64 `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Incarnations map[uint64]uint64 `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// In the same record: no replica has been verified in this store's highest incarnation.
+	IncarnationUnused bool `protobuf:"varint,10,opt,name=incarnation_unused,json=incarnationUnused,proto3" json:"incarnation_unused,omitempty"`
+	// In the same record: the disk is known to be an older copy, and some replica has not been verified since.
+	OlderCopy     bool `protobuf:"varint,11,opt,name=older_copy,json=olderCopy,proto3" json:"older_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1383,17 +1416,35 @@ func (x *ReplicaRecord) GetIncarnations() map[uint64]uint64 {
 	return nil
 }
 
+func (x *ReplicaRecord) GetIncarnationUnused() bool {
+	if x != nil {
+		return x.IncarnationUnused
+	}
+	return false
+}
+
+func (x *ReplicaRecord) GetOlderCopy() bool {
+	if x != nil {
+		return x.OlderCopy
+	}
+	return false
+}
+
 var File_internal_nodepb_raft_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"\x9d\x01\n" +
+	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"\xc6\x02\n" +
 	"\n" +
 	"RaftHeader\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\"\n" +
 	"\rfrom_store_id\x18\x02 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x03 \x01(\x06R\ttoStoreId\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\x0f\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12a\n" +
+	"\x12known_incarnations\x18\x05 \x03(\v22.tessaly.node.v1.RaftHeader.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
+	"\x16KnownIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x0f\n" +
 	"\rRaftStreamEnd\"\xe9\x02\n" +
 	"\tRaftBatch\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x128\n" +
@@ -1456,24 +1507,32 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\rnext_learners\x18\a \x03(\x06R\fnextLearners\"e\n" +
 	"\x16InspectReplicasRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"\x82\x01\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"\xb8\x02\n" +
 	"\x17InspectReplicasResponse\x128\n" +
 	"\areports\x18\x01 \x03(\v2\x1e.tessaly.node.v1.ReplicaReportR\areports\x12-\n" +
-	"\x12newest_incarnation\x18\x02 \x01(\x06R\x11newestIncarnation\"\x9b\x01\n" +
+	"\x12newest_incarnation\x18\x02 \x01(\x06R\x11newestIncarnation\x12n\n" +
+	"\x12known_incarnations\x18\x03 \x03(\v2?.tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
+	"\x16KnownIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9b\x01\n" +
 	"\x0eReadLogRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"after_term\x18\x04 \x01(\x04R\tafterTerm\"\xb9\x01\n" +
+	"after_term\x18\x04 \x01(\x04R\tafterTerm\"\xe7\x02\n" +
 	"\x0fReadLogResponse\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x124\n" +
 	"\aentries\x18\x04 \x03(\v2\x1a.tessaly.node.v1.RaftEntryR\aentries\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\x04R\x06commit\"\xdf\x01\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12f\n" +
+	"\x12known_incarnations\x18\x06 \x03(\v27.tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
+	"\x16KnownIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdf\x01\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
@@ -1486,7 +1545,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
 	"\x05joint\x18\x03 \x01(\bR\x05joint\x12,\n" +
 	"\x12incoming_store_ids\x18\x04 \x03(\x06R\x10incomingStoreIds\x12,\n" +
-	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xa5\x04\n" +
+	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xf3\x04\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +
@@ -1498,7 +1557,11 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"floorIndex\x12A\n" +
 	"\ffinal_report\x18\a \x01(\v2\x1e.tessaly.node.v1.ReplicaReportR\vfinalReport\x12@\n" +
 	"\x0eapplied_voters\x18\b \x01(\v2\x19.tessaly.node.v1.VoterSetR\rappliedVoters\x12T\n" +
-	"\fincarnations\x18\t \x03(\v20.tessaly.node.v1.ReplicaRecord.IncarnationsEntryR\fincarnations\x1a?\n" +
+	"\fincarnations\x18\t \x03(\v20.tessaly.node.v1.ReplicaRecord.IncarnationsEntryR\fincarnations\x12-\n" +
+	"\x12incarnation_unused\x18\n" +
+	" \x01(\bR\x11incarnationUnused\x12\x1d\n" +
+	"\n" +
+	"older_copy\x18\v \x01(\bR\tolderCopy\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\x92\x01\n" +
@@ -1526,7 +1589,7 @@ func file_internal_nodepb_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_nodepb_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_nodepb_raft_proto_goTypes = []any{
 	(ReplicaLifecycle)(0),           // 0: tessaly.node.v1.ReplicaLifecycle
 	(*RaftHeader)(nil),              // 1: tessaly.node.v1.RaftHeader
@@ -1546,40 +1609,46 @@ var file_internal_nodepb_raft_proto_goTypes = []any{
 	(*ReplicaReport)(nil),           // 15: tessaly.node.v1.ReplicaReport
 	(*VoterSet)(nil),                // 16: tessaly.node.v1.VoterSet
 	(*ReplicaRecord)(nil),           // 17: tessaly.node.v1.ReplicaRecord
-	nil,                             // 18: tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	nil,                             // 18: tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
+	nil,                             // 19: tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
+	nil,                             // 20: tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
+	nil,                             // 21: tessaly.node.v1.ReplicaRecord.IncarnationsEntry
 }
 var file_internal_nodepb_raft_proto_depIdxs = []int32{
-	1,  // 0: tessaly.node.v1.RaftBatch.header:type_name -> tessaly.node.v1.RaftHeader
-	4,  // 1: tessaly.node.v1.RaftBatch.messages:type_name -> tessaly.node.v1.RaftMessage
-	6,  // 2: tessaly.node.v1.RaftBatch.confirmation_requests:type_name -> tessaly.node.v1.ConfirmationRequest
-	7,  // 3: tessaly.node.v1.RaftBatch.confirmation_responses:type_name -> tessaly.node.v1.ConfirmationResponse
-	8,  // 4: tessaly.node.v1.RaftBatch.health:type_name -> tessaly.node.v1.StoreHealth
-	5,  // 5: tessaly.node.v1.RaftMessage.entries:type_name -> tessaly.node.v1.RaftEntry
-	1,  // 6: tessaly.node.v1.RaftSnapshotChunk.header:type_name -> tessaly.node.v1.RaftHeader
-	10, // 7: tessaly.node.v1.RaftSnapshotChunk.applied:type_name -> tessaly.node.v1.RaftAppliedState
-	1,  // 8: tessaly.node.v1.InspectReplicasRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	15, // 9: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
-	1,  // 10: tessaly.node.v1.ReadLogRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	5,  // 11: tessaly.node.v1.ReadLogResponse.entries:type_name -> tessaly.node.v1.RaftEntry
-	16, // 12: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
-	16, // 13: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
-	0,  // 14: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
-	15, // 15: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
-	16, // 16: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
-	18, // 17: tessaly.node.v1.ReplicaRecord.incarnations:type_name -> tessaly.node.v1.ReplicaRecord.IncarnationsEntry
-	3,  // 18: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
-	9,  // 19: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
-	11, // 20: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
-	13, // 21: tessaly.node.v1.RaftService.ReadLog:input_type -> tessaly.node.v1.ReadLogRequest
-	2,  // 22: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
-	2,  // 23: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
-	12, // 24: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
-	14, // 25: tessaly.node.v1.RaftService.ReadLog:output_type -> tessaly.node.v1.ReadLogResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 0: tessaly.node.v1.RaftHeader.known_incarnations:type_name -> tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
+	1,  // 1: tessaly.node.v1.RaftBatch.header:type_name -> tessaly.node.v1.RaftHeader
+	4,  // 2: tessaly.node.v1.RaftBatch.messages:type_name -> tessaly.node.v1.RaftMessage
+	6,  // 3: tessaly.node.v1.RaftBatch.confirmation_requests:type_name -> tessaly.node.v1.ConfirmationRequest
+	7,  // 4: tessaly.node.v1.RaftBatch.confirmation_responses:type_name -> tessaly.node.v1.ConfirmationResponse
+	8,  // 5: tessaly.node.v1.RaftBatch.health:type_name -> tessaly.node.v1.StoreHealth
+	5,  // 6: tessaly.node.v1.RaftMessage.entries:type_name -> tessaly.node.v1.RaftEntry
+	1,  // 7: tessaly.node.v1.RaftSnapshotChunk.header:type_name -> tessaly.node.v1.RaftHeader
+	10, // 8: tessaly.node.v1.RaftSnapshotChunk.applied:type_name -> tessaly.node.v1.RaftAppliedState
+	1,  // 9: tessaly.node.v1.InspectReplicasRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	15, // 10: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
+	19, // 11: tessaly.node.v1.InspectReplicasResponse.known_incarnations:type_name -> tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
+	1,  // 12: tessaly.node.v1.ReadLogRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	5,  // 13: tessaly.node.v1.ReadLogResponse.entries:type_name -> tessaly.node.v1.RaftEntry
+	20, // 14: tessaly.node.v1.ReadLogResponse.known_incarnations:type_name -> tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
+	16, // 15: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
+	16, // 16: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
+	0,  // 17: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
+	15, // 18: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
+	16, // 19: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
+	21, // 20: tessaly.node.v1.ReplicaRecord.incarnations:type_name -> tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	3,  // 21: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
+	9,  // 22: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
+	11, // 23: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
+	13, // 24: tessaly.node.v1.RaftService.ReadLog:input_type -> tessaly.node.v1.ReadLogRequest
+	2,  // 25: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
+	2,  // 26: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
+	12, // 27: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
+	14, // 28: tessaly.node.v1.RaftService.ReadLog:output_type -> tessaly.node.v1.ReadLogResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_raft_proto_init() }
@@ -1593,7 +1662,7 @@ func file_internal_nodepb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_raft_proto_rawDesc), len(file_internal_nodepb_raft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

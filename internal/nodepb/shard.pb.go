@@ -1147,9 +1147,12 @@ type FollowRequest struct {
 	// Set with ping_number: the gateway's fanout.ComputeInterval, in nanoseconds.
 	FanOutInterval int64 `protobuf:"varint,8,opt,name=fan_out_interval,json=fanOutInterval,proto3" json:"fan_out_interval,omitempty"`
 	// Set with ping_number if the gateway could not answer its checks without its leases.
-	Busy          bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Busy bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	// Set with witness_store_id: the witness's incarnation, and the highest one of the called store that it knows.
+	WitnessIncarnation uint64 `protobuf:"fixed64,20,opt,name=witness_incarnation,json=witnessIncarnation,proto3" json:"witness_incarnation,omitempty"`
+	LeaderIncarnation  uint64 `protobuf:"fixed64,21,opt,name=leader_incarnation,json=leaderIncarnation,proto3" json:"leader_incarnation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -1236,6 +1239,20 @@ func (x *FollowRequest) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *FollowRequest) GetWitnessIncarnation() uint64 {
+	if x != nil {
+		return x.WitnessIncarnation
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetLeaderIncarnation() uint64 {
+	if x != nil {
+		return x.LeaderIncarnation
+	}
+	return 0
 }
 
 // LogProbe is a freshness.Probe.
@@ -1380,9 +1397,12 @@ type LogProbeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*ProbeReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// As in FollowResponse.
-	WallTime      int64 `protobuf:"varint,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTime int64 `protobuf:"varint,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The store's own incarnation, and the highest of each other store that it knows. They apply to this and
+	// all later responses of the call, and are omitted unless they have changed.
+	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,3,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogProbeResponse) Reset() {
@@ -1427,6 +1447,13 @@ func (x *LogProbeResponse) GetWallTime() int64 {
 		return x.WallTime
 	}
 	return 0
+}
+
+func (x *LogProbeResponse) GetKnownIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.KnownIncarnations
+	}
+	return nil
 }
 
 // ProbeReply is a freshness.ProbeReply. One without voters is a refusal.
@@ -2377,7 +2404,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
-	"packedRows\"\xba\x03\n" +
+	"packedRows\"\x9a\x04\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
@@ -2387,7 +2414,9 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\vping_number\x18\a \x01(\x04R\n" +
 	"pingNumber\x12(\n" +
 	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutInterval\x12\x12\n" +
-	"\x04busy\x18\t \x01(\bR\x04busyJ\x04\b\x06\x10\a\"\xd8\x01\n" +
+	"\x04busy\x18\t \x01(\bR\x04busy\x12/\n" +
+	"\x13witness_incarnation\x18\x14 \x01(\x06R\x12witnessIncarnation\x12-\n" +
+	"\x12leader_incarnation\x18\x15 \x01(\x06R\x11leaderIncarnationJ\x04\b\x06\x10\a\"\xd8\x01\n" +
 	"\bLogProbe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12\x16\n" +
@@ -2397,10 +2426,14 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
 	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"D\n" +
 	"\x0fLogProbeRequest\x121\n" +
-	"\x06probes\x18\x01 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\"f\n" +
+	"\x06probes\x18\x01 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\"\x95\x02\n" +
 	"\x10LogProbeResponse\x125\n" +
 	"\areplies\x18\x01 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\areplies\x12\x1b\n" +
-	"\twall_time\x18\x02 \x01(\x03R\bwallTime\"\xc2\x02\n" +
+	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12g\n" +
+	"\x12known_incarnations\x18\x03 \x03(\v28.tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
+	"\x16KnownIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
@@ -2494,7 +2527,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
@@ -2527,64 +2560,66 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*ValidityChanges)(nil),           // 28: tessaly.node.v1.ValidityChanges
 	(*ValidityChange)(nil),            // 29: tessaly.node.v1.ValidityChange
 	(*Grant)(nil),                     // 30: tessaly.node.v1.Grant
-	(*v1.Operation)(nil),              // 31: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 32: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 33: tessaly.v1.Error
-	(*v1.Account)(nil),                // 34: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 35: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 36: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 37: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 38: tessaly.logentry.v1.Mutation
+	nil,                               // 31: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),              // 32: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 33: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 34: tessaly.v1.Error
+	(*v1.Account)(nil),                // 35: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 36: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 37: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 38: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 39: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	31, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	32, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	32, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	33, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	32, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	33, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	33, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	34, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	35, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	34, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	35, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	36, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	0,  // 14: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	33, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	36, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	37, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	34, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	37, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	38, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
 	24, // 18: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
 	21, // 19: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
 	22, // 20: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
 	23, // 21: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
 	17, // 22: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
 	20, // 23: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	26, // 24: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	27, // 25: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	30, // 26: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	29, // 27: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	38, // 28: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	1,  // 29: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 30: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 31: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 32: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	14, // 33: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	16, // 34: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	18, // 35: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 36: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 37: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 38: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	13, // 39: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	15, // 40: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	25, // 41: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	19, // 42: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	31, // 24: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	26, // 25: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	27, // 26: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	30, // 27: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	29, // 28: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	39, // 29: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	1,  // 30: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 31: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 32: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 33: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	14, // 34: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	16, // 35: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	18, // 36: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 37: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 38: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 39: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	13, // 40: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	15, // 41: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	25, // 42: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	19, // 43: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	37, // [37:44] is the sub-list for method output_type
+	30, // [30:37] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -2604,7 +2639,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,10 +30,12 @@ type Topology struct {
 	ShardCount uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	Nodes      []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// shards[i] describes shard i.
-	Shards        []*GroupPlacement `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	Metadata      *GroupPlacement   `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards   []*GroupPlacement `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	Metadata *GroupPlacement   `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The data directories that another has replaced under the same node name. Only a recovery admits one again.
+	FormerStoreIds []uint64 `protobuf:"fixed64,7,rep,packed,name=former_store_ids,json=formerStoreIds,proto3" json:"former_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -104,6 +106,13 @@ func (x *Topology) GetShards() []*GroupPlacement {
 func (x *Topology) GetMetadata() *GroupPlacement {
 	if x != nil {
 		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Topology) GetFormerStoreIds() []uint64 {
+	if x != nil {
+		return x.FormerStoreIds
 	}
 	return nil
 }
@@ -372,7 +381,7 @@ var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\x87\x02\n" +
+	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xb1\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -381,7 +390,8 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"shardCount\x12+\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.tessaly.node.v1.NodeR\x05nodes\x127\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1f.tessaly.node.v1.GroupPlacementR\x06shards\x12;\n" +
-	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\"\xb9\x02\n" +
+	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\x12(\n" +
+	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\"\xb9\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
