@@ -202,6 +202,8 @@ type FeedReplica struct {
 	// The oldest entry that PullEntries can return. Later ones are missing if a snapshot has replaced them.
 	FirstSequence uint64             `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	Applied       *logentry.Position `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The shard's latest recovery, or zero.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *FeedReplica) GetApplied() *logentry.Position {
 		return x.Applied
 	}
 	return nil
+}
+
+func (x *FeedReplica) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type PullEntriesRequest struct {
@@ -383,7 +392,9 @@ func (x *EntryBatch) GetEntries() [][]byte {
 type AcknowledgeArchiveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The archived sequence by shard. The caller's certificate names the copy.
-	Sequences     map[uint32]uint64 `protobuf:"bytes,1,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Sequences map[uint32]uint64 `protobuf:"bytes,1,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The newest archived position by shard, also after an open gap and during a fork. It releases no entry.
+	Heads         map[uint32]*logentry.Position `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +436,13 @@ func (x *AcknowledgeArchiveRequest) GetSequences() map[uint32]uint64 {
 	return nil
 }
 
+func (x *AcknowledgeArchiveRequest) GetHeads() map[uint32]*logentry.Position {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
 type AcknowledgeArchiveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -461,6 +479,50 @@ func (*AcknowledgeArchiveResponse) Descriptor() ([]byte, []int) {
 	return file_internal_nodepb_feed_proto_rawDescGZIP(), []int{7}
 }
 
+type ReadRecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRecoveryRequest) Reset() {
+	*x = ReadRecoveryRequest{}
+	mi := &file_internal_nodepb_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRecoveryRequest) ProtoMessage() {}
+
+func (x *ReadRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*ReadRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadRecoveryRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 var File_internal_nodepb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_feed_proto_rawDesc = "" +
@@ -478,12 +540,13 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\tFeedStore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
-	"\fnode_address\x18\x03 \x01(\tR\vnodeAddress\"\x9d\x01\n" +
+	"\fnode_address\x18\x03 \x01(\tR\vnodeAddress\"\xb3\x01\n" +
 	"\vFeedReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x127\n" +
-	"\aapplied\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\aapplied\"\xa3\x01\n" +
+	"\aapplied\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\aapplied\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xa3\x01\n" +
 	"\x12PullEntriesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12+\n" +
@@ -491,18 +554,26 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"&\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xb2\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xd8\x02\n" +
 	"\x19AcknowledgeArchiveRequest\x12W\n" +
-	"\tsequences\x18\x01 \x03(\v29.tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntryR\tsequences\x1a<\n" +
+	"\tsequences\x18\x01 \x03(\v29.tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntryR\tsequences\x12K\n" +
+	"\x05heads\x18\x02 \x03(\v25.tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntryR\x05heads\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x1c\n" +
-	"\x1aAcknowledgeArchiveResponse2\xfd\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aW\n" +
+	"\n" +
+	"HeadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"\x1c\n" +
+	"\x1aAcknowledgeArchiveResponse\"+\n" +
+	"\x13ReadRecoveryRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard2\xd5\x03\n" +
 	"\vFeedService\x12[\n" +
 	"\fDescribeFeed\x12$.tessaly.node.v1.DescribeFeedRequest\x1a%.tessaly.node.v1.DescribeFeedResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12O\n" +
 	"\tReadImage\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12m\n" +
-	"\x12AcknowledgeArchive\x12*.tessaly.node.v1.AcknowledgeArchiveRequest\x1a+.tessaly.node.v1.AcknowledgeArchiveResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\x12AcknowledgeArchive\x12*.tessaly.node.v1.AcknowledgeArchiveRequest\x1a+.tessaly.node.v1.AcknowledgeArchiveResponse\x12V\n" +
+	"\fReadRecovery\x12$.tessaly.node.v1.ReadRecoveryRequest\x1a .tessaly.logentry.v1.RecoveryRowB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_feed_proto_rawDescOnce sync.Once
@@ -516,7 +587,7 @@ func file_internal_nodepb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_feed_proto_rawDescData
 }
 
-var file_internal_nodepb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_nodepb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_nodepb_feed_proto_goTypes = []any{
 	(*DescribeFeedRequest)(nil),        // 0: tessaly.node.v1.DescribeFeedRequest
 	(*DescribeFeedResponse)(nil),       // 1: tessaly.node.v1.DescribeFeedResponse
@@ -526,29 +597,36 @@ var file_internal_nodepb_feed_proto_goTypes = []any{
 	(*EntryBatch)(nil),                 // 5: tessaly.node.v1.EntryBatch
 	(*AcknowledgeArchiveRequest)(nil),  // 6: tessaly.node.v1.AcknowledgeArchiveRequest
 	(*AcknowledgeArchiveResponse)(nil), // 7: tessaly.node.v1.AcknowledgeArchiveResponse
-	nil,                                // 8: tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
-	(*logentry.Position)(nil),          // 9: tessaly.logentry.v1.Position
-	(*SnapshotRequest)(nil),            // 10: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),              // 11: tessaly.node.v1.SnapshotChunk
+	(*ReadRecoveryRequest)(nil),        // 8: tessaly.node.v1.ReadRecoveryRequest
+	nil,                                // 9: tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
+	nil,                                // 10: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
+	(*logentry.Position)(nil),          // 11: tessaly.logentry.v1.Position
+	(*SnapshotRequest)(nil),            // 12: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),              // 13: tessaly.node.v1.SnapshotChunk
+	(*logentry.RecoveryRow)(nil),       // 14: tessaly.logentry.v1.RecoveryRow
 }
 var file_internal_nodepb_feed_proto_depIdxs = []int32{
 	2,  // 0: tessaly.node.v1.DescribeFeedResponse.stores:type_name -> tessaly.node.v1.FeedStore
 	3,  // 1: tessaly.node.v1.DescribeFeedResponse.replicas:type_name -> tessaly.node.v1.FeedReplica
-	9,  // 2: tessaly.node.v1.FeedReplica.applied:type_name -> tessaly.logentry.v1.Position
-	8,  // 3: tessaly.node.v1.AcknowledgeArchiveRequest.sequences:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
-	0,  // 4: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
-	4,  // 5: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	10, // 6: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
-	6,  // 7: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
-	1,  // 8: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
-	5,  // 9: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	11, // 10: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	7,  // 11: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 2: tessaly.node.v1.FeedReplica.applied:type_name -> tessaly.logentry.v1.Position
+	9,  // 3: tessaly.node.v1.AcknowledgeArchiveRequest.sequences:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
+	10, // 4: tessaly.node.v1.AcknowledgeArchiveRequest.heads:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
+	11, // 5: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 6: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
+	4,  // 7: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	12, // 8: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
+	6,  // 9: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
+	8,  // 10: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
+	1,  // 11: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
+	5,  // 12: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	13, // 13: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	7,  // 14: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
+	14, // 15: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_feed_proto_init() }
@@ -563,7 +641,7 @@ func file_internal_nodepb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_feed_proto_rawDesc), len(file_internal_nodepb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,7 @@ package nodepb
 
 import (
 	context "context"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -23,6 +24,7 @@ const (
 	FeedService_PullEntries_FullMethodName        = "/tessaly.node.v1.FeedService/PullEntries"
 	FeedService_ReadImage_FullMethodName          = "/tessaly.node.v1.FeedService/ReadImage"
 	FeedService_AcknowledgeArchive_FullMethodName = "/tessaly.node.v1.FeedService/AcknowledgeArchive"
+	FeedService_ReadRecovery_FullMethodName       = "/tessaly.node.v1.FeedService/ReadRecovery"
 )
 
 // FeedServiceClient is the client API for FeedService service.
@@ -42,6 +44,8 @@ type FeedServiceClient interface {
 	// AcknowledgeArchive reports what the calling vault copy has made durable. The vault calls every
 	// store, and each keeps its log until two copies have acknowledged it, up to its backlog budget.
 	AcknowledgeArchive(ctx context.Context, in *AcknowledgeArchiveRequest, opts ...grpc.CallOption) (*AcknowledgeArchiveResponse, error)
+	// ReadRecovery returns the recovery row that a replica has applied, or an empty one.
+	ReadRecovery(ctx context.Context, in *ReadRecoveryRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
 }
 
 type feedServiceClient struct {
@@ -110,6 +114,16 @@ func (c *feedServiceClient) AcknowledgeArchive(ctx context.Context, in *Acknowle
 	return out, nil
 }
 
+func (c *feedServiceClient) ReadRecovery(ctx context.Context, in *ReadRecoveryRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(logentry.RecoveryRow)
+	err := c.cc.Invoke(ctx, FeedService_ReadRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedServiceServer is the server API for FeedService service.
 // All implementations must embed UnimplementedFeedServiceServer
 // for forward compatibility.
@@ -127,6 +141,8 @@ type FeedServiceServer interface {
 	// AcknowledgeArchive reports what the calling vault copy has made durable. The vault calls every
 	// store, and each keeps its log until two copies have acknowledged it, up to its backlog budget.
 	AcknowledgeArchive(context.Context, *AcknowledgeArchiveRequest) (*AcknowledgeArchiveResponse, error)
+	// ReadRecovery returns the recovery row that a replica has applied, or an empty one.
+	ReadRecovery(context.Context, *ReadRecoveryRequest) (*logentry.RecoveryRow, error)
 	mustEmbedUnimplementedFeedServiceServer()
 }
 
@@ -148,6 +164,9 @@ func (UnimplementedFeedServiceServer) ReadImage(*SnapshotRequest, grpc.ServerStr
 }
 func (UnimplementedFeedServiceServer) AcknowledgeArchive(context.Context, *AcknowledgeArchiveRequest) (*AcknowledgeArchiveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcknowledgeArchive not implemented")
+}
+func (UnimplementedFeedServiceServer) ReadRecovery(context.Context, *ReadRecoveryRequest) (*logentry.RecoveryRow, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadRecovery not implemented")
 }
 func (UnimplementedFeedServiceServer) mustEmbedUnimplementedFeedServiceServer() {}
 func (UnimplementedFeedServiceServer) testEmbeddedByValue()                     {}
@@ -228,6 +247,24 @@ func _FeedService_AcknowledgeArchive_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _FeedService_ReadRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServiceServer).ReadRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FeedService_ReadRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServiceServer).ReadRecovery(ctx, req.(*ReadRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // FeedService_ServiceDesc is the grpc.ServiceDesc for FeedService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -242,6 +279,10 @@ var FeedService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcknowledgeArchive",
 			Handler:    _FeedService_AcknowledgeArchive_Handler,
+		},
+		{
+			MethodName: "ReadRecovery",
+			Handler:    _FeedService_ReadRecovery_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

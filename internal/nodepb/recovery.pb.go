@@ -64,11 +64,15 @@ type InspectGroupsResponse struct {
 	TopologyVersion uint64                       `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	ExpectsVault    bool                         `protobuf:"varint,3,opt,name=expects_vault,json=expectsVault,proto3" json:"expects_vault,omitempty"`
 	Replicas        map[uint32]*InspectedReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// What the node's gateway has received, and what vault copies have acknowledged to its store.
+	// What the node's gateway has received, and what vault copies have reported to its store.
 	GatewayPositions []*WitnessedPosition `protobuf:"bytes,5,rep,name=gateway_positions,json=gatewayPositions,proto3" json:"gateway_positions,omitempty"`
 	VaultPositions   []*WitnessedPosition `protobuf:"bytes,6,rep,name=vault_positions,json=vaultPositions,proto3" json:"vault_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The store's release sends the revocations of its abandoned replicas.
+	MergesRevocations bool `protobuf:"varint,7,opt,name=merges_revocations,json=mergesRevocations,proto3" json:"merges_revocations,omitempty"`
+	// The shards of which the store has a replica of an earlier epoch whose revocations it has not sent, with the reason.
+	UnmergedShards map[uint32]string `protobuf:"bytes,8,rep,name=unmerged_shards,json=unmergedShards,proto3" json:"unmerged_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InspectGroupsResponse) Reset() {
@@ -139,6 +143,20 @@ func (x *InspectGroupsResponse) GetGatewayPositions() []*WitnessedPosition {
 func (x *InspectGroupsResponse) GetVaultPositions() []*WitnessedPosition {
 	if x != nil {
 		return x.VaultPositions
+	}
+	return nil
+}
+
+func (x *InspectGroupsResponse) GetMergesRevocations() bool {
+	if x != nil {
+		return x.MergesRevocations
+	}
+	return false
+}
+
+func (x *InspectGroupsResponse) GetUnmergedShards() map[uint32]string {
+	if x != nil {
+		return x.UnmergedShards
 	}
 	return nil
 }
@@ -559,8 +577,10 @@ type ReplaceTopologyRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	Topology        *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The nodes to which the called one offers the topology before it stores it.
+	Recipients    []string `protobuf:"bytes,3,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplaceTopologyRequest) Reset() {
@@ -603,6 +623,13 @@ func (x *ReplaceTopologyRequest) GetExpectedVersion() uint64 {
 func (x *ReplaceTopologyRequest) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
+	}
+	return nil
+}
+
+func (x *ReplaceTopologyRequest) GetRecipients() []string {
+	if x != nil {
+		return x.Recipients
 	}
 	return nil
 }
@@ -688,13 +715,14 @@ func (x *GetShardRecoveryRequest) GetShard() uint32 {
 }
 
 type AcceptShardLossRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Principal     string                 `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
-	WithoutVault  bool                   `protobuf:"varint,4,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Shard              uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch              uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Principal          string                 `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	WithoutVault       bool                   `protobuf:"varint,4,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
+	AllowMissingCopies bool                   `protobuf:"varint,5,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AcceptShardLossRequest) Reset() {
@@ -751,6 +779,13 @@ func (x *AcceptShardLossRequest) GetPrincipal() string {
 func (x *AcceptShardLossRequest) GetWithoutVault() bool {
 	if x != nil {
 		return x.WithoutVault
+	}
+	return false
+}
+
+func (x *AcceptShardLossRequest) GetAllowMissingCopies() bool {
+	if x != nil {
+		return x.AllowMissingCopies
 	}
 	return false
 }
@@ -974,7 +1009,9 @@ type ImportOffer struct {
 	// The position of the rows. Absent if the vault has no state of the shard.
 	Position *logentry.Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	// The newest archived position, which the epoch must start above. After damage it is beyond position.
-	Head          *logentry.Position `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	Head *logentry.Position `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	// The epoch that position belongs to. Absent from an earlier release.
+	StateEpoch    *uint64 `protobuf:"varint,6,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1081,13 @@ func (x *ImportOffer) GetHead() *logentry.Position {
 	return nil
 }
 
+func (x *ImportOffer) GetStateEpoch() uint64 {
+	if x != nil && x.StateEpoch != nil {
+		return *x.StateEpoch
+	}
+	return 0
+}
+
 type ImportShardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the last message. A message without it asks for the rows.
@@ -1089,22 +1133,123 @@ func (x *ImportShardResponse) GetRecovery() *logentry.RecoveryRow {
 	return nil
 }
 
+// A request without revocations and without complete only reads the recovery row.
+type MergeRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The call changes nothing unless the shard is in this epoch.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in ApplyLostRevocationsRequest. No revocation covers a record that was created in the epoch.
+	Revocations       []*logentry.Row `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	LatestCommitTimes []int64         `protobuf:"varint,4,rep,packed,name=latest_commit_times,json=latestCommitTimes,proto3" json:"latest_commit_times,omitempty"`
+	// The caller has sent all of its revocations. A copy then sets vault_copies, and a store replica_end.
+	Complete      bool                 `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	VaultCopies   []string             `protobuf:"bytes,6,rep,name=vault_copies,json=vaultCopies,proto3" json:"vault_copies,omitempty"`
+	ReplicaEnd    *logentry.HistoryEnd `protobuf:"bytes,7,opt,name=replica_end,json=replicaEnd,proto3" json:"replica_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRevocationsRequest) Reset() {
+	*x = MergeRevocationsRequest{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRevocationsRequest) ProtoMessage() {}
+
+func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*MergeRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MergeRevocationsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *MergeRevocationsRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *MergeRevocationsRequest) GetRevocations() []*logentry.Row {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *MergeRevocationsRequest) GetLatestCommitTimes() []int64 {
+	if x != nil {
+		return x.LatestCommitTimes
+	}
+	return nil
+}
+
+func (x *MergeRevocationsRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *MergeRevocationsRequest) GetVaultCopies() []string {
+	if x != nil {
+		return x.VaultCopies
+	}
+	return nil
+}
+
+func (x *MergeRevocationsRequest) GetReplicaEnd() *logentry.HistoryEnd {
+	if x != nil {
+		return x.ReplicaEnd
+	}
+	return nil
+}
+
 var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
-	"\x14InspectGroupsRequest\"\xe2\x03\n" +
+	"\x14InspectGroupsRequest\"\xb9\x05\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12#\n" +
 	"\rexpects_vault\x18\x03 \x01(\bR\fexpectsVault\x12P\n" +
 	"\breplicas\x18\x04 \x03(\v24.tessaly.node.v1.InspectGroupsResponse.ReplicasEntryR\breplicas\x12O\n" +
 	"\x11gateway_positions\x18\x05 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x10gatewayPositions\x12K\n" +
-	"\x0fvault_positions\x18\x06 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x0evaultPositions\x1a^\n" +
+	"\x0fvault_positions\x18\x06 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x0evaultPositions\x12-\n" +
+	"\x12merges_revocations\x18\a \x01(\bR\x11mergesRevocations\x12c\n" +
+	"\x0funmerged_shards\x18\b \x03(\v2:.tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntryR\x0eunmergedShards\x1a^\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x127\n" +
-	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\"~\n" +
+	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\x1aA\n" +
+	"\x13UnmergedShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"~\n" +
 	"\x11WitnessedPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x129\n" +
@@ -1138,18 +1283,22 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"older_copy\x18\v \x01(\bR\tolderCopy\x12>\n" +
 	"\rlogged_voters\x18\f \x03(\v2\x19.tessaly.node.v1.VoterSetR\floggedVoters\x12%\n" +
-	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\"z\n" +
+	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\"\x9a\x01\n" +
 	"\x16ReplaceTopologyRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x125\n" +
-	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\"\x19\n" +
+	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\x12\x1e\n" +
+	"\n" +
+	"recipients\x18\x03 \x03(\tR\n" +
+	"recipients\"\x19\n" +
 	"\x17ReplaceTopologyResponse\"/\n" +
 	"\x17GetShardRecoveryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x87\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xb9\x01\n" +
 	"\x16AcceptShardLossRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12#\n" +
-	"\rwithout_vault\x18\x04 \x01(\bR\fwithoutVault\"\x14\n" +
+	"\rwithout_vault\x18\x04 \x01(\bR\fwithoutVault\x120\n" +
+	"\x14allow_missing_copies\x18\x05 \x01(\bR\x12allowMissingCopies\"\x14\n" +
 	"\x12ListImportsRequest\"p\n" +
 	"\x13ListImportsResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -1163,26 +1312,40 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x12ImportShardRequest\x122\n" +
 	"\x05offer\x18\x01 \x01(\v2\x1c.tessaly.node.v1.ImportOfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xc8\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xfe\x01\n" +
 	"\vImportOffer\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x129\n" +
 	"\bposition\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x121\n" +
-	"\x04head\x18\x05 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04head\"S\n" +
+	"\x04head\x18\x05 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04head\x12$\n" +
+	"\vstate_epoch\x18\x06 \x01(\x04H\x00R\n" +
+	"stateEpoch\x88\x01\x01B\x0e\n" +
+	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery2\xdf\x04\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xb2\x02\n" +
+	"\x17MergeRevocationsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x18.tessaly.logentry.v1.RowR\vrevocations\x12.\n" +
+	"\x13latest_commit_times\x18\x04 \x03(\x03R\x11latestCommitTimes\x12\x1a\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12!\n" +
+	"\fvault_copies\x18\x06 \x03(\tR\vvaultCopies\x12@\n" +
+	"\vreplica_end\x18\a \x01(\v2\x1f.tessaly.logentry.v1.HistoryEndR\n" +
+	"replicaEnd2\xbf\x05\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
 	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +
 	"\x0eReadEpochStart\x12&.tessaly.node.v1.ReadEpochStartRequest\x1a'.tessaly.node.v1.ReadEpochStartResponse\x12d\n" +
 	"\x0fReplaceTopology\x12'.tessaly.node.v1.ReplaceTopologyRequest\x1a(.tessaly.node.v1.ReplaceTopologyResponse\x12^\n" +
 	"\x10GetShardRecovery\x12(.tessaly.node.v1.GetShardRecoveryRequest\x1a .tessaly.logentry.v1.RecoveryRow\x12\\\n" +
-	"\x0fAcceptShardLoss\x12'.tessaly.node.v1.AcceptShardLossRequest\x1a .tessaly.logentry.v1.RecoveryRow2\xcf\x01\n" +
+	"\x0fAcceptShardLoss\x12'.tessaly.node.v1.AcceptShardLossRequest\x1a .tessaly.logentry.v1.RecoveryRow\x12^\n" +
+	"\x10MergeRevocations\x12(.tessaly.node.v1.MergeRevocationsRequest\x1a .tessaly.logentry.v1.RecoveryRow2\xaf\x02\n" +
 	"\x15RecoveryImportService\x12X\n" +
 	"\vListImports\x12#.tessaly.node.v1.ListImportsRequest\x1a$.tessaly.node.v1.ListImportsResponse\x12\\\n" +
-	"\vImportShard\x12#.tessaly.node.v1.ImportShardRequest\x1a$.tessaly.node.v1.ImportShardResponse(\x010\x01B-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\vImportShard\x12#.tessaly.node.v1.ImportShardRequest\x1a$.tessaly.node.v1.ImportShardResponse(\x010\x01\x12^\n" +
+	"\x10MergeRevocations\x12(.tessaly.node.v1.MergeRevocationsRequest\x1a .tessaly.logentry.v1.RecoveryRowB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_recovery_proto_rawDescOnce sync.Once
@@ -1196,7 +1359,7 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),    // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),   // 1: tessaly.node.v1.InspectGroupsResponse
@@ -1216,55 +1379,65 @@ var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*ImportShardRequest)(nil),      // 15: tessaly.node.v1.ImportShardRequest
 	(*ImportOffer)(nil),             // 16: tessaly.node.v1.ImportOffer
 	(*ImportShardResponse)(nil),     // 17: tessaly.node.v1.ImportShardResponse
-	nil,                             // 18: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	(*Node)(nil),                    // 19: tessaly.node.v1.Node
-	(*logentry.Position)(nil),       // 20: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),          // 21: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                // 22: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                // 23: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),            // 24: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),    // 25: tessaly.logentry.v1.RecoveryRow
+	(*MergeRevocationsRequest)(nil), // 18: tessaly.node.v1.MergeRevocationsRequest
+	nil,                             // 19: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	nil,                             // 20: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	(*Node)(nil),                    // 21: tessaly.node.v1.Node
+	(*logentry.Position)(nil),       // 22: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),          // 23: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                // 24: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                // 25: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),            // 26: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),    // 27: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),     // 28: tessaly.logentry.v1.HistoryEnd
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	19, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	18, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	21, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	19, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	20, // 4: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
-	2,  // 5: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
-	2,  // 6: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	20, // 7: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	21, // 8: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	22, // 9: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	23, // 10: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	14, // 11: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	16, // 12: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	24, // 13: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	20, // 14: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	20, // 15: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	25, // 16: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	7,  // 17: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	0,  // 18: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 19: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	5,  // 20: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	8,  // 21: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 22: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	11, // 23: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	12, // 24: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	15, // 25: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	1,  // 26: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 27: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 28: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 29: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	25, // 30: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	25, // 31: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	13, // 32: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	17, // 33: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	22, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	2,  // 6: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
+	2,  // 7: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	22, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	23, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	24, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	25, // 11: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	14, // 12: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	16, // 13: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	26, // 14: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	22, // 15: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	22, // 16: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	27, // 17: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	26, // 18: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	28, // 19: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	7,  // 20: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	0,  // 21: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	3,  // 22: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	5,  // 23: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	8,  // 24: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	10, // 25: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	11, // 26: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	18, // 27: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	12, // 28: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	15, // 29: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	18, // 30: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 31: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 32: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 33: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 34: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	27, // 35: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	27, // 36: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	27, // 37: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	13, // 38: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	17, // 39: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	27, // 40: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	31, // [31:41] is the sub-list for method output_type
+	21, // [21:31] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1274,13 +1447,14 @@ func file_internal_nodepb_recovery_proto_init() {
 	}
 	file_internal_nodepb_raft_proto_init()
 	file_internal_nodepb_topology_proto_init()
+	file_internal_nodepb_recovery_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -26,6 +26,7 @@ const (
 	RecoveryPeerService_ReplaceTopology_FullMethodName  = "/tessaly.node.v1.RecoveryPeerService/ReplaceTopology"
 	RecoveryPeerService_GetShardRecovery_FullMethodName = "/tessaly.node.v1.RecoveryPeerService/GetShardRecovery"
 	RecoveryPeerService_AcceptShardLoss_FullMethodName  = "/tessaly.node.v1.RecoveryPeerService/AcceptShardLoss"
+	RecoveryPeerService_MergeRevocations_FullMethodName = "/tessaly.node.v1.RecoveryPeerService/MergeRevocations"
 )
 
 // RecoveryPeerServiceClient is the client API for RecoveryPeerService service.
@@ -46,8 +47,11 @@ type RecoveryPeerServiceClient interface {
 	ReplaceTopology(ctx context.Context, in *ReplaceTopologyRequest, opts ...grpc.CallOption) (*ReplaceTopologyResponse, error)
 	// The remaining calls go to the shard's leader, and return after the release of an entry.
 	GetShardRecovery(ctx context.Context, in *GetShardRecoveryRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
-	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted.
+	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted. It fails
+	// while it needs the revocations of a vault copy.
 	AcceptShardLoss(ctx context.Context, in *AcceptShardLossRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
+	// MergeRevocations commits those revocations of the caller's abandoned replica that the shard lacks.
+	MergeRevocations(ctx context.Context, in *MergeRevocationsRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
 }
 
 type recoveryPeerServiceClient struct {
@@ -118,6 +122,16 @@ func (c *recoveryPeerServiceClient) AcceptShardLoss(ctx context.Context, in *Acc
 	return out, nil
 }
 
+func (c *recoveryPeerServiceClient) MergeRevocations(ctx context.Context, in *MergeRevocationsRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(logentry.RecoveryRow)
+	err := c.cc.Invoke(ctx, RecoveryPeerService_MergeRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecoveryPeerServiceServer is the server API for RecoveryPeerService service.
 // All implementations must embed UnimplementedRecoveryPeerServiceServer
 // for forward compatibility.
@@ -136,8 +150,11 @@ type RecoveryPeerServiceServer interface {
 	ReplaceTopology(context.Context, *ReplaceTopologyRequest) (*ReplaceTopologyResponse, error)
 	// The remaining calls go to the shard's leader, and return after the release of an entry.
 	GetShardRecovery(context.Context, *GetShardRecoveryRequest) (*logentry.RecoveryRow, error)
-	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted.
+	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted. It fails
+	// while it needs the revocations of a vault copy.
 	AcceptShardLoss(context.Context, *AcceptShardLossRequest) (*logentry.RecoveryRow, error)
+	// MergeRevocations commits those revocations of the caller's abandoned replica that the shard lacks.
+	MergeRevocations(context.Context, *MergeRevocationsRequest) (*logentry.RecoveryRow, error)
 	mustEmbedUnimplementedRecoveryPeerServiceServer()
 }
 
@@ -165,6 +182,9 @@ func (UnimplementedRecoveryPeerServiceServer) GetShardRecovery(context.Context, 
 }
 func (UnimplementedRecoveryPeerServiceServer) AcceptShardLoss(context.Context, *AcceptShardLossRequest) (*logentry.RecoveryRow, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptShardLoss not implemented")
+}
+func (UnimplementedRecoveryPeerServiceServer) MergeRevocations(context.Context, *MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeRevocations not implemented")
 }
 func (UnimplementedRecoveryPeerServiceServer) mustEmbedUnimplementedRecoveryPeerServiceServer() {}
 func (UnimplementedRecoveryPeerServiceServer) testEmbeddedByValue()                             {}
@@ -295,6 +315,24 @@ func _RecoveryPeerService_AcceptShardLoss_Handler(srv interface{}, ctx context.C
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RecoveryPeerService_MergeRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeRevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryPeerServiceServer).MergeRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RecoveryPeerService_MergeRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryPeerServiceServer).MergeRevocations(ctx, req.(*MergeRevocationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RecoveryPeerService_ServiceDesc is the grpc.ServiceDesc for RecoveryPeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -326,14 +364,19 @@ var RecoveryPeerService_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "AcceptShardLoss",
 			Handler:    _RecoveryPeerService_AcceptShardLoss_Handler,
 		},
+		{
+			MethodName: "MergeRevocations",
+			Handler:    _RecoveryPeerService_MergeRevocations_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "internal/nodepb/recovery.proto",
 }
 
 const (
-	RecoveryImportService_ListImports_FullMethodName = "/tessaly.node.v1.RecoveryImportService/ListImports"
-	RecoveryImportService_ImportShard_FullMethodName = "/tessaly.node.v1.RecoveryImportService/ImportShard"
+	RecoveryImportService_ListImports_FullMethodName      = "/tessaly.node.v1.RecoveryImportService/ListImports"
+	RecoveryImportService_ImportShard_FullMethodName      = "/tessaly.node.v1.RecoveryImportService/ImportShard"
+	RecoveryImportService_MergeRevocations_FullMethodName = "/tessaly.node.v1.RecoveryImportService/MergeRevocations"
 )
 
 // RecoveryImportServiceClient is the client API for RecoveryImportService service.
@@ -347,6 +390,9 @@ type RecoveryImportServiceClient interface {
 	// ImportShard starts a listed shard's epoch. The vault sends an offer. Unless the store's own replica
 	// includes that state, the store asks for the rows, and the vault sends them.
 	ImportShard(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ImportShardRequest, ImportShardResponse], error)
+	// MergeRevocations commits, on the shard's leader, those revocations of the calling copy that the shard lacks. It
+	// changes nothing once that copy has completed its merge in the epoch.
+	MergeRevocations(ctx context.Context, in *MergeRevocationsRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
 }
 
 type recoveryImportServiceClient struct {
@@ -380,6 +426,16 @@ func (c *recoveryImportServiceClient) ImportShard(ctx context.Context, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type RecoveryImportService_ImportShardClient = grpc.BidiStreamingClient[ImportShardRequest, ImportShardResponse]
 
+func (c *recoveryImportServiceClient) MergeRevocations(ctx context.Context, in *MergeRevocationsRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(logentry.RecoveryRow)
+	err := c.cc.Invoke(ctx, RecoveryImportService_MergeRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecoveryImportServiceServer is the server API for RecoveryImportService service.
 // All implementations must embed UnimplementedRecoveryImportServiceServer
 // for forward compatibility.
@@ -391,6 +447,9 @@ type RecoveryImportServiceServer interface {
 	// ImportShard starts a listed shard's epoch. The vault sends an offer. Unless the store's own replica
 	// includes that state, the store asks for the rows, and the vault sends them.
 	ImportShard(grpc.BidiStreamingServer[ImportShardRequest, ImportShardResponse]) error
+	// MergeRevocations commits, on the shard's leader, those revocations of the calling copy that the shard lacks. It
+	// changes nothing once that copy has completed its merge in the epoch.
+	MergeRevocations(context.Context, *MergeRevocationsRequest) (*logentry.RecoveryRow, error)
 	mustEmbedUnimplementedRecoveryImportServiceServer()
 }
 
@@ -406,6 +465,9 @@ func (UnimplementedRecoveryImportServiceServer) ListImports(context.Context, *Li
 }
 func (UnimplementedRecoveryImportServiceServer) ImportShard(grpc.BidiStreamingServer[ImportShardRequest, ImportShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ImportShard not implemented")
+}
+func (UnimplementedRecoveryImportServiceServer) MergeRevocations(context.Context, *MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeRevocations not implemented")
 }
 func (UnimplementedRecoveryImportServiceServer) mustEmbedUnimplementedRecoveryImportServiceServer() {}
 func (UnimplementedRecoveryImportServiceServer) testEmbeddedByValue()                               {}
@@ -453,6 +515,24 @@ func _RecoveryImportService_ImportShard_Handler(srv interface{}, stream grpc.Ser
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type RecoveryImportService_ImportShardServer = grpc.BidiStreamingServer[ImportShardRequest, ImportShardResponse]
 
+func _RecoveryImportService_MergeRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeRevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryImportServiceServer).MergeRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RecoveryImportService_MergeRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryImportServiceServer).MergeRevocations(ctx, req.(*MergeRevocationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RecoveryImportService_ServiceDesc is the grpc.ServiceDesc for RecoveryImportService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -463,6 +543,10 @@ var RecoveryImportService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListImports",
 			Handler:    _RecoveryImportService_ListImports_Handler,
+		},
+		{
+			MethodName: "MergeRevocations",
+			Handler:    _RecoveryImportService_MergeRevocations_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

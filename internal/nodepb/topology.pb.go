@@ -320,10 +320,13 @@ type PendingRecovery struct {
 	// The seed waits for the vault's offer, instead of using its own replica at once.
 	AwaitsVault bool   `protobuf:"varint,1,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
 	StartedBy   string `protobuf:"bytes,2,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
-	// The operator trusts the disks, and no witness contradicts them, so the epoch starts without a quarantine.
-	Trusted       bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The operator trusts the disks, and no witness contradicts them, so the quarantine ends once every voter
+	// has shown that it has no further write.
+	Trusted bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// No operator has given up the absent stores, so the seed waits for those that may have committed without it.
+	RequiresNewestLog bool `protobuf:"varint,4,opt,name=requires_newest_log,json=requiresNewestLog,proto3" json:"requires_newest_log,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PendingRecovery) Reset() {
@@ -377,6 +380,13 @@ func (x *PendingRecovery) GetTrusted() bool {
 	return false
 }
 
+func (x *PendingRecovery) GetRequiresNewestLog() bool {
+	if x != nil {
+		return x.RequiresNewestLog
+	}
+	return false
+}
+
 var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
@@ -408,12 +418,13 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12<\n" +
-	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"m\n" +
+	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"\x9d\x01\n" +
 	"\x0fPendingRecovery\x12!\n" +
 	"\fawaits_vault\x18\x01 \x01(\bR\vawaitsVault\x12\x1d\n" +
 	"\n" +
 	"started_by\x18\x02 \x01(\tR\tstartedBy\x12\x18\n" +
-	"\atrusted\x18\x03 \x01(\bR\atrustedB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\atrusted\x18\x03 \x01(\bR\atrusted\x12.\n" +
+	"\x13requires_newest_log\x18\x04 \x01(\bR\x11requiresNewestLogB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_topology_proto_rawDescOnce sync.Once

@@ -1329,7 +1329,9 @@ type ForceVerificationResponse struct {
 	Shards           []*TrustedShard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	UnreachableNodes []string        `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The cluster has a vault, but no reachable store knows what it has archived.
-	VaultUnknown  bool `protobuf:"varint,4,opt,name=vault_unknown,json=vaultUnknown,proto3" json:"vault_unknown,omitempty"`
+	VaultUnknown bool `protobuf:"varint,4,opt,name=vault_unknown,json=vaultUnknown,proto3" json:"vault_unknown,omitempty"`
+	// For each group that stays without a quorum, the stores that it lacks.
+	Problems      []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,13 +1394,20 @@ func (x *ForceVerificationResponse) GetVaultUnknown() bool {
 	return false
 }
 
+func (x *ForceVerificationResponse) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 type TrustedShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The store with the newest log.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Who has evidence of writes that this log may lack: "gateway:NAME", "vault:COPY" or "store:NAME".
-	// The shard is quarantined if there is one.
+	// If there is one, only AcceptLoss ends the quarantine.
 	ContradictedBy []string `protobuf:"bytes,3,rep,name=contradicted_by,json=contradictedBy,proto3" json:"contradicted_by,omitempty"`
 	AwaitsVault    bool     `protobuf:"varint,4,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1576,12 +1585,13 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"from_vault\x18\x04 \x01(\bR\tfromVault\x12\x1d\n" +
 	"\n" +
 	"all_stores\x18\x05 \x01(\bR\tallStores\x12#\n" +
-	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\"\xb7\x01\n" +
+	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\"\xd3\x01\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12#\n" +
-	"\rvault_unknown\x18\x04 \x01(\bR\fvaultUnknown\"\x88\x01\n" +
+	"\rvault_unknown\x18\x04 \x01(\bR\fvaultUnknown\x12\x1a\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\"\x88\x01\n" +
 	"\fTrustedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12'\n" +

@@ -53,8 +53,8 @@ type ClusterServiceClient interface {
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
 	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
-	// disks. A shard is quarantined if a gateway or the vault has seen writes that the disks lack. Otherwise
-	// acknowledged writes, revocations included, are lost without notice if a disk is an older copy.
+	// disks. A shard is quarantined until its absent voters return without further writes, or until AcceptLoss. It
+	// fails with FAILED_PRECONDITION if groups lack a quorum, but too few stores are reachable or named for any of them.
 	ForceVerification(ctx context.Context, in *ForceVerificationRequest, opts ...grpc.CallOption) (*ForceVerificationResponse, error)
 }
 
@@ -170,8 +170,8 @@ type ClusterServiceServer interface {
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*ChangeMembershipResponse, error)
 	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
-	// disks. A shard is quarantined if a gateway or the vault has seen writes that the disks lack. Otherwise
-	// acknowledged writes, revocations included, are lost without notice if a disk is an older copy.
+	// disks. A shard is quarantined until its absent voters return without further writes, or until AcceptLoss. It
+	// fails with FAILED_PRECONDITION if groups lack a quorum, but too few stores are reachable or named for any of them.
 	ForceVerification(context.Context, *ForceVerificationRequest) (*ForceVerificationResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }

@@ -378,10 +378,15 @@ type ShardRecovery struct {
 	MissingSince *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
 	MissingUntil *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=missing_until,json=missingUntil,proto3" json:"missing_until,omitempty"`
 	AcceptedBy   string                 `protobuf:"bytes,9,opt,name=accepted_by,json=acceptedBy,proto3" json:"accepted_by,omitempty"`
-	// The vault took no part in the recovery. The next restore that finishes applies its revocations, and clears this.
+	// The vault took no part in the recovery, and not every copy has sent its revocations since.
 	MayLackVaultRevocations bool `protobuf:"varint,10,opt,name=may_lack_vault_revocations,json=mayLackVaultRevocations,proto3" json:"may_lack_vault_revocations,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	VaultTookPart           bool `protobuf:"varint,11,opt,name=vault_took_part,json=vaultTookPart,proto3" json:"vault_took_part,omitempty"`
+	// The vault copies that have not sent their revocations in this epoch. None is known until one copy has.
+	PendingCopies []string `protobuf:"bytes,12,rep,name=pending_copies,json=pendingCopies,proto3" json:"pending_copies,omitempty"`
+	// After 'cluster trust-disk': the quarantine ends by itself if these stores return without further writes.
+	AwaitedStores []string `protobuf:"bytes,13,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRecovery) Reset() {
@@ -484,14 +489,37 @@ func (x *ShardRecovery) GetMayLackVaultRevocations() bool {
 	return false
 }
 
+func (x *ShardRecovery) GetVaultTookPart() bool {
+	if x != nil {
+		return x.VaultTookPart
+	}
+	return false
+}
+
+func (x *ShardRecovery) GetPendingCopies() []string {
+	if x != nil {
+		return x.PendingCopies
+	}
+	return nil
+}
+
+func (x *ShardRecovery) GetAwaitedStores() []string {
+	if x != nil {
+		return x.AwaitedStores
+	}
+	return nil
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch, by shard, whose interval the operator accepts. A shard in another epoch is refused.
 	Epochs map[uint32]uint64 `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Also accepts the shards that have may_lack_vault_revocations, which are refused otherwise.
-	WithoutVault  bool `protobuf:"varint,2,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Waits for no vault copy's revocations.
+	WithoutVault bool `protobuf:"varint,2,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
+	// Also accepts a shard in whose recovery the vault took no part while some of its pending_copies are unreachable.
+	AllowMissingCopies bool `protobuf:"varint,3,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AcceptLossRequest) Reset() {
@@ -538,6 +566,13 @@ func (x *AcceptLossRequest) GetWithoutVault() bool {
 	return false
 }
 
+func (x *AcceptLossRequest) GetAllowMissingCopies() bool {
+	if x != nil {
+		return x.AllowMissingCopies
+	}
+	return false
+}
+
 var File_api_tessaly_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
@@ -564,7 +599,7 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\bsurvivor\x18\x02 \x01(\tR\bsurvivor\"\x14\n" +
 	"\x12GetRecoveryRequest\"C\n" +
 	"\x0eRecoveryStatus\x121\n" +
-	"\x06shards\x18\x01 \x03(\v2\x19.tessaly.v1.ShardRecoveryR\x06shards\"\x9d\x03\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.tessaly.v1.ShardRecoveryR\x06shards\"\x93\x04\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -578,10 +613,14 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\vaccepted_by\x18\t \x01(\tR\n" +
 	"acceptedBy\x12;\n" +
 	"\x1amay_lack_vault_revocations\x18\n" +
-	" \x01(\bR\x17mayLackVaultRevocations\"\xb6\x01\n" +
+	" \x01(\bR\x17mayLackVaultRevocations\x12&\n" +
+	"\x0fvault_took_part\x18\v \x01(\bR\rvaultTookPart\x12%\n" +
+	"\x0epending_copies\x18\f \x03(\tR\rpendingCopies\x12%\n" +
+	"\x0eawaited_stores\x18\r \x03(\tR\rawaitedStores\"\xe8\x01\n" +
 	"\x11AcceptLossRequest\x12A\n" +
 	"\x06epochs\x18\x01 \x03(\v2).tessaly.v1.AcceptLossRequest.EpochsEntryR\x06epochs\x12#\n" +
-	"\rwithout_vault\x18\x02 \x01(\bR\fwithoutVault\x1a9\n" +
+	"\rwithout_vault\x18\x02 \x01(\bR\fwithoutVault\x120\n" +
+	"\x14allow_missing_copies\x18\x03 \x01(\bR\x12allowMissingCopies\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*\xab\x01\n" +

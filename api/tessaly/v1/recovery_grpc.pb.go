@@ -36,7 +36,8 @@ type RecoveryServiceClient interface {
 	StartRecovery(ctx context.Context, in *StartRecoveryRequest, opts ...grpc.CallOption) (*RecoveryPlan, error)
 	// GetRecovery describes the latest recovery of each shard that has had one.
 	GetRecovery(ctx context.Context, in *GetRecoveryRequest, opts ...grpc.CallOption) (*RecoveryStatus, error)
-	// AcceptLoss ends the quarantine of shards. A token whose revocation was lost becomes valid again.
+	// AcceptLoss ends the quarantine of shards. A token whose revocation was lost becomes valid again. It fails with
+	// UNAVAILABLE until every reachable store and vault copy has sent the revocations that it has of earlier epochs.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*RecoveryStatus, error)
 }
 
@@ -90,7 +91,8 @@ type RecoveryServiceServer interface {
 	StartRecovery(context.Context, *StartRecoveryRequest) (*RecoveryPlan, error)
 	// GetRecovery describes the latest recovery of each shard that has had one.
 	GetRecovery(context.Context, *GetRecoveryRequest) (*RecoveryStatus, error)
-	// AcceptLoss ends the quarantine of shards. A token whose revocation was lost becomes valid again.
+	// AcceptLoss ends the quarantine of shards. A token whose revocation was lost becomes valid again. It fails with
+	// UNAVAILABLE until every reachable store and vault copy has sent the revocations that it has of earlier epochs.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*RecoveryStatus, error)
 	mustEmbedUnimplementedRecoveryServiceServer()
 }

@@ -852,7 +852,7 @@ func (x *WatermarkRow) GetExpiry() uint32 {
 }
 
 // RecoveryRow describes the shard's latest rebuild or forced recovery. Until accepted_by is set, the
-// shard is quarantined: it answers checks only for expired tokens and those issued after start_sequence.
+// shard is quarantined: it reports a token valid only if that and its account were created after start_sequence.
 type RecoveryRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the topology.
@@ -866,10 +866,25 @@ type RecoveryRow struct {
 	Source     string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	StartedBy  string `protobuf:"bytes,6,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
 	AcceptedBy string `protobuf:"bytes,7,opt,name=accepted_by,json=acceptedBy,proto3" json:"accepted_by,omitempty"`
-	// The cluster has a vault, which took no part in the recovery, and no restore has finished since.
+	// The cluster has a vault, which took no part in the recovery, and not every copy is among merged_copies.
 	MayLackVaultRevocations bool `protobuf:"varint,8,opt,name=may_lack_vault_revocations,json=mayLackVaultRevocations,proto3" json:"may_lack_vault_revocations,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// A vault copy offered its state to this recovery, and to each earlier one whose quarantine it has inherited.
+	VaultTookPart bool `protobuf:"varint,9,opt,name=vault_took_part,json=vaultTookPart,proto3" json:"vault_took_part,omitempty"`
+	// The vault's copies according to merged_copies, and those whose revocations this epoch has. Both are sorted.
+	VaultCopies  []string `protobuf:"bytes,10,rep,name=vault_copies,json=vaultCopies,proto3" json:"vault_copies,omitempty"`
+	MergedCopies []string `protobuf:"bytes,11,rep,name=merged_copies,json=mergedCopies,proto3" json:"merged_copies,omitempty"`
+	// The state that the epoch continues from. Absent if an earlier release started the epoch.
+	SourceEnd *HistoryEnd `protobuf:"bytes,12,opt,name=source_end,json=sourceEnd,proto3" json:"source_end,omitempty"`
+	// The commit time of the position at start_sequence.
+	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// Nothing shows that a write is missing, so the quarantine ends once no recovery has unconfirmed_voters.
+	Trusted bool `protobuf:"varint,14,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// The store IDs of the source's voters that have not shown that their logs end at or before source_end.
+	UnconfirmedVoters []uint64 `protobuf:"fixed64,15,rep,packed,name=unconfirmed_voters,json=unconfirmedVoters,proto3" json:"unconfirmed_voters,omitempty"`
+	// The latest recoveries that led to the source, oldest first. Their own lists are empty.
+	EarlierRecoveries []*RecoveryRow `protobuf:"bytes,16,rep,name=earlier_recoveries,json=earlierRecoveries,proto3" json:"earlier_recoveries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryRow) Reset() {
@@ -958,6 +973,143 @@ func (x *RecoveryRow) GetMayLackVaultRevocations() bool {
 	return false
 }
 
+func (x *RecoveryRow) GetVaultTookPart() bool {
+	if x != nil {
+		return x.VaultTookPart
+	}
+	return false
+}
+
+func (x *RecoveryRow) GetVaultCopies() []string {
+	if x != nil {
+		return x.VaultCopies
+	}
+	return nil
+}
+
+func (x *RecoveryRow) GetMergedCopies() []string {
+	if x != nil {
+		return x.MergedCopies
+	}
+	return nil
+}
+
+func (x *RecoveryRow) GetSourceEnd() *HistoryEnd {
+	if x != nil {
+		return x.SourceEnd
+	}
+	return nil
+}
+
+func (x *RecoveryRow) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *RecoveryRow) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
+}
+
+func (x *RecoveryRow) GetUnconfirmedVoters() []uint64 {
+	if x != nil {
+		return x.UnconfirmedVoters
+	}
+	return nil
+}
+
+func (x *RecoveryRow) GetEarlierRecoveries() []*RecoveryRow {
+	if x != nil {
+		return x.EarlierRecoveries
+	}
+	return nil
+}
+
+// HistoryEnd describes how far a replica or a vault copy has a shard's history.
+type HistoryEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero if no recovery precedes it.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The last position, which need not have committed.
+	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The commit time of the newest position that is known to have committed.
+	CommittedTime int64 `protobuf:"varint,3,opt,name=committed_time,json=committedTime,proto3" json:"committed_time,omitempty"`
+	// The end of the Raft log. last_term is zero if that is unknown.
+	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryEnd) Reset() {
+	*x = HistoryEnd{}
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEnd) ProtoMessage() {}
+
+func (x *HistoryEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEnd.ProtoReflect.Descriptor instead.
+func (*HistoryEnd) Descriptor() ([]byte, []int) {
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HistoryEnd) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *HistoryEnd) GetCommittedTime() int64 {
+	if x != nil {
+		return x.CommittedTime
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // RosterRow lists the gateway processes that may hold a lease on the shard.
 type RosterRow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -970,7 +1122,7 @@ type RosterRow struct {
 
 func (x *RosterRow) Reset() {
 	*x = RosterRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[11]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1134,7 @@ func (x *RosterRow) String() string {
 func (*RosterRow) ProtoMessage() {}
 
 func (x *RosterRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[11]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1147,7 @@ func (x *RosterRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRow.ProtoReflect.Descriptor instead.
 func (*RosterRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RosterRow) GetHolderIds() []uint64 {
@@ -1024,7 +1176,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1188,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1201,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestRow) GetFingerprint() uint64 {
@@ -1089,7 +1241,7 @@ type RequestResult struct {
 
 func (x *RequestResult) Reset() {
 	*x = RequestResult{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1253,7 @@ func (x *RequestResult) String() string {
 func (*RequestResult) ProtoMessage() {}
 
 func (x *RequestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1266,7 @@ func (x *RequestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
 func (*RequestResult) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestResult) GetRevision() uint64 {
@@ -1162,7 +1314,7 @@ type QuotaRow struct {
 
 func (x *QuotaRow) Reset() {
 	*x = QuotaRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1326,7 @@ func (x *QuotaRow) String() string {
 func (*QuotaRow) ProtoMessage() {}
 
 func (x *QuotaRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1339,7 @@ func (x *QuotaRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
 func (*QuotaRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QuotaRow) GetCount() uint32 {
@@ -1209,7 +1361,7 @@ type PrefixLengthsRow struct {
 
 func (x *PrefixLengthsRow) Reset() {
 	*x = PrefixLengthsRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1373,7 @@ func (x *PrefixLengthsRow) String() string {
 func (*PrefixLengthsRow) ProtoMessage() {}
 
 func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1386,7 @@ func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixLengthsRow.ProtoReflect.Descriptor instead.
 func (*PrefixLengthsRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PrefixLengthsRow) GetLengths() []uint32 {
@@ -1261,7 +1413,7 @@ type SweepCursorRow struct {
 
 func (x *SweepCursorRow) Reset() {
 	*x = SweepCursorRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1425,7 @@ func (x *SweepCursorRow) String() string {
 func (*SweepCursorRow) ProtoMessage() {}
 
 func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1438,7 @@ func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCursorRow.ProtoReflect.Descriptor instead.
 func (*SweepCursorRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SweepCursorRow) GetMarkerKey() []byte {
@@ -1393,7 +1545,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\rRevocationRow\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
-	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xa9\x02\n" +
+	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\x92\x05\n" +
 	"\vRecoveryRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\x12#\n" +
@@ -1404,7 +1556,26 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"started_by\x18\x06 \x01(\tR\tstartedBy\x12\x1f\n" +
 	"\vaccepted_by\x18\a \x01(\tR\n" +
 	"acceptedBy\x12;\n" +
-	"\x1amay_lack_vault_revocations\x18\b \x01(\bR\x17mayLackVaultRevocations\"K\n" +
+	"\x1amay_lack_vault_revocations\x18\b \x01(\bR\x17mayLackVaultRevocations\x12&\n" +
+	"\x0fvault_took_part\x18\t \x01(\bR\rvaultTookPart\x12!\n" +
+	"\fvault_copies\x18\n" +
+	" \x03(\tR\vvaultCopies\x12#\n" +
+	"\rmerged_copies\x18\v \x03(\tR\fmergedCopies\x12>\n" +
+	"\n" +
+	"source_end\x18\f \x01(\v2\x1f.tessaly.logentry.v1.HistoryEndR\tsourceEnd\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\x12\x18\n" +
+	"\atrusted\x18\x0e \x01(\bR\atrusted\x12-\n" +
+	"\x12unconfirmed_voters\x18\x0f \x03(\x06R\x11unconfirmedVoters\x12O\n" +
+	"\x12earlier_recoveries\x18\x10 \x03(\v2 .tessaly.logentry.v1.RecoveryRowR\x11earlierRecoveries\"\xc0\x01\n" +
+	"\n" +
+	"HistoryEnd\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12%\n" +
+	"\x0ecommitted_time\x18\x03 \x01(\x03R\rcommittedTime\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\"K\n" +
 	"\tRosterRow\x12\x1d\n" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +
@@ -1471,7 +1642,7 @@ func file_internal_core_logentry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_logentry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_core_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_logentry_entry_proto_goTypes = []any{
 	(MutationType)(0),        // 0: tessaly.logentry.v1.MutationType
 	(OperationType)(0),       // 1: tessaly.logentry.v1.OperationType
@@ -1486,24 +1657,28 @@ var file_internal_core_logentry_entry_proto_goTypes = []any{
 	(*RevocationRow)(nil),    // 10: tessaly.logentry.v1.RevocationRow
 	(*WatermarkRow)(nil),     // 11: tessaly.logentry.v1.WatermarkRow
 	(*RecoveryRow)(nil),      // 12: tessaly.logentry.v1.RecoveryRow
-	(*RosterRow)(nil),        // 13: tessaly.logentry.v1.RosterRow
-	(*RequestRow)(nil),       // 14: tessaly.logentry.v1.RequestRow
-	(*RequestResult)(nil),    // 15: tessaly.logentry.v1.RequestResult
-	(*QuotaRow)(nil),         // 16: tessaly.logentry.v1.QuotaRow
-	(*PrefixLengthsRow)(nil), // 17: tessaly.logentry.v1.PrefixLengthsRow
-	(*SweepCursorRow)(nil),   // 18: tessaly.logentry.v1.SweepCursorRow
+	(*HistoryEnd)(nil),       // 13: tessaly.logentry.v1.HistoryEnd
+	(*RosterRow)(nil),        // 14: tessaly.logentry.v1.RosterRow
+	(*RequestRow)(nil),       // 15: tessaly.logentry.v1.RequestRow
+	(*RequestResult)(nil),    // 16: tessaly.logentry.v1.RequestResult
+	(*QuotaRow)(nil),         // 17: tessaly.logentry.v1.QuotaRow
+	(*PrefixLengthsRow)(nil), // 18: tessaly.logentry.v1.PrefixLengthsRow
+	(*SweepCursorRow)(nil),   // 19: tessaly.logentry.v1.SweepCursorRow
 }
 var file_internal_core_logentry_entry_proto_depIdxs = []int32{
 	3,  // 0: tessaly.logentry.v1.Entry.mutations:type_name -> tessaly.logentry.v1.Mutation
 	4,  // 1: tessaly.logentry.v1.Entry.operations:type_name -> tessaly.logentry.v1.OperationRecord
 	0,  // 2: tessaly.logentry.v1.Mutation.type:type_name -> tessaly.logentry.v1.MutationType
 	1,  // 3: tessaly.logentry.v1.OperationRecord.type:type_name -> tessaly.logentry.v1.OperationType
-	15, // 4: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 4: tessaly.logentry.v1.RecoveryRow.source_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	12, // 5: tessaly.logentry.v1.RecoveryRow.earlier_recoveries:type_name -> tessaly.logentry.v1.RecoveryRow
+	5,  // 6: tessaly.logentry.v1.HistoryEnd.position:type_name -> tessaly.logentry.v1.Position
+	16, // 7: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_logentry_entry_proto_init() }
@@ -1517,7 +1692,7 @@ func file_internal_core_logentry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_logentry_entry_proto_rawDesc), len(file_internal_core_logentry_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

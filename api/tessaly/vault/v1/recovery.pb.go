@@ -119,8 +119,10 @@ type WaitingShard struct {
 	Store     string `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
 	StartedBy string `protobuf:"bytes,4,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
 	// The newest state that the copy can send. Both are unset if it has none.
-	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	CommitTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	Sequence   uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	CommitTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// The epoch of that state. Absent from an earlier release.
+	StateEpoch    *uint64 `protobuf:"varint,7,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *WaitingShard) GetCommitTime() *timestamppb.Timestamp {
 		return x.CommitTime
 	}
 	return nil
+}
+
+func (x *WaitingShard) GetStateEpoch() uint64 {
+	if x != nil && x.StateEpoch != nil {
+		return *x.StateEpoch
+	}
+	return 0
 }
 
 type SendShardRequest struct {
@@ -327,7 +336,7 @@ const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"\x18ListWaitingShardsRequest\"o\n" +
 	"\x19ListWaitingShardsResponse\x126\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1e.tessaly.vault.v1.WaitingShardR\x06shards\x12\x1a\n" +
-	"\bproblems\x18\x02 \x03(\tR\bproblems\"\xc8\x01\n" +
+	"\bproblems\x18\x02 \x03(\tR\bproblems\"\xfe\x01\n" +
 	"\fWaitingShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -336,7 +345,10 @@ const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"started_by\x18\x04 \x01(\tR\tstartedBy\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12;\n" +
 	"\vcommit_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"commitTime\"T\n" +
+	"commitTime\x12$\n" +
+	"\vstate_epoch\x18\a \x01(\x04H\x00R\n" +
+	"stateEpoch\x88\x01\x01B\x0e\n" +
+	"\f_state_epoch\"T\n" +
 	"\x10SendShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -391,6 +403,7 @@ func file_api_tessaly_vault_v1_recovery_proto_init() {
 	if File_api_tessaly_vault_v1_recovery_proto != nil {
 		return
 	}
+	file_api_tessaly_vault_v1_recovery_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

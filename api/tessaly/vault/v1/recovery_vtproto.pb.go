@@ -138,6 +138,11 @@ func (m *WaitingShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StateEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.CommitTime != nil {
 		size, err := (*timestamppb.Timestamp)(m.CommitTime).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -348,6 +353,9 @@ func (m *WaitingShard) SizeVT() (n int) {
 	if m.CommitTime != nil {
 		l = (*timestamppb.Timestamp)(m.CommitTime).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StateEpoch != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StateEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -749,6 +757,26 @@ func (m *WaitingShard) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1413,6 +1441,26 @@ func (m *WaitingShard) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

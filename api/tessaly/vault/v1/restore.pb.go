@@ -270,7 +270,7 @@ type RestorePlan struct {
 	// The history has a gap, or lags, so the cluster may have lost revocations in a recovery, and the copies may have
 	// different ones. Before approving on any copy, call ApproveRestore with reapply_revocations on all of them.
 	MayLackRevocations bool `protobuf:"varint,10,opt,name=may_lack_revocations,json=mayLackRevocations,proto3" json:"may_lack_revocations,omitempty"`
-	// The restore crosses a recovery, or lets its quarantine end. Without the revocations of every copy, it could
+	// The restore crosses a recovery. Without the revocations of every copy, it could
 	// make a revoked token valid.
 	NeedsEveryCopy bool `protobuf:"varint,11,opt,name=needs_every_copy,json=needsEveryCopy,proto3" json:"needs_every_copy,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -395,6 +395,8 @@ type ApproveRestoreRequest struct {
 	ValidateOnly bool `protobuf:"varint,4,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
 	// Also sends the revocations that this copy has and the cluster lacks, even with validate_only.
 	ReapplyRevocations bool `protobuf:"varint,5,opt,name=reapply_revocations,json=reapplyRevocations,proto3" json:"reapply_revocations,omitempty"`
+	// Approves a restore to a time before a recovery although some copy has not sent its revocations since.
+	AllowMissingCopies bool `protobuf:"varint,6,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *ApproveRestoreRequest) GetValidateOnly() bool {
 func (x *ApproveRestoreRequest) GetReapplyRevocations() bool {
 	if x != nil {
 		return x.ReapplyRevocations
+	}
+	return false
+}
+
+func (x *ApproveRestoreRequest) GetAllowMissingCopies() bool {
+	if x != nil {
+		return x.AllowMissingCopies
 	}
 	return false
 }
@@ -744,13 +753,14 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x10needs_every_copy\x18\v \x01(\bR\x0eneedsEveryCopy\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc2\x02\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12B\n" +
 	"\x0fplanned_changes\x18\x03 \x01(\v2\x19.tessaly.v1.RestoreReportR\x0eplannedChanges\x12#\n" +
 	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12/\n" +
-	"\x13reapply_revocations\x18\x05 \x01(\bR\x12reapplyRevocations\"\x18\n" +
+	"\x13reapply_revocations\x18\x05 \x01(\bR\x12reapplyRevocations\x120\n" +
+	"\x14allow_missing_copies\x18\x06 \x01(\bR\x12allowMissingCopies\"\x18\n" +
 	"\x16ApproveRestoreResponse\"*\n" +
 	"\x11RestoreJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xfc\x02\n" +
