@@ -47,7 +47,7 @@ func addDiskAdvice(err error) error {
 }
 
 func (n *node) isLowOnSpace() bool {
-	return n.store.GetFreeBytes() < int64(n.config.Store.MinimumFreeSpace)
+	return n.store.IsLowOnSpace()
 }
 
 func (n *node) isOutOfSpace() bool {
@@ -84,7 +84,7 @@ func (n *node) buildStoreOptions() store.Options {
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
 		MinRestoreRate:     int64(n.config.Vault.MinimumRestoreRate),
 		GetSpaceShortage:   func(group uint32) (isShort, isOut bool) { return n.placement.GetSpaceShortage(group) },
-		IsLowOnSpace:       n.isLowOnSpace,
+		ReserveBytes:       int64(n.config.Store.MinimumFreeSpace),
 		CacheBytes:         int64(n.config.Store.BlockCacheSize),
 		MemTableBytes:      int64(n.config.Store.MemtableSize),
 		FlushInterval:      n.config.Store.FlushInterval.Duration,

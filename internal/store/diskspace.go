@@ -26,6 +26,9 @@ const (
 // maxRemovalStepBytes is the mean size up to which restore steps count as removals, which carry little but keys.
 const maxRemovalStepBytes = 1 << 10
 
+// IsLowOnSpace reports whether the store's disk is using its reserve. It performs no I/O.
+func (s *Store) IsLowOnSpace() bool { return s.GetFreeBytes() < s.options.ReserveBytes }
+
 func (s *Store) checkDiskSpace(shard uint32, use DiskUse) error {
 	if use == DiskUseWholeReserve {
 		return nil
@@ -68,7 +71,7 @@ func classifyRestoreDiskUse(request *nodepb.ApplyRestoreStepsRequest) DiskUse {
 // which the shards refuse.
 func (s *Store) runReclamation() {
 	for s.waitForInterval(maintenanceInterval) {
-		if !s.options.IsLowOnSpace() {
+		if !s.IsLowOnSpace() {
 			continue
 		}
 		if err := s.db.ReclaimDocuments(s.running); err != nil && s.running.Err() == nil {

@@ -58,9 +58,10 @@ type Options struct {
 	// It yields to an overloaded store; see multiraft.Host.IsOverloaded.
 	MinRestoreRate int64
 	// GetSpaceShortage, if set, reports whether a group's quorum needs a disk that is using its reserve, and one that
-	// has used half of it. IsLowOnSpace reports whether this store's disk is using its reserve. Neither may block.
+	// has used half of it. It must not block.
 	GetSpaceShortage func(group uint32) (isShort, isOut bool)
-	IsLowOnSpace     func() bool
+	// ReserveBytes is store.minimum_free_space.
+	ReserveBytes int64
 	// HasRecentChecks, if set, is that of the gateway in this process. Background work yields to its checks.
 	HasRecentChecks func() bool
 	// CacheBytes is the size of the block cache. Up to four memtables of MemTableBytes are taken from it.
@@ -93,9 +94,6 @@ func (o *Options) normalize() error {
 	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
 	o.Clock = cmp.Or(o.Clock, new(clock.Clock))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	if o.IsLowOnSpace == nil {
-		o.IsLowOnSpace = func() bool { return false }
-	}
 	if o.GetSpaceShortage == nil {
 		o.GetSpaceShortage = func(uint32) (isShort, isOut bool) { return false, false }
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// The vault's backlog leaves a fifth of the disk free, or maxReservedDiskBytes if that is less.
+	// The vault's backlog leaves a fifth of the disk to ordinary writes, or maxReservedDiskBytes if that is less.
 	reservedDiskDivisor  = 5
 	maxReservedDiskBytes = 8 << 30
 	// maxArchiveCopies bounds the vault copies whose acknowledgements a store remembers.
@@ -182,12 +182,12 @@ func (s *Store) countSpareBytes() int64 {
 	if err != nil {
 		return math.MaxInt64 // Maintenance reports the error.
 	}
-	return computeSpareBytes(usage)
+	return s.computeSpareBytes(usage)
 }
 
-// computeSpareBytes is negative if the reserve is already in use.
-func computeSpareBytes(usage vfs.DiskUsage) int64 {
-	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/reservedDiskDivisor, maxReservedDiskBytes))
+// computeSpareBytes is negative if the backlog has to shrink. It excludes ReserveBytes, so that the backlog never stops writes.
+func (s *Store) computeSpareBytes(usage vfs.DiskUsage) int64 {
+	return int64(usage.AvailBytes) - s.options.ReserveBytes - int64(min(usage.TotalBytes/reservedDiskDivisor, maxReservedDiskBytes))
 }
 
 // GetFreeBytes returns the free space of the data directory's disk as of the last second, or math.MaxInt64
@@ -203,7 +203,7 @@ func (s *Store) computeBacklogBudget(logBytes int64) (int64, error) {
 		return 0, fmt.Errorf("read disk usage: directory=%s: %w", s.options.DataDirectory, err)
 	}
 	s.freeBytes.Store(int64(usage.AvailBytes))
-	return max(min(s.options.BacklogBudgetBytes, logBytes+computeSpareBytes(usage)), 0), nil
+	return max(min(s.options.BacklogBudgetBytes, logBytes+s.computeSpareBytes(usage)), 0), nil
 }
 
 func (r *replica) advanceTruncationLimit(budgetBytes int64) error {

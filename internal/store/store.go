@@ -99,6 +99,7 @@ func Open(options Options) (*Store, error) {
 		FS:            options.FS,
 		CacheBytes:    options.CacheBytes,
 		MemTableBytes: options.MemTableBytes,
+		ReserveBytes:  options.ReserveBytes,
 		Logger:        options.Logger,
 	})
 	if err != nil {

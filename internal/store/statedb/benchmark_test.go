@@ -65,8 +65,7 @@ func runWithAndWithoutSeparation(b *testing.B, run func(*testing.B, *workload)) 
 			options := Options{Directory: b.TempDir(), FS: vfs.Default, CacheBytes: 512 << 20, MemTableBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler)}
 			pebbleOptions := buildPebbleOptions(options)
 			policy := pebbleOptions.Experimental.ValueSeparationPolicy()
-			// The benchmark runs faster than real time.
-			policy.Enabled, policy.RewriteMinimumAge = isSeparated, 0
+			policy.Enabled = isSeparated
 			pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
 			db, err := openPebble(options, pebbleOptions)
 			require.NoError(b, err)

@@ -36,13 +36,15 @@ var (
 // ErrShardNotFound reports that the database has no state for a shard.
 var ErrShardNotFound = errors.New("shard has no state")
 
-// Options configures a DB. Every field is required.
+// Options configures a DB. Every field but ReserveBytes is required.
 type Options struct {
 	Directory     string
 	FS            vfs.FS
 	CacheBytes    int64
 	MemTableBytes int64
 	Logger        *slog.Logger
+	// ReserveBytes is the free space below which the store refuses ordinary writes.
+	ReserveBytes int64
 }
 
 // DB is safe for concurrent use, but the calls that change one shard must not overlap.
@@ -53,9 +55,10 @@ type DB struct {
 	fs               vfs.FS
 	directory        string
 	stagingDirectory string
-	changedDocuments documentSample
 	stagedFileCount  atomic.Uint64
 	largeWrites      cpushare.Share
+	// isReclaimed means that no document has changed since ReclaimDocuments began.
+	isReclaimed atomic.Bool
 	// usable ends when fail is called.
 	usable context.Context
 	fail   context.CancelCauseFunc
@@ -68,6 +71,7 @@ func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
 	db := &DB{pebbleOptions: pebbleOptions, fs: options.FS, directory: options.Directory, stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
 	db.watchFailures()
 	db.installBlobGuard()
+	installSpaceGuard(options, pebbleOptions)
 	err := db.checkFilesExist()
 	if err == nil {
 		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)

@@ -111,11 +111,7 @@ func TestCompactionOfDamagedBlobFileFailsTheDatabase(t *testing.T) {
 func TestRewriteOfDamagedBlobFileFailsTheDatabase(t *testing.T) {
 	options := buildOptions(vfs.Default)
 	options.Directory = t.TempDir()
-	pebbleOptions := buildPebbleOptions(options)
-	policy := pebbleOptions.Experimental.ValueSeparationPolicy()
-	policy.RewriteMinimumAge = 0
-	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
-	db, err := openPebble(options, pebbleOptions)
+	db, err := Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.pebble.Close()) })
 	for index := range uint64(10) {

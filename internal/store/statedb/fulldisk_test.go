@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
@@ -88,9 +87,7 @@ func writeUntilFull(t *testing.T, directory string, remainingCount int) {
 	options := buildOptions(&fullDisk{FS: vfs.Default, remainingCount: remainingCount})
 	options.Directory = directory
 	pebbleOptions := buildPebbleOptions(options)
-	policy := pebbleOptions.Experimental.ValueSeparationPolicy()
-	policy.RewriteMinimumAge, pebbleOptions.MaxManifestFileSize = 0, 1
-	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
+	pebbleOptions.MaxManifestFileSize = 1
 	db, err := openPebble(options, pebbleOptions)
 	exitIfFailed(err)
 	go func() {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -59,8 +58,9 @@ func buildPebbleOptions(options Options) *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           separatedValueBytes,
 			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     5 * time.Minute,
-			TargetGarbageRatio:    0.2,
+			// Pebble reads the age only at startup, and a low disk cannot wait for it.
+			RewriteMinimumAge:  0,
+			TargetGarbageRatio: 0.2,
 		}
 	}
 	// Pebble records a flushable ingestion in its write-ahead log only, so a crash would lose it.

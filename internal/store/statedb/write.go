@@ -38,7 +38,9 @@ func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.Ap
 	if err := errors.Join(err, batch.Close()); err != nil {
 		return fmt.Errorf("write state: shard=%d index=%d: %w", shard, applied.GetIndex(), err)
 	}
-	db.changedDocuments.addMutations(shard, mutations)
+	if slices.ContainsFunc(mutations, changesDocument) {
+		db.isReclaimed.Store(false)
+	}
 	return nil
 }
 
