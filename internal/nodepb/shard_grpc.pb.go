@@ -22,6 +22,7 @@ const (
 	ShardService_Write_FullMethodName                = "/tessaly.node.v1.ShardService/Write"
 	ShardService_WriteStream_FullMethodName          = "/tessaly.node.v1.ShardService/WriteStream"
 	ShardService_Read_FullMethodName                 = "/tessaly.node.v1.ShardService/Read"
+	ShardService_FindRequestID_FullMethodName        = "/tessaly.node.v1.ShardService/FindRequestID"
 	ShardService_ChargeRevocations_FullMethodName    = "/tessaly.node.v1.ShardService/ChargeRevocations"
 	ShardService_ReadValiditySnapshot_FullMethodName = "/tessaly.node.v1.ShardService/ReadValiditySnapshot"
 	ShardService_Follow_FullMethodName               = "/tessaly.node.v1.ShardService/Follow"
@@ -46,6 +47,8 @@ type ShardServiceClient interface {
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
+	// FindRequestID reports whether another request has used a request ID. It writes nothing, and waits for no other store.
+	FindRequestID(ctx context.Context, in *FindRequestIDRequest, opts ...grpc.CallOption) (*FindRequestIDResponse, error)
 	// ChargeRevocations debits a principal's rate limit, which the leader of one shard keeps.
 	ChargeRevocations(ctx context.Context, in *ChargeRevocationsRequest, opts ...grpc.CallOption) (*ChargeRevocationsResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
@@ -92,6 +95,16 @@ func (c *shardServiceClient) Read(ctx context.Context, in *ReadRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadResponse)
 	err := c.cc.Invoke(ctx, ShardService_Read_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *shardServiceClient) FindRequestID(ctx context.Context, in *FindRequestIDRequest, opts ...grpc.CallOption) (*FindRequestIDResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindRequestIDResponse)
+	err := c.cc.Invoke(ctx, ShardService_FindRequestID_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +184,8 @@ type ShardServiceServer interface {
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// FindRequestID reports whether another request has used a request ID. It writes nothing, and waits for no other store.
+	FindRequestID(context.Context, *FindRequestIDRequest) (*FindRequestIDResponse, error)
 	// ChargeRevocations debits a principal's rate limit, which the leader of one shard keeps.
 	ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
@@ -198,6 +213,9 @@ func (UnimplementedShardServiceServer) WriteStream(grpc.BidiStreamingServer[Writ
 }
 func (UnimplementedShardServiceServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedShardServiceServer) FindRequestID(context.Context, *FindRequestIDRequest) (*FindRequestIDResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindRequestID not implemented")
 }
 func (UnimplementedShardServiceServer) ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChargeRevocations not implemented")
@@ -275,6 +293,24 @@ func _ShardService_Read_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ShardService_FindRequestID_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindRequestIDRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).FindRequestID(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_FindRequestID_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).FindRequestID(ctx, req.(*FindRequestIDRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ShardService_ChargeRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChargeRevocationsRequest)
 	if err := dec(in); err != nil {
@@ -332,6 +368,10 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Read",
 			Handler:    _ShardService_Read_Handler,
+		},
+		{
+			MethodName: "FindRequestID",
+			Handler:    _ShardService_FindRequestID_Handler,
 		},
 		{
 			MethodName: "ChargeRevocations",

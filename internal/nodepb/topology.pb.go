@@ -133,9 +133,11 @@ type Node struct {
 	// The bytes that a gateway's index may take, or zero. The lowest one limits the rows of the cluster.
 	IndexMemoryLimit uint64 `protobuf:"varint,9,opt,name=index_memory_limit,json=indexMemoryLimit,proto3" json:"index_memory_limit,omitempty"`
 	// The logentry.FormatLevel of the node's release.
-	FormatLevel   uint32 `protobuf:"varint,10,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormatLevel uint32 `protobuf:"varint,10,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
+	// The store's store.max_token_lifetime in nanoseconds. Zero for other nodes, and for earlier releases.
+	MaxTokenLifetime int64 `protobuf:"varint,15,opt,name=max_token_lifetime,json=maxTokenLifetime,proto3" json:"max_token_lifetime,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -234,6 +236,13 @@ func (x *Node) GetIndexMemoryLimit() uint64 {
 func (x *Node) GetFormatLevel() uint32 {
 	if x != nil {
 		return x.FormatLevel
+	}
+	return 0
+}
+
+func (x *Node) GetMaxTokenLifetime() int64 {
+	if x != nil {
+		return x.MaxTokenLifetime
 	}
 	return 0
 }
@@ -401,7 +410,7 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.tessaly.node.v1.NodeR\x05nodes\x127\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1f.tessaly.node.v1.GroupPlacementR\x06shards\x12;\n" +
 	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\x12(\n" +
-	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\"\xb9\x02\n" +
+	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\"\xe7\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -413,7 +422,8 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12,\n" +
 	"\x12index_memory_limit\x18\t \x01(\x04R\x10indexMemoryLimit\x12!\n" +
 	"\fformat_level\x18\n" +
-	" \x01(\rR\vformatLevel\"\xb1\x01\n" +
+	" \x01(\rR\vformatLevel\x12,\n" +
+	"\x12max_token_lifetime\x18\x0f \x01(\x03R\x10maxTokenLifetime\"\xb1\x01\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +

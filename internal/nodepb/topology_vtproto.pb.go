@@ -143,6 +143,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxTokenLifetime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTokenLifetime))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.FormatLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatLevel))
 		i--
@@ -432,6 +437,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.FormatLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatLevel))
+	}
+	if m.MaxTokenLifetime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxTokenLifetime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1033,6 +1041,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTokenLifetime", wireType)
+			}
+			m.MaxTokenLifetime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTokenLifetime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1986,6 +2013,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTokenLifetime", wireType)
+			}
+			m.MaxTokenLifetime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTokenLifetime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -422,7 +422,9 @@ type Token struct {
 	// Zero is unlimited.
 	WriteBytesPerMinute uint64 `protobuf:"varint,12,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
 	// Another system generated the secret.
-	Imported      bool `protobuf:"varint,13,opt,name=imported,proto3" json:"imported,omitempty"`
+	Imported bool `protobuf:"varint,13,opt,name=imported,proto3" json:"imported,omitempty"`
+	// The lifetime that a rotation gives the new token by default. Set only with times_only.
+	RotationTtl   *durationpb.Duration `protobuf:"bytes,14,opt,name=rotation_ttl,json=rotationTtl,proto3" json:"rotation_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *Token) GetImported() bool {
 		return x.Imported
 	}
 	return false
+}
+
+func (x *Token) GetRotationTtl() *durationpb.Duration {
+	if x != nil {
+		return x.RotationTtl
+	}
+	return nil
 }
 
 type ScopeList struct {
@@ -984,7 +993,7 @@ type RotateTokenRequest struct {
 	// The token to revoke.
 	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// ttl and new_token_id are as ttl and token_id in IssueTokenRequest. Without either, the new token has the
-	// lifetime with which the old one was issued or imported, the latter up to 90 days.
+	// lifetime with which the old one was issued or imported, up to store.max_token_lifetime.
 	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	NewTokenId    string               `protobuf:"bytes,4,opt,name=new_token_id,json=newTokenId,proto3" json:"new_token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1182,7 +1191,7 @@ type RevokeTokenRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	TokenId   string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Instead of token_id: the SHA-256 of a secret of another system, as in ImportedToken. If the secret is not imported
-	// yet, it never can be. The digest of a native token revokes nothing.
+	// yet, it never can be, and the caller needs tessaly:revoke without a prefix. The digest of a native token revokes nothing.
 	ImportedSha256 string `protobuf:"bytes,3,opt,name=imported_sha256,json=importedSha256,proto3" json:"imported_sha256,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2793,7 +2802,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\vcreate_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"createTime\x12;\n" +
 	"\vupdate_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"updateTime\"\xfb\x03\n" +
+	"updateTime\"\xb9\x04\n" +
 	"\x05Token\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1f\n" +
@@ -2811,7 +2820,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"expireTime\x124\n" +
 	"\x16revocations_per_minute\x18\v \x01(\rR\x14revocationsPerMinute\x123\n" +
 	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
-	"\bimported\x18\r \x01(\bR\bimported\"#\n" +
+	"\bimported\x18\r \x01(\bR\bimported\x12<\n" +
+	"\frotation_ttl\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\vrotationTtl\"#\n" +
 	"\tScopeList\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\"\x99\x01\n" +
 	"\x14CreateAccountRequest\x12\x1d\n" +
@@ -3115,79 +3125,80 @@ var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	1,  // 4: tessaly.v1.Token.state:type_name -> tessaly.v1.RecordState
 	38, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
 	38, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	6,  // 7: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
-	39, // 8: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	39, // 9: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	38, // 10: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
-	3,  // 11: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
-	2,  // 12: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
-	23, // 13: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
-	38, // 14: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
-	19, // 15: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
-	18, // 16: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
-	19, // 17: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
-	7,  // 18: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
-	8,  // 19: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
-	9,  // 20: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
-	10, // 21: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
-	11, // 22: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
-	12, // 23: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
-	13, // 24: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
-	14, // 25: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
-	15, // 26: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
-	16, // 27: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 28: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
-	22, // 29: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
-	24, // 30: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	27, // 31: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
-	24, // 32: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
-	29, // 33: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
-	18, // 34: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
-	18, // 35: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	31, // 36: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
-	4,  // 37: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	5,  // 38: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	7,  // 39: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	8,  // 40: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	9,  // 41: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	10, // 42: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	11, // 43: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	12, // 44: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	13, // 45: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	14, // 46: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	15, // 47: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	16, // 48: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 49: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	25, // 50: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	20, // 51: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
-	26, // 52: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
-	32, // 53: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	33, // 54: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	35, // 55: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	36, // 56: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	18, // 57: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 58: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 59: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	18, // 60: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	18, // 61: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	18, // 62: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	18, // 63: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	18, // 64: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	18, // 65: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	18, // 66: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	18, // 67: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	30, // 68: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	21, // 69: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
-	28, // 70: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
-	4,  // 71: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	34, // 72: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	5,  // 73: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	37, // 74: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	57, // [57:75] is the sub-list for method output_type
-	39, // [39:57] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	39, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
+	6,  // 8: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
+	39, // 9: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
+	39, // 10: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	38, // 11: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	3,  // 12: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
+	2,  // 13: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
+	23, // 14: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
+	38, // 15: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
+	19, // 16: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
+	18, // 17: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
+	19, // 18: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
+	7,  // 19: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
+	8,  // 20: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
+	9,  // 21: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
+	10, // 22: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
+	11, // 23: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
+	12, // 24: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
+	13, // 25: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
+	14, // 26: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
+	15, // 27: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
+	16, // 28: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 29: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
+	22, // 30: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
+	24, // 31: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
+	27, // 32: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	24, // 33: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	29, // 34: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	18, // 35: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	18, // 36: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	31, // 37: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	4,  // 38: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
+	5,  // 39: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
+	7,  // 40: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	8,  // 41: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	9,  // 42: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	10, // 43: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	11, // 44: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	12, // 45: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	13, // 46: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	14, // 47: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	15, // 48: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	16, // 49: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 50: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	25, // 51: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	20, // 52: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
+	26, // 53: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	32, // 54: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	33, // 55: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	35, // 56: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	36, // 57: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	18, // 58: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 59: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 60: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	18, // 61: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	18, // 62: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	18, // 63: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	18, // 64: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	18, // 65: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	18, // 66: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	18, // 67: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	18, // 68: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	30, // 69: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	21, // 70: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
+	28, // 71: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	4,  // 72: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	34, // 73: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	5,  // 74: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	37, // 75: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	58, // [58:76] is the sub-list for method output_type
+	40, // [40:58] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_registry_proto_init() }

@@ -1166,12 +1166,14 @@ func (x *RosterRow) GetLeaseBound() int64 {
 
 // RequestRow holds the results of a request that had a request ID.
 type RequestRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	CommitTime    int64                  `protobuf:"varint,2,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	Results       []*RequestResult       `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	CommitTime  int64                  `protobuf:"varint,2,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	Results     []*RequestResult       `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	// The refusals among the results are final for each attempt with an arrival time up to this one.
+	RefusedThrough int64 `protobuf:"fixed64,4,opt,name=refused_through,json=refusedThrough,proto3" json:"refused_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RequestRow) Reset() {
@@ -1225,6 +1227,13 @@ func (x *RequestRow) GetResults() []*RequestResult {
 	return nil
 }
 
+func (x *RequestRow) GetRefusedThrough() int64 {
+	if x != nil {
+		return x.RefusedThrough
+	}
+	return 0
+}
+
 // RequestResult is the result of one operation.
 type RequestResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1233,8 +1242,10 @@ type RequestResult struct {
 	// Set only if the server generated the token. Otherwise the repeated request has the ID.
 	TokenId string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// A tessaly.v1.ErrorReason, or zero if the operation was committed.
-	ErrorReason   int32  `protobuf:"varint,4,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
-	ErrorMessage  string `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	ErrorReason  int32  `protobuf:"varint,4,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
+	ErrorMessage string `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// Replaces the row's commit time if a repeat of the request has committed the operation.
+	CommitTime    int64 `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1313,13 @@ func (x *RequestResult) GetErrorMessage() string {
 		return x.ErrorMessage
 	}
 	return ""
+}
+
+func (x *RequestResult) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
 }
 
 // QuotaRow counts a principal's revocations of never-issued IDs in one time bucket.
@@ -1580,20 +1598,23 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +
 	"\vlease_bound\x18\x02 \x01(\x03R\n" +
-	"leaseBound\"\x8d\x01\n" +
+	"leaseBound\"\xb6\x01\n" +
 	"\n" +
 	"RequestRow\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1f\n" +
 	"\vcommit_time\x18\x02 \x01(\x03R\n" +
 	"commitTime\x12<\n" +
-	"\aresults\x18\x03 \x03(\v2\".tessaly.logentry.v1.RequestResultR\aresults\"\xaf\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\".tessaly.logentry.v1.RequestResultR\aresults\x12'\n" +
+	"\x0frefused_through\x18\x04 \x01(\x10R\x0erefusedThrough\"\xd0\x01\n" +
 	"\rRequestResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
 	"accountUid\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\tR\atokenId\x12!\n" +
 	"\ferror_reason\x18\x04 \x01(\x05R\verrorReason\x12#\n" +
-	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\" \n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12\x1f\n" +
+	"\vcommit_time\x18\x06 \x01(\x03R\n" +
+	"commitTime\" \n" +
 	"\bQuotaRow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\",\n" +
 	"\x10PrefixLengthsRow\x12\x18\n" +
