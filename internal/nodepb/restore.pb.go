@@ -156,7 +156,7 @@ func (x *OpenRestoreJobRequest) GetObservedCommitTime() int64 {
 type GetRestoreJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Empty selects every job that is open on the shard.
+	// Empty selects every job that is open on the shard, or still blocks principals there.
 	JobId         string `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,9 +268,11 @@ func (x *CancelRestoreJobRequest) GetReason() string {
 }
 
 type FinishRestoreJobRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	JobId         string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// The job's principals stay blocked until CancelRestoreJob, which the sender calls once no shard has the job open.
+	KeepBlock     bool `protobuf:"varint,3,opt,name=keep_block,json=keepBlock,proto3" json:"keep_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *FinishRestoreJobRequest) GetJobId() string {
 		return x.JobId
 	}
 	return ""
+}
+
+func (x *FinishRestoreJobRequest) GetKeepBlock() bool {
+	if x != nil {
+		return x.KeepBlock
+	}
+	return false
 }
 
 type ReadLiveRowsRequest struct {
@@ -758,9 +767,11 @@ type TokenRestoration struct {
 	// As in AccountRestoration. A token that is missing from the live rows has no live document.
 	Document []byte `protobuf:"bytes,3,opt,name=document,proto3,oneof" json:"document,omitempty"`
 	// The token's account: target_uid, or a UID that was already deleted at the target time.
-	AccountUid    uint64 `protobuf:"fixed64,4,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccountUid uint64 `protobuf:"fixed64,4,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
+	// The account of target_uid was disabled at the target time.
+	TargetDisabled bool `protobuf:"varint,5,opt,name=target_disabled,json=targetDisabled,proto3" json:"target_disabled,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TokenRestoration) Reset() {
@@ -821,6 +832,13 @@ func (x *TokenRestoration) GetAccountUid() uint64 {
 	return 0
 }
 
+func (x *TokenRestoration) GetTargetDisabled() bool {
+	if x != nil {
+		return x.TargetDisabled
+	}
+	return false
+}
+
 var File_internal_nodepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_restore_proto_rawDesc = "" +
@@ -841,10 +859,12 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x17CancelRestoreJobRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"F\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"e\n" +
 	"\x17FinishRestoreJobRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
-	"\x06job_id\x18\x02 \x01(\tR\x05jobId\"\x92\x01\n" +
+	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x1d\n" +
+	"\n" +
+	"keep_block\x18\x03 \x01(\bR\tkeepBlock\"\x92\x01\n" +
 	"\x13ReadLiveRowsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
@@ -874,13 +894,14 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x12AccountRestoration\x121\n" +
 	"\x03row\x18\x01 \x01(\v2\x1f.tessaly.logentry.v1.AccountRowR\x03row\x12\x1f\n" +
 	"\bdocument\x18\x02 \x01(\fH\x00R\bdocument\x88\x01\x01B\v\n" +
-	"\t_document\"\xad\x01\n" +
+	"\t_document\"\xd6\x01\n" +
 	"\x10TokenRestoration\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.TokenRowR\x03row\x12\x1f\n" +
 	"\bdocument\x18\x03 \x01(\fH\x00R\bdocument\x88\x01\x01\x12\x1f\n" +
 	"\vaccount_uid\x18\x04 \x01(\x06R\n" +
-	"accountUidB\v\n" +
+	"accountUid\x12'\n" +
+	"\x0ftarget_disabled\x18\x05 \x01(\bR\x0etargetDisabledB\v\n" +
 	"\t_document2\xbb\x02\n" +
 	"\x15RestoreControlService\x12^\n" +
 	"\x0eOpenRestoreJob\x12&.tessaly.node.v1.OpenRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12^\n" +

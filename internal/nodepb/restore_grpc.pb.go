@@ -32,7 +32,8 @@ const (
 type RestoreControlServiceClient interface {
 	OpenRestoreJob(ctx context.Context, in *OpenRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	GetRestoreJobs(ctx context.Context, in *GetRestoreJobsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
-	// CancelRestoreJob also records an unknown job as cancelled, so that a delayed open is refused.
+	// CancelRestoreJob also records an unknown job as cancelled, so that a delayed open is refused. Of a finished
+	// job, it only ends the block.
 	CancelRestoreJob(ctx context.Context, in *CancelRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 }
 
@@ -82,7 +83,8 @@ func (c *restoreControlServiceClient) CancelRestoreJob(ctx context.Context, in *
 type RestoreControlServiceServer interface {
 	OpenRestoreJob(context.Context, *OpenRestoreJobRequest) (*RestoreJobsResponse, error)
 	GetRestoreJobs(context.Context, *GetRestoreJobsRequest) (*RestoreJobsResponse, error)
-	// CancelRestoreJob also records an unknown job as cancelled, so that a delayed open is refused.
+	// CancelRestoreJob also records an unknown job as cancelled, so that a delayed open is refused. Of a finished
+	// job, it only ends the block.
 	CancelRestoreJob(context.Context, *CancelRestoreJobRequest) (*RestoreJobsResponse, error)
 	mustEmbedUnimplementedRestoreControlServiceServer()
 }

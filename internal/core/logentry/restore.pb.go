@@ -43,8 +43,10 @@ type RestoreJobRow struct {
 	CursorAccountSkipped bool              `protobuf:"varint,10,opt,name=cursor_account_skipped,json=cursorAccountSkipped,proto3" json:"cursor_account_skipped,omitempty"`
 	Report               *v1.RestoreReport `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
 	CancelReason         string            `protobuf:"bytes,12,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The job has finished on this shard, and is one of RestoreFencesRow.blocks.
+	Blocking      bool `protobuf:"varint,13,opt,name=blocking,proto3" json:"blocking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreJobRow) Reset() {
@@ -161,10 +163,19 @@ func (x *RestoreJobRow) GetCancelReason() string {
 	return ""
 }
 
+func (x *RestoreJobRow) GetBlocking() bool {
+	if x != nil {
+		return x.Blocking
+	}
+	return false
+}
+
 // RestoreFencesRow is what every write must know about the open jobs. Their ranges are disjoint.
 type RestoreFencesRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fences        []*RestoreFence        `protobuf:"bytes,1,rep,name=fences,proto3" json:"fences,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Fences []*RestoreFence        `protobuf:"bytes,1,rep,name=fences,proto3" json:"fences,omitempty"`
+	// The former fences of jobs that have finished here and may be open on other shards. They only block their principals.
+	Blocks        []*RestoreFence `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +213,13 @@ func (*RestoreFencesRow) Descriptor() ([]byte, []int) {
 func (x *RestoreFencesRow) GetFences() []*RestoreFence {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *RestoreFencesRow) GetBlocks() []*RestoreFence {
+	if x != nil {
+		return x.Blocks
 	}
 	return nil
 }
@@ -295,8 +313,12 @@ type FencedWriteRow struct {
 	// An operator made one of the writes to the field.
 	ScopesByOperator   bool `protobuf:"varint,5,opt,name=scopes_by_operator,json=scopesByOperator,proto3" json:"scopes_by_operator,omitempty"`
 	DisabledByOperator bool `protobuf:"varint,6,opt,name=disabled_by_operator,json=disabledByOperator,proto3" json:"disabled_by_operator,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// One of the writes disabled the account.
+	HasDisable bool `protobuf:"varint,7,opt,name=has_disable,json=hasDisable,proto3" json:"has_disable,omitempty"`
+	// An operator enabled the account, and no later write disabled it.
+	EnabledByOperator bool `protobuf:"varint,8,opt,name=enabled_by_operator,json=enabledByOperator,proto3" json:"enabled_by_operator,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FencedWriteRow) Reset() {
@@ -371,6 +393,20 @@ func (x *FencedWriteRow) GetDisabledByOperator() bool {
 	return false
 }
 
+func (x *FencedWriteRow) GetHasDisable() bool {
+	if x != nil {
+		return x.HasDisable
+	}
+	return false
+}
+
+func (x *FencedWriteRow) GetEnabledByOperator() bool {
+	if x != nil {
+		return x.EnabledByOperator
+	}
+	return false
+}
+
 // FencedIssuanceRow records the tokens that one UID received after a fence, for the report of a job that
 // removes that UID.
 type FencedIssuanceRow struct {
@@ -430,7 +466,7 @@ var File_internal_core_logentry_restore_proto protoreflect.FileDescriptor
 
 const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\n" +
-	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\xf6\x03\n" +
+	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\x92\x04\n" +
 	"\rRestoreJobRow\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12.\n" +
@@ -447,22 +483,27 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\x16cursor_account_skipped\x18\n" +
 	" \x01(\bR\x14cursorAccountSkipped\x121\n" +
 	"\x06report\x18\v \x01(\v2\x19.tessaly.v1.RestoreReportR\x06report\x12#\n" +
-	"\rcancel_reason\x18\f \x01(\tR\fcancelReason\"M\n" +
+	"\rcancel_reason\x18\f \x01(\tR\fcancelReason\x12\x1a\n" +
+	"\bblocking\x18\r \x01(\bR\bblocking\"\x88\x01\n" +
 	"\x10RestoreFencesRow\x129\n" +
-	"\x06fences\x18\x01 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06fences\"\x98\x01\n" +
+	"\x06fences\x18\x01 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06fences\x129\n" +
+	"\x06blocks\x18\x02 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06blocks\"\x98\x01\n" +
 	"\fRestoreFence\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12-\n" +
-	"\x12blocked_principals\x18\x05 \x03(\tR\x11blockedPrincipals\"\xe3\x01\n" +
+	"\x12blocked_principals\x18\x05 \x03(\tR\x11blockedPrincipals\"\xb4\x02\n" +
 	"\x0eFencedWriteRow\x12!\n" +
 	"\fprevious_uid\x18\x01 \x01(\x06R\vpreviousUid\x12\x16\n" +
 	"\x06scopes\x18\x02 \x01(\bR\x06scopes\x12\x1a\n" +
 	"\bdisabled\x18\x03 \x01(\bR\bdisabled\x12\x1a\n" +
 	"\bdocument\x18\x04 \x01(\bR\bdocument\x12,\n" +
 	"\x12scopes_by_operator\x18\x05 \x01(\bR\x10scopesByOperator\x120\n" +
-	"\x14disabled_by_operator\x18\x06 \x01(\bR\x12disabledByOperator\"Q\n" +
+	"\x14disabled_by_operator\x18\x06 \x01(\bR\x12disabledByOperator\x12\x1f\n" +
+	"\vhas_disable\x18\a \x01(\bR\n" +
+	"hasDisable\x12.\n" +
+	"\x13enabled_by_operator\x18\b \x01(\bR\x11enabledByOperator\"Q\n" +
 	"\x11FencedIssuanceRow\x12\x1f\n" +
 	"\vtoken_count\x18\x01 \x01(\x04R\n" +
 	"tokenCount\x12\x1b\n" +
@@ -496,11 +537,12 @@ var file_internal_core_logentry_restore_proto_depIdxs = []int32{
 	6, // 1: tessaly.logentry.v1.RestoreJobRow.state:type_name -> tessaly.v1.RestoreState
 	7, // 2: tessaly.logentry.v1.RestoreJobRow.report:type_name -> tessaly.v1.RestoreReport
 	2, // 3: tessaly.logentry.v1.RestoreFencesRow.fences:type_name -> tessaly.logentry.v1.RestoreFence
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 4: tessaly.logentry.v1.RestoreFencesRow.blocks:type_name -> tessaly.logentry.v1.RestoreFence
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_logentry_restore_proto_init() }

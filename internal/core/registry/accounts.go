@@ -92,7 +92,9 @@ func (e *evaluator) updateAccount(request *tessalyv1.UpdateAccountRequest) (effe
 	if request.Document != nil {
 		e.replaceDocument(logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()), request.GetDocument())
 	}
-	e.recordFencedWrite(name, row.GetUid(), writtenFields{scopes: request.Scopes != nil, disabled: request.Disabled != nil, document: request.Document != nil})
+	e.recordFencedWrite(name, row.GetUid(), writtenFields{
+		scopes: request.Scopes != nil, disabled: request.Disabled != nil, document: request.Document != nil, disabledValue: disabled,
+	})
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT, name: name, uid: row.GetUid(), hasRevision: true}, nil
 }
 

@@ -157,7 +157,7 @@ func (e *evaluator) authorize(permission Permission, name string) error {
 	if err := e.access.Require(permission, name); err != nil {
 		return err
 	}
-	return e.checkNotBlocked(e.findFence(name))
+	return e.checkNotBlocked(name)
 }
 
 // loadAccount returns the request's view of a name. Whoever changes the account updates the result.

@@ -246,6 +246,10 @@ func (m *model) restoreTokens(name string, target modelState) {
 		if m.written[id+" document"] && !mayBecomeValid {
 			continue
 		}
+		isEnableKept := m.written[name+" disabled"] && !live.disabled && live.uid == owner.uid && target.accounts[name].disabled
+		if _, isLive := m.tokens[id]; !isLive && isEnableKept {
+			continue
+		}
 		if existed {
 			m.tokens[id] = document
 		} else {

@@ -58,6 +58,12 @@ func mergeAccountAccess(live, target AccountAccess, written *logentry.FencedWrit
 	if written.GetDisabled() && (live.Disabled || written.GetDisabledByOperator() || !HasReservedScope(merged.Scopes)) {
 		merged.Disabled = live.Disabled
 	}
+	// With these scopes only an operator could have undone a disable. A row of an earlier release does not tell an
+	// operator's disable from an enable.
+	regainsReservedScope := slices.ContainsFunc(merged.Scopes, func(scope string) bool { return IsReservedScope(scope) && live.lacksScope(scope) })
+	if regainsReservedScope && (written.GetHasDisable() || written.GetDisabledByOperator()) && !written.GetEnabledByOperator() {
+		merged.Disabled = true
+	}
 	if merged.IsWithin(target) {
 		return merged
 	}

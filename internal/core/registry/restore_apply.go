@@ -29,7 +29,7 @@ type stepApplier struct {
 	report    *tessalyv1.RestoreReport
 	fence     *logentry.RestoreFence
 	watermark token.Expiry
-	// blockedIDs are the tokens among the job's blocked principals. The job gives none of them access back.
+	// blockedIDs are the tokens among the job's blocked principals. The job gives neither them nor their accounts access back.
 	blockedIDs []token.ID
 
 	// name is the current account. live is its row and written its write after the fence, or nil.
@@ -137,7 +137,7 @@ func (a *stepApplier) reportOverriddenWrite(tokenID, field string) {
 func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval) {
 	id, uid := token.ID(action.GetTokenId()), action.GetAccountUid()
 	var row logentry.TokenRow
-	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || row.GetCreatedSequence() > a.fence.GetSequence() {
+	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || a.isCreatedAfterFence(&row) {
 		return
 	}
 	if row.GetRevision() > a.fence.GetSequence() {
@@ -150,6 +150,12 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 	}
 	a.deleteTokenRows(a.name, uid, id)
 	a.report.TokensRemoved++
+}
+
+// isCreatedAfterFence judges an imported token by its commit time, because all of them have importedSequence. A shard's
+// commit times increase strictly.
+func (a *stepApplier) isCreatedAfterFence(row *logentry.TokenRow) bool {
+	return row.GetCreatedSequence() > a.fence.GetSequence() || row.GetImported() && row.GetCreateTime() > a.job.GetFenceTime()
 }
 
 // reportRemovedIssuances reports the tokens that the live UID received after the fence. They end with it.
@@ -168,9 +174,7 @@ func (a *stepApplier) reportRemovedIssuances() {
 func (a *stepApplier) resolveAccess(row *logentry.AccountRow) AccountAccess {
 	live, target := GetAccountAccess(a.live, row.GetUid()), GetAccountAccess(row, row.GetUid())
 	result := mergeAccountAccess(live, target, a.written)
-	if slices.ContainsFunc(a.blockedIDs, func(id token.ID) bool {
-		return id.Slot() == token.SlotOf(a.name) && a.isIssuedTo(id, row.GetUid())
-	}) {
+	if a.ownsBlockedToken(row.GetUid()) {
 		result = result.RestrictTo(live)
 	}
 	reportField := func(field string, isTarget, isLive, isWritten bool) {
@@ -184,6 +188,11 @@ func (a *stepApplier) resolveAccess(row *logentry.AccountRow) AccountAccess {
 	reportField(keptScopes, slices.Equal(result.Scopes, target.Scopes), slices.Equal(result.Scopes, live.Scopes), a.written.GetScopes())
 	reportField(keptDisabled, result.Disabled == target.Disabled, result.Disabled == live.Disabled, a.written.GetDisabled())
 	return result
+}
+
+// ownsBlockedToken reports whether the job blocks a token of one UID of the current name.
+func (a *stepApplier) ownsBlockedToken(uid uint64) bool {
+	return slices.ContainsFunc(a.blockedIDs, func(id token.ID) bool { return id.Slot() == token.SlotOf(a.name) && a.isIssuedTo(id, uid) })
 }
 
 // isIssuedTo reports whether the shard has a record of the token's issuance to one UID of the current name.
@@ -272,7 +281,10 @@ func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestora
 
 func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRestoration) {
 	key := record.buildKey(logentry.KindToken)
-	if _, isDeleted := a.getValue(logentry.FencedWriteKey(a.fence.GetSequence(), key)); isDeleted || slices.Contains(a.blockedIDs, record.id) {
+	_, isDeleted := a.getValue(logentry.FencedWriteKey(a.fence.GetSequence(), key))
+	// The token was invalid at the target time, and absent when a kept write enabled its account.
+	isEnabledByKeptWrite := action.GetTargetDisabled() && !GetAccountAccess(a.live, record.uid).Disabled
+	if isDeleted || isEnabledByKeptWrite || a.ownsBlockedToken(record.uid) {
 		a.reportKeptWrite(record.id.String(), keptDeletion)
 		return
 	}

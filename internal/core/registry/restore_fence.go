@@ -11,26 +11,37 @@ func getFenceRange(fence *logentry.RestoreFence) NameRange {
 	return NameRange{Start: string(fence.GetStart()), End: string(fence.GetEnd())}
 }
 
-// getFences returns the fences of the open restore jobs. It reads their row once.
+// getFences returns the fences of the open restore jobs.
 func (t *transaction) getFences() []*logentry.RestoreFence {
+	t.loadFences()
+	return t.fences
+}
+
+// getBlocks returns the former fences of the finished jobs that still block principals.
+func (t *transaction) getBlocks() []*logentry.RestoreFence {
+	t.loadFences()
+	return t.restoreBlocks
+}
+
+// loadFences reads the row of the fences once.
+func (t *transaction) loadFences() {
 	if !t.areFencesLoaded {
 		key := logentry.SingletonKey(logentry.KindRestoreFences)
 		if value, found := t.getValue(key); found {
 			var row logentry.RestoreFencesRow
 			t.decodeRow(key, value, &row)
-			t.fences = row.GetFences()
+			t.fences, t.restoreBlocks = row.GetFences(), row.GetBlocks()
 		}
 		t.areFencesLoaded = true
 	}
-	return t.fences
 }
 
-func (t *transaction) replaceFences(fences []*logentry.RestoreFence) {
-	t.fences = fences
-	if key := logentry.SingletonKey(logentry.KindRestoreFences); len(fences) == 0 {
+func (t *transaction) replaceFences(fences, blocks []*logentry.RestoreFence) {
+	t.fences, t.restoreBlocks = fences, blocks
+	if key := logentry.SingletonKey(logentry.KindRestoreFences); len(fences)+len(blocks) == 0 {
 		t.deleteRow(key)
 	} else {
-		t.putRow(key, &logentry.RestoreFencesRow{Fences: fences})
+		t.putRow(key, &logentry.RestoreFencesRow{Fences: fences, Blocks: blocks})
 	}
 }
 
@@ -44,10 +55,19 @@ func (t *transaction) findFence(name string) *logentry.RestoreFence {
 	return nil
 }
 
-// checkNotBlocked refuses a principal that the fence blocks. A nil fence blocks nobody.
-func (e *evaluator) checkNotBlocked(fence *logentry.RestoreFence) error {
-	if slices.Contains(fence.GetBlockedPrincipals(), e.access.principalName) {
-		return apierror.New(reasonPermissionDenied, "principal=%q is blocked by restore job=%s", e.access.principalName, fence.GetJobId())
+// checkNotBlocked refuses a principal that a restore job blocks at name.
+func (e *evaluator) checkNotBlocked(name string) error {
+	return e.checkRangeNotBlocked(func(blocked NameRange) bool { return blocked.Contains(name) })
+}
+
+// checkRangeNotBlocked refuses a principal that a restore job blocks in a range that isAffected selects.
+func (e *evaluator) checkRangeNotBlocked(isAffected func(blocked NameRange) bool) error {
+	for _, fences := range [...][]*logentry.RestoreFence{e.getFences(), e.getBlocks()} {
+		for _, fence := range fences {
+			if slices.Contains(fence.GetBlockedPrincipals(), e.access.principalName) && isAffected(getFenceRange(fence)) {
+				return apierror.New(reasonPermissionDenied, "principal=%q is blocked by restore job=%s", e.access.principalName, fence.GetJobId())
+			}
+		}
 	}
 	return nil
 }
@@ -55,6 +75,8 @@ func (e *evaluator) checkNotBlocked(fence *logentry.RestoreFence) error {
 // writtenFields lists the fields of an account that one operation writes.
 type writtenFields struct {
 	scopes, disabled, document bool
+	// disabledValue is the value that is written if disabled is set.
+	disabledValue bool
 }
 
 // recordFencedWrite protects a write to a name from the open restore job that covers it, if any.
@@ -73,6 +95,10 @@ func (e *evaluator) recordFencedWrite(name string, previousUID uint64, fields wr
 	row.Scopes, row.Disabled, row.Document = row.GetScopes() || fields.scopes, row.GetDisabled() || fields.disabled, row.GetDocument() || fields.document
 	if e.access.isOperator {
 		row.ScopesByOperator, row.DisabledByOperator = row.GetScopesByOperator() || fields.scopes, row.GetDisabledByOperator() || fields.disabled
+	}
+	if fields.disabled {
+		row.HasDisable = row.GetHasDisable() || fields.disabledValue
+		row.EnabledByOperator = !fields.disabledValue && (e.access.isOperator || row.GetEnabledByOperator())
 	}
 	e.putRow(buildFencedAccountKey(fence, name), row)
 }

@@ -196,8 +196,8 @@ func (r *restorer) openJob(request *nodepb.OpenRestoreJobRequest) (*logentry.Res
 			return nil, newPreconditionError("range %s overlaps range %s of restore job=%s; wait for that job or cancel it", names, other, fence.GetJobId())
 		}
 	}
-	if len(fences) >= MaxOpenRestoreJobs {
-		return nil, newPreconditionError("%d restore jobs are open, which is the limit; wait for one or cancel it", len(fences))
+	if count := len(fences) + len(r.getBlocks()); count >= MaxOpenRestoreJobs {
+		return nil, newPreconditionError("%d restore jobs are open, which is the limit; wait for one or cancel it", count)
 	}
 	job := &logentry.RestoreJobRow{
 		JobId: jobID, Specification: specification, State: tessalyv1.RestoreState_RESTORE_STATE_OPEN,
@@ -206,11 +206,11 @@ func (r *restorer) openJob(request *nodepb.OpenRestoreJobRequest) (*logentry.Res
 	r.putJob(job)
 	r.replaceFences(append(fences, &logentry.RestoreFence{
 		JobId: jobID, Sequence: r.Sequence, Start: []byte(names.Start), End: []byte(names.End), BlockedPrincipals: specification.GetBlockedPrincipals(),
-	}))
+	}), r.getBlocks())
 	return job, nil
 }
 
-// GetRestoreJobs returns one job or all open ones, in an outcome without mutations.
+// GetRestoreJobs returns one job, or all that are open or blocking, in an outcome without mutations.
 func GetRestoreJobs(reader Reader, environment Environment, request *nodepb.GetRestoreJobsRequest) (RestoreOutcome, error) {
 	r := newRestorer(reader, environment)
 	if jobID := request.GetJobId(); jobID != "" {
@@ -220,7 +220,7 @@ func GetRestoreJobs(reader Reader, environment Environment, request *nodepb.GetR
 		return r.buildOutcome(nil, r.getJob(jobID))
 	}
 	var jobs []*logentry.RestoreJobRow
-	for _, fence := range r.getFences() {
+	for _, fence := range slices.Concat(r.getFences(), r.getBlocks()) {
 		jobs = append(jobs, r.getJob(fence.GetJobId()))
 	}
 	return r.buildOutcome(nil, jobs...)
@@ -229,11 +229,15 @@ func GetRestoreJobs(reader Reader, environment Environment, request *nodepb.GetR
 // FinishRestoreJob evaluates the end of a job. A repeat changes nothing.
 func FinishRestoreJob(reader Reader, environment Environment, request *nodepb.FinishRestoreJobRequest) (RestoreOutcome, error) {
 	r := newRestorer(reader, environment)
-	job, _, rejection := r.findOpenJob(request.GetJobId())
+	job, fence, rejection := r.findOpenJob(request.GetJobId())
 	if job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_FINISHED {
 		return r.buildOutcome(nil, job)
 	}
 	if rejection == nil {
+		if job.Blocking = request.GetKeepBlock() && len(fence.GetBlockedPrincipals()) > 0; job.GetBlocking() {
+			// closeJob writes the row.
+			r.restoreBlocks = append(r.getBlocks(), fence)
+		}
 		r.closeJob(job, tessalyv1.RestoreState_RESTORE_STATE_FINISHED)
 		// The vault sends its lost revocations before the first step of a job.
 		if recovery := r.getRecovery(); recovery.GetMayLackVaultRevocations() && job.GetFenceSequence() > recovery.GetStartSequence() {
@@ -244,7 +248,7 @@ func FinishRestoreJob(reader Reader, environment Environment, request *nodepb.Fi
 	return r.buildOutcome(rejection, job)
 }
 
-// CancelRestoreJob evaluates the cancellation of a job. A closed job is left as it is, and an unknown
+// CancelRestoreJob evaluates the cancellation of a job. A closed job only loses its block, and an unknown
 // one is recorded as cancelled, so that a delayed open cannot leave a fence behind.
 func CancelRestoreJob(reader Reader, environment Environment, request *nodepb.CancelRestoreJobRequest) (RestoreOutcome, error) {
 	r := newRestorer(reader, environment)
@@ -258,6 +262,11 @@ func CancelRestoreJob(reader Reader, environment Environment, request *nodepb.Ca
 	if job == nil {
 		job = &logentry.RestoreJobRow{JobId: request.GetJobId()}
 	} else if !IsRestoreJobOpen(job) {
+		if job.GetBlocking() {
+			job.Blocking = false
+			r.replaceFences(r.getFences(), deleteJobFence(r.getBlocks(), job))
+			r.putJob(job)
+		}
 		return r.buildOutcome(nil, job)
 	}
 	job.CancelReason = request.GetReason()
@@ -267,9 +276,13 @@ func CancelRestoreJob(reader Reader, environment Environment, request *nodepb.Ca
 
 func (r *restorer) closeJob(job *logentry.RestoreJobRow, state tessalyv1.RestoreState) {
 	if IsRestoreJobOpen(job) {
-		r.replaceFences(slices.DeleteFunc(r.getFences(), func(fence *logentry.RestoreFence) bool { return fence.GetJobId() == job.GetJobId() }))
+		r.replaceFences(deleteJobFence(r.getFences(), job), r.getBlocks())
 		r.deleteRange(logentry.FencedWriteKey(job.GetFenceSequence(), nil), logentry.FencedWriteKey(job.GetFenceSequence()+1, nil))
 	}
 	job.State, job.CloseTime = state, r.CommitTime
 	r.putJob(job)
+}
+
+func deleteJobFence(fences []*logentry.RestoreFence, job *logentry.RestoreJobRow) []*logentry.RestoreFence {
+	return slices.DeleteFunc(fences, func(fence *logentry.RestoreFence) bool { return fence.GetJobId() == job.GetJobId() })
 }

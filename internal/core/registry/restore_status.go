@@ -22,6 +22,9 @@ func SummarizeRestoreJobs(jobs []*logentry.RestoreJobRow) *tessalyv1.RestoreStat
 		if fenceTime := job.GetFenceTime(); fenceTime != 0 && (openTime == 0 || fenceTime < openTime) {
 			openTime = fenceTime
 		}
+		if job.GetBlocking() {
+			status.BlockingShardCount++
+		}
 		closeTime = max(closeTime, job.GetCloseTime())
 		AddRestoreReport(status.GetReport(), job.GetReport())
 	}

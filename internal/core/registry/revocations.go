@@ -25,7 +25,7 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	}
 	marker := e.getMarker(id)
 	if name := marker.GetAccount(); name != "" {
-		if err := cmp.Or(e.access.requireForToken(PermissionRevoke, name), e.checkNotBlocked(e.findFence(name))); err != nil {
+		if err := cmp.Or(e.access.requireForToken(PermissionRevoke, name), e.checkNotBlocked(name)); err != nil {
 			return effect{}, err
 		}
 	}
@@ -91,10 +91,8 @@ func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect
 	if err := e.access.RequireOperator("revoke by prefix"); err != nil {
 		return effect{}, err
 	}
-	for _, fence := range e.getFences() {
-		if err := e.checkNotBlocked(fence); err != nil && PrefixRange(prefix).Overlaps(getFenceRange(fence)) {
-			return effect{}, err
-		}
+	if err := e.checkRangeNotBlocked(PrefixRange(prefix).Overlaps); err != nil {
+		return effect{}, err
 	}
 	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
 	e.putRevocation(logentry.NameKey(logentry.KindPrefixRevocation, prefix))

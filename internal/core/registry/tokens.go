@@ -116,7 +116,7 @@ func (e *evaluator) findTokenForWrite(idText string, expectedRevision uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	return record, cmp.Or(e.checkNotBlocked(e.findFence(record.account)), checkRevision(expectedRevision, record.row.GetRevision()))
+	return record, cmp.Or(e.checkNotBlocked(record.account), checkRevision(expectedRevision, record.row.GetRevision()))
 }
 
 // rotateToken accepts only a valid token, so of two concurrent rotations exactly one succeeds.

@@ -40,6 +40,7 @@ type transaction struct {
 	indexedCount int
 
 	fences          []*logentry.RestoreFence
+	restoreBlocks   []*logentry.RestoreFence
 	areFencesLoaded bool
 }
 

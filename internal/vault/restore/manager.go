@@ -109,7 +109,8 @@ func (m *Manager) runJob(ctx context.Context, job *approvedJob, approval *vaultv
 		r := &runner{manager: m, approval: approval, shard: shard, logger: logger.With("shard", shard.GetNumber())}
 		runners.Go(func() { r.run(ctx, func(err error) { m.recordProblem(job, r, err) }) })
 	}
-	if runners.Wait(); ctx.Err() != nil {
+	runners.Wait()
+	if m.endBlocks(ctx, approval); ctx.Err() != nil {
 		return
 	}
 	m.mutex.Lock()

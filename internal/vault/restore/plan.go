@@ -96,17 +96,16 @@ type planner struct {
 	request *vaultv1.PlanRestoreRequest
 	plan    *vaultv1.RestorePlan
 	// blockedUIDs holds the account of each blocked token that the shard has issued.
-	blockedUIDs map[token.ID]uint64
+	blockedUIDs []uint64
 }
 
 func (p *planner) planChanges(ctx context.Context) error {
-	p.blockedUIDs = map[token.ID]uint64{}
 	for _, id := range registry.ListBlockedTokenIDs(p.request.GetSpecification().GetBlockedPrincipals()) {
 		var marker logentry.TokenMarkerRow
 		if err := p.readRow(ctx, logentry.IDKey(logentry.KindTokenMarker, id), p.getLastSequence(), &marker); err != nil {
 			return err
 		} else if marker.GetAccount() != "" {
-			p.blockedUIDs[id] = marker.GetAccountUid()
+			p.blockedUIDs = append(p.blockedUIDs, marker.GetAccountUid())
 		}
 	}
 	for account, err := range p.scanAccounts(ctx, "") {
@@ -142,7 +141,7 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 	}
 	hasSteps, grantsAccess := false, false
 	err := p.emitSteps(ctx, account, func(s step) error {
-		if id := s.message.GetRestoreToken().GetTokenId(); id != nil && !s.isLiveToken && p.blockedUIDs[token.ID(id)] != 0 {
+		if restoration := s.message.GetRestoreToken(); restoration != nil && !s.isLiveToken && slices.Contains(p.blockedUIDs, restoration.GetAccountUid()) {
 			return nil
 		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()

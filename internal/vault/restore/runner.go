@@ -101,7 +101,7 @@ func (r *runner) attempt(ctx context.Context) (isClosed bool, err error) {
 	if err := r.applyJob(ctx, job); err != nil {
 		return false, err
 	}
-	_, err = callLeader(ctx, find, nodepb.RestoreApplyServiceClient.FinishRestoreJob, &nodepb.FinishRestoreJobRequest{Shard: number, JobId: job.GetJobId()})
+	_, err = callLeader(ctx, find, nodepb.RestoreApplyServiceClient.FinishRestoreJob, &nodepb.FinishRestoreJobRequest{Shard: number, JobId: job.GetJobId(), KeepBlock: true})
 	return err == nil, err
 }
 

@@ -150,7 +150,9 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 }
 
 func emitTokenStep(account *accountChanges, change, documentChange *rowChange, emit func(step) error) error {
-	restoration := &nodepb.TokenRestoration{AccountUid: change.key.UID, TokenId: change.key.TokenID[:], Row: new(logentry.TokenRow)}
+	restoration := &nodepb.TokenRestoration{
+		AccountUid: change.key.UID, TokenId: change.key.TokenID[:], Row: new(logentry.TokenRow), TargetDisabled: account.target.GetDisabled(),
+	}
 	if err := restoration.Row.UnmarshalVT(change.target.Value); err != nil {
 		return fmt.Errorf("%w: decode archived row of token_id=%s: %w", errPermanent, change.key.TokenID, err)
 	}

@@ -45,7 +45,9 @@ func ComputeRestoreSteps(t require.TestingT, target, current Rows, names registr
 		default:
 			row, document := new(logentry.TokenRow), compareDocument(logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
 			require.NoError(t, row.UnmarshalVT(value))
-			step.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: &nodepb.TokenRestoration{AccountUid: key.UID, TokenId: key.TokenID[:], Row: row, Document: document}}
+			step.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: &nodepb.TokenRestoration{
+				AccountUid: key.UID, TokenId: key.TokenID[:], Row: row, Document: document, TargetDisabled: account.GetDisabled(),
+			}}
 		}
 		steps = append(steps, step)
 	}
