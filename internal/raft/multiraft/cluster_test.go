@@ -60,6 +60,7 @@ type testStore struct {
 
 	listener        atomic.Pointer[bufconn.Listener]
 	isIsolated      atomic.Bool
+	unreachableID   atomic.Uint64
 	cannotLead      atomic.Bool
 	isLagging       atomic.Bool
 	hasApplyBacklog atomic.Bool
@@ -253,14 +254,14 @@ func dialTestStore(target *testStore) (*grpc.ClientConn, error) {
 		}))
 }
 
-// testConnection adds the caller's identity, and fails while either store is isolated.
+// testConnection adds the caller's identity, and fails while either store is isolated or has no link to the other.
 type testConnection struct {
 	*grpc.ClientConn
 	from, to *testStore
 }
 
 func (c testConnection) checkConnected() error {
-	if c.from.isIsolated.Load() || c.to.isIsolated.Load() {
+	if c.from.isIsolated.Load() || c.to.isIsolated.Load() || c.from.unreachableID.Load() == c.to.id || c.to.unreachableID.Load() == c.from.id {
 		return status.Error(codes.Unavailable, "isolated")
 	}
 	return nil

@@ -26,6 +26,9 @@ type Claim struct {
 	// a quorum with this store, the claim is decided at once. The outcome then holds for the earlier of that
 	// reading and the ConfirmLeadership call.
 	WitnessID uint64
+	// WitnessIncarnation is the witness's incarnation, and LeaderIncarnation the highest one of this store that the
+	// witness knew after that reading. The witness does not count if either process has been superseded.
+	WitnessIncarnation, LeaderIncarnation uint64
 }
 
 // Confirmation is the outcome of one Claim.
@@ -143,7 +146,10 @@ func (c *confirmer) startRound(claims []Claim, report func([]Confirmation)) ([]C
 		h.ConfirmTerm(claim.Group)
 		pending := pendingClaim{Confirmation: Confirmation{Claim: claim, Index: i}, view: c.findLeaderView(claim)}
 		if pending.view != nil {
-			pending.confirmers = pending.getVoterBit(h.options.StoreID) | pending.getVoterBit(claim.WitnessID)
+			pending.confirmers = pending.getVoterBit(h.options.StoreID)
+			if !h.incarnations.isSuperseded(claim.WitnessID, claim.WitnessIncarnation) && claim.LeaderIncarnation <= h.incarnations.getOwn() {
+				pending.confirmers |= pending.getVoterBit(claim.WitnessID)
+			}
 		}
 		if c.decideClaim(&pending, false) {
 			outcomes = append(slices.Grow(outcomes, len(claims)-i), pending.Confirmation)

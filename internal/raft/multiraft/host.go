@@ -138,10 +138,7 @@ func (h *Host) Run(ctx context.Context) error {
 		h.fail(h.log.Err())
 	}
 	closeErr := h.Close()
-	if cause := context.Cause(h.ctx); !errors.Is(cause, ErrStopped) {
-		return errors.Join(fmt.Errorf("run raft host: %w", cause), closeErr)
-	}
-	return closeErr
+	return errors.Join(h.Err(), closeErr)
 }
 
 // Close stops the host and closes the state machines and the log. It is idempotent.
@@ -173,6 +170,17 @@ func (h *Host) shutDown() error {
 
 // fail makes Run return err, unless the host is already stopping.
 func (h *Host) fail(err error) { h.cancel(err) }
+
+// Done is closed when the host begins to stop. Run returns only once the disk has finished its writes.
+func (h *Host) Done() <-chan struct{} { return h.ctx.Done() }
+
+// Err returns the failure that has stopped the host, or nil.
+func (h *Host) Err() error {
+	if cause := context.Cause(h.ctx); cause != nil && !errors.Is(cause, ErrStopped) {
+		return fmt.Errorf("run raft host: %w", cause)
+	}
+	return nil
+}
 
 // startTask runs task on a goroutine that Close waits for, unless the host is stopping.
 func (h *Host) startTask(task func()) {

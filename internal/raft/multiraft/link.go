@@ -55,6 +55,8 @@ type link struct {
 	stream     nodepb.RaftService_SendMessagesClient
 	spareQueue []outgoing
 	builder    batchBuilder
+	// sentIncarnations is at most as new as the stream's last header.
+	sentIncarnations *KnownIncarnations
 }
 
 func (h *Host) startLink(storeID uint64, lane transport.Lane, maxQueueBytes int) *link {
@@ -131,6 +133,9 @@ func (l *link) sendItems(items []outgoing) {
 	remaining := items
 	for len(remaining) > 0 && l.stream != nil {
 		rest := l.builder.addItems(remaining)
+		if known := l.host.GetKnownIncarnations(); known != l.sentIncarnations {
+			l.sentIncarnations, l.builder.batch.Header = known, l.host.newHeader(l.storeID)
+		}
 		err := l.stream.Send(&l.builder.batch)
 		if l.builder.reset(); err != nil {
 			break

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,10 +32,14 @@ type highWaterMark struct {
 	incarnation atomic.Uint64
 	// isOlderCopy is set if the mark, or a peer that knows a later incarnation, has contradicted the disk.
 	isOlderCopy atomic.Bool
+
+	// mutex guards sequence and the writes of file.
+	mutex    sync.Mutex
+	sequence uint64
 }
 
-// open takes the given incarnation unless the stored mark vouches for the log.
-func (m *highWaterMark) open(options Options, logSequence, incarnation uint64) (err error) {
+// open takes the given incarnation unless the stored mark vouches for the log, which has recorded loggedIncarnation.
+func (m *highWaterMark) open(options Options, logSequence, loggedIncarnation, incarnation uint64) (err error) {
 	m.incarnation.Store(incarnation)
 	bootID := []byte(options.BootID)
 	if len(bootID) == 0 {
@@ -57,9 +62,9 @@ func (m *highWaterMark) open(options Options, logSequence, incarnation uint64) (
 		err, m.file = m.file.Close(), nil
 		return err
 	}
-	if stored, sequence, isValid := m.read(); isValid && sequence <= logSequence {
+	if stored, sequence, isValid := m.read(); isValid && sequence <= logSequence && stored >= loggedIncarnation {
 		m.incarnation.Store(stored)
-	} else if isValid {
+	} else if isValid && sequence > logSequence {
 		m.isOlderCopy.Store(true)
 		options.Logger.Warn("the data directory is an older copy", "log_sequence", logSequence, "high_water_mark", sequence)
 	}
@@ -84,18 +89,25 @@ func (m *highWaterMark) encode(incarnation, sequence uint64) []byte {
 
 // advance must succeed before a write is acknowledged: a stale mark would vouch for an older copy.
 func (m *highWaterMark) advance(sequence uint64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.file == nil {
 		return nil
 	}
-	if _, err := m.file.WriteAt(m.encode(m.incarnation.Load(), sequence), 0); err != nil {
+	m.sequence = max(m.sequence, sequence)
+	if _, err := m.file.WriteAt(m.encode(m.incarnation.Load(), m.sequence), 0); err != nil {
 		return fmt.Errorf("write high-water mark: %w", err)
 	}
 	return nil
 }
 
 func (m *highWaterMark) close() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.file == nil {
 		return nil
 	}
-	return m.file.Close()
+	file := m.file
+	m.file = nil
+	return file.Close()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
@@ -29,7 +30,7 @@ func (h *Host) checkRunning() error {
 }
 
 // checkHeader also rejects a call for another store ID, such as the one that this node had before
-// its data directory was replaced.
+// its data directory was replaced. It records the incarnations of a valid header.
 func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error {
 	if version := header.GetProtocolVersion(); version != protocolVersion {
 		return status.Errorf(codes.FailedPrecondition, "protocol_version=%d, expected %d", version, protocolVersion)
@@ -43,13 +44,26 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	if err := h.options.AuthorizeStore(ctx, header.FromStoreId); err != nil {
 		return status.Errorf(codes.PermissionDenied, "from_store_id=%016x: %v", header.FromStoreId, err)
 	}
-	return h.checkRunning()
+	if err := h.checkRunning(); err != nil {
+		return err
+	}
+	return h.recordHeader(header)
+}
+
+// recordHeader notes the incarnations in a header.
+func (h *Host) recordHeader(header *nodepb.RaftHeader) error {
+	h.incarnations.record(map[uint64]uint64{header.FromStoreId: header.Incarnation})
+	if err := h.observeIncarnations(header.FromStoreId, header.KnownIncarnations); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return nil
 }
 
 // checkIncarnation refuses a process of a store that has since run from another copy of its disk.
 func (h *Host) checkIncarnation(header *nodepb.RaftHeader) error {
-	if newest := h.incarnations.record(header.FromStoreId, header.Incarnation); header.Incarnation != 0 && header.Incarnation < newest {
-		return status.Errorf(codes.Aborted, "from_store_id=%016x has incarnation=%016x, expected at least %016x", header.FromStoreId, header.Incarnation, newest)
+	if h.incarnations.isSuperseded(header.FromStoreId, header.Incarnation) {
+		return status.Errorf(codes.Aborted, "from_store_id=%016x has incarnation=%016x, expected at least %016x",
+			header.FromStoreId, header.Incarnation, h.incarnations.getHighest(header.FromStoreId))
 	}
 	return nil
 }
@@ -67,6 +81,12 @@ func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch,
 	receiver.peer.incomingStreamCount.Add(1)
 	defer receiver.peer.incomingStreamCount.Add(-1)
 	handleBatch := func(batch *nodepb.RaftBatch) error {
+		if repeated := batch.Header; repeated != nil {
+			header.Incarnation, header.KnownIncarnations = repeated.Incarnation, repeated.KnownIncarnations
+			if err := s.host.recordHeader(header); err != nil {
+				return err
+			}
+		}
 		if err := cmp.Or(s.host.checkRunning(), s.host.checkIncarnation(header)); err != nil {
 			return err
 		}
@@ -157,13 +177,17 @@ func (s *service) SendSnapshot(stream grpc.ClientStreamingServer[nodepb.RaftSnap
 }
 
 func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectReplicasRequest) (*nodepb.InspectReplicasResponse, error) {
+	previous := s.host.incarnations.getHighest(request.GetHeader().GetFromStoreId())
 	if err := s.host.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
-	newest := s.host.incarnations.record(request.Header.FromStoreId, request.Header.Incarnation)
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)
 	}
-	return &nodepb.InspectReplicasResponse{Reports: reports, NewestIncarnation: newest}, nil
+	// The caller's previous incarnation shows it whether it has run from another copy of its disk.
+	callerID, known := request.Header.FromStoreId, maps.Clone(s.host.GetKnownIncarnations().ByStoreID)
+	response := &nodepb.InspectReplicasResponse{Reports: reports, NewestIncarnation: known[callerID], KnownIncarnations: known}
+	known[callerID] = previous
+	return response, nil
 }

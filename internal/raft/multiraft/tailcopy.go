@@ -138,6 +138,9 @@ func (v *diskVerifier) requestLog(storeID uint64, after raftlog.Position) (*node
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := r.host.observeIncarnations(storeID, response.KnownIncarnations); err != nil {
+		return nil, nil, err
+	}
 	var decoded raftpb.Message
 	err = decodeEntries(&nodepb.RaftMessage{Group: r.group, Index: after.Index, Entries: response.Entries}, &decoded)
 	return response, decoded.Entries, err
@@ -176,5 +179,6 @@ func (s *service) ReadLog(ctx context.Context, request *nodepb.ReadLogRequest) (
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "read log: group=%d after_index=%d: %v", request.Group, request.AfterIndex, err)
 	}
+	response.KnownIncarnations = s.host.GetKnownIncarnations().ByStoreID
 	return response, nil
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,10 +103,15 @@ func (h *Host) runVerifier() {
 	nextLogTime := time.Now().Add(waitLogInterval)
 	h.repeatTask(heartbeatTicks*h.tickInterval, h.verifierSignal, func() {
 		requests, isWaiting := map[uint64][]reportRequest{}, false
-		for _, r := range h.getReplicaMap() {
+		replicas := h.getReplicaMap()
+		areAllVerified := len(replicas) > 0
+		for _, r := range replicas {
 			if !r.IsVerified() {
-				isWaiting = r.verifier.addRequests(requests) || isWaiting
+				isWaiting, areAllVerified = r.verifier.addRequests(requests) || isWaiting, false
 			}
+		}
+		if areAllVerified {
+			h.incarnations.recordOlderCopy(false)
 		}
 		for storeID, peerRequests := range requests {
 			if p := h.getPeer(storeID); p.isInspecting.CompareAndSwap(false, true) {
@@ -198,8 +204,13 @@ func (h *Host) requestReports(storeID uint64, requests []reportRequest) ([]*node
 	if err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(h.observeIncarnations(storeID, response.KnownIncarnations), h.observeOwnIncarnation(storeID, response.NewestIncarnation)); err != nil {
+		return nil, err
+	}
+	if incarnation := response.KnownIncarnations[storeID]; h.incarnations.isSuperseded(storeID, incarnation) {
+		return nil, fmt.Errorf("the peer has incarnation=%016x, expected at least %016x", incarnation, h.incarnations.getHighest(storeID))
+	}
 	if newest := response.NewestIncarnation; newest > request.Header.Incarnation {
-		h.observeOwnIncarnation(storeID, newest)
 		return nil, fmt.Errorf("newest_incarnation=%016x, expected %016x", newest, request.Header.Incarnation)
 	}
 	if len(response.Reports) != len(requests) {

@@ -59,7 +59,7 @@ func TestProcessOfAnEarlierIncarnationStops(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, nil)
 	paused := c.stores[2]
-	c.stores[1].host.incarnations.record(paused.id, newIncarnation(paused.host.incarnations.getOwn()))
+	c.stores[1].host.incarnations.record(map[uint64]uint64{paused.id: newIncarnation(paused.host.incarnations.getOwn())})
 	require.ErrorContains(t, <-paused.runResult, "newer than this process")
 	paused.runResult <- nil
 	paused.stop()

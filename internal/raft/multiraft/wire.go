@@ -12,7 +12,8 @@ import (
 const protocolVersion = 1
 
 func (h *Host) newHeader(toStoreID uint64) *nodepb.RaftHeader {
-	return &nodepb.RaftHeader{ProtocolVersion: protocolVersion, FromStoreId: h.options.StoreID, ToStoreId: toStoreID, Incarnation: h.incarnations.getOwn()}
+	storeID, known := h.options.StoreID, h.GetKnownIncarnations().ByStoreID
+	return &nodepb.RaftHeader{ProtocolVersion: protocolVersion, FromStoreId: storeID, ToStoreId: toStoreID, Incarnation: known[storeID], KnownIncarnations: known}
 }
 
 // decodeMessage accepts only what one host sends to another. The result shares encoded's memory.
