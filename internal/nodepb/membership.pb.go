@@ -296,7 +296,9 @@ type LedGroup struct {
 	// Every voter and learner, of both sides of a joint configuration, in ascending order.
 	MemberIds []uint64 `protobuf:"fixed64,3,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	// The members are exactly the placement of ProbeResponse.topology_version, and all of them vote.
-	Settled       bool `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The voters, of the incoming side if the configuration is joint.
+	VoterIds      []uint64 `protobuf:"fixed64,5,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *LedGroup) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *LedGroup) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
 }
 
 type TopologyChange struct {
@@ -553,13 +562,14 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x0eArchiveBacklog\x12\x1f\n" +
 	"\vhas_entries\x18\x01 \x01(\bR\n" +
 	"hasEntries\x12(\n" +
-	"\x10lacks_next_entry\x18\x02 \x01(\bR\x0elacksNextEntry\"~\n" +
+	"\x10lacks_next_entry\x18\x02 \x01(\bR\x0elacksNextEntry\"\x9b\x01\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"member_ids\x18\x03 \x03(\x06R\tmemberIds\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\bR\asettled\"\x89\x02\n" +
+	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
+	"\tvoter_ids\x18\x05 \x03(\x06R\bvoterIds\"\x89\x02\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\badd_node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\aaddNode\x128\n" +
 	"\vupdate_node\x18\x02 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\n" +
