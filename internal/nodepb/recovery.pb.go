@@ -1143,9 +1143,11 @@ type MergeRevocationsRequest struct {
 	Revocations       []*logentry.Row `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	LatestCommitTimes []int64         `protobuf:"varint,4,rep,packed,name=latest_commit_times,json=latestCommitTimes,proto3" json:"latest_commit_times,omitempty"`
 	// The caller has sent all of its revocations. A copy then sets vault_copies, and a store replica_end.
-	Complete      bool                 `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
-	VaultCopies   []string             `protobuf:"bytes,6,rep,name=vault_copies,json=vaultCopies,proto3" json:"vault_copies,omitempty"`
-	ReplicaEnd    *logentry.HistoryEnd `protobuf:"bytes,7,opt,name=replica_end,json=replicaEnd,proto3" json:"replica_end,omitempty"`
+	Complete    bool                 `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	VaultCopies []string             `protobuf:"bytes,6,rep,name=vault_copies,json=vaultCopies,proto3" json:"vault_copies,omitempty"`
+	ReplicaEnd  *logentry.HistoryEnd `protobuf:"bytes,7,opt,name=replica_end,json=replicaEnd,proto3" json:"replica_end,omitempty"`
+	// The ID of the data directory that holds the replica.
+	StoreId       uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1229,13 @@ func (x *MergeRevocationsRequest) GetReplicaEnd() *logentry.HistoryEnd {
 		return x.ReplicaEnd
 	}
 	return nil
+}
+
+func (x *MergeRevocationsRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
@@ -1324,7 +1333,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"stateEpoch\x88\x01\x01B\x0e\n" +
 	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xb2\x02\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xcd\x02\n" +
 	"\x17MergeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1333,7 +1342,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12!\n" +
 	"\fvault_copies\x18\x06 \x03(\tR\vvaultCopies\x12@\n" +
 	"\vreplica_end\x18\a \x01(\v2\x1f.tessaly.logentry.v1.HistoryEndR\n" +
-	"replicaEnd2\xbf\x05\n" +
+	"replicaEnd\x12\x19\n" +
+	"\bstore_id\x18\b \x01(\x06R\astoreId2\xbf\x05\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
 	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +

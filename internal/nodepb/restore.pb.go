@@ -413,9 +413,12 @@ type ApplyLostRevocationsRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// At most 1,000 archived rows of any kind of revocation, each with a sequence below the job's fence.
-	Revocations   []*logentry.Row `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revocations []*logentry.Row `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Empty, or for each revocation a time at or after its commit, or zero. It spares the records that were created
+	// after that time, even if their sequences are lower than its own.
+	LatestCommitTimes []int64 `protobuf:"varint,4,rep,packed,name=latest_commit_times,json=latestCommitTimes,proto3" json:"latest_commit_times,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ApplyLostRevocationsRequest) Reset() {
@@ -465,6 +468,13 @@ func (x *ApplyLostRevocationsRequest) GetJobId() string {
 func (x *ApplyLostRevocationsRequest) GetRevocations() []*logentry.Row {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *ApplyLostRevocationsRequest) GetLatestCommitTimes() []int64 {
+	if x != nil {
+		return x.LatestCommitTimes
 	}
 	return nil
 }
@@ -870,11 +880,12 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12)\n" +
-	"\x10minimum_sequence\x18\x05 \x01(\x04R\x0fminimumSequence\"\x86\x01\n" +
+	"\x10minimum_sequence\x18\x05 \x01(\x04R\x0fminimumSequence\"\xb6\x01\n" +
 	"\x1bApplyLostRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12:\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x18.tessaly.logentry.v1.RowR\vrevocations\"{\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x18.tessaly.logentry.v1.RowR\vrevocations\x12.\n" +
+	"\x13latest_commit_times\x18\x04 \x03(\x03R\x11latestCommitTimes\"{\n" +
 	"\x18ApplyRestoreStepsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x122\n" +

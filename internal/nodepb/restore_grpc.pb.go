@@ -230,7 +230,8 @@ type RestoreApplyServiceClient interface {
 	// not send a batch before the previous one has succeeded.
 	ApplyRestoreSteps(ctx context.Context, in *ApplyRestoreStepsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	// ApplyLostRevocations commits, as one entry, those of the request's revocations that the shard lacks. The job
-	// must be open. The sender sends every such revocation before the job's first step.
+	// must be open. The sender sends every such revocation before the job's first step. Those outside the job's range
+	// are ignored, unless they precede a recovery in which the calling copy has not completed MergeRevocations.
 	ApplyLostRevocations(ctx context.Context, in *ApplyLostRevocationsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(ctx context.Context, in *FinishRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
@@ -331,7 +332,8 @@ type RestoreApplyServiceServer interface {
 	// not send a batch before the previous one has succeeded.
 	ApplyRestoreSteps(context.Context, *ApplyRestoreStepsRequest) (*RestoreJobsResponse, error)
 	// ApplyLostRevocations commits, as one entry, those of the request's revocations that the shard lacks. The job
-	// must be open. The sender sends every such revocation before the job's first step.
+	// must be open. The sender sends every such revocation before the job's first step. Those outside the job's range
+	// are ignored, unless they precede a recovery in which the calling copy has not completed MergeRevocations.
 	ApplyLostRevocations(context.Context, *ApplyLostRevocationsRequest) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(context.Context, *FinishRestoreJobRequest) (*RestoreJobsResponse, error)

@@ -60,18 +60,6 @@ func (s *Store) JoinEpoch(shard uint32, epoch uint64, read func(*logentry.Positi
 	return true, builder.installEntries(response.GetEntries(), state)
 }
 
-// ListArchivedPositions returns the sequences that vault copies have acknowledged since the store started.
-func (s *Store) ListArchivedPositions() (positions []*nodepb.WitnessedPosition) {
-	s.archive.mutex.Lock()
-	defer s.archive.mutex.Unlock()
-	for copyName, sequences := range s.archive.sequences {
-		for shard, sequence := range sequences {
-			positions = append(positions, &nodepb.WitnessedPosition{Shard: shard, Witness: "vault:" + copyName, Position: &logentry.Position{Sequence: sequence}})
-		}
-	}
-	return positions
-}
-
 // FindMissingPositions returns the positions that the store's replicas, the uncommitted ends of their logs included, lack.
 func (s *Store) FindMissingPositions(positions []*nodepb.WitnessedPosition) (missing []*nodepb.WitnessedPosition, err error) {
 	logs := map[uint32]*survivingLog{}

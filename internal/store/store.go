@@ -58,6 +58,7 @@ type Store struct {
 	rounds  *roundScheduler
 
 	archive           archiveAcknowledgements
+	copyReports       copyReports
 	savedLog          *savedLog
 	revocationLimiter revocationLimiter
 	principals        principalTable
@@ -112,6 +113,7 @@ func Open(options Options) (*Store, error) {
 		pacing:          newBackgroundPacing(&options),
 		applyQueueBytes: semaphore.NewWeighted(maxApplyQueueBytes),
 		openViews:       semaphore.NewWeighted(maxOpenViews),
+		copyReports:     copyReports{startTime: options.Clock.Monotonic()},
 		replicas:        make(map[uint32]*replica),
 	}
 	s.backlogBudgetBytes.Store(options.BacklogBudgetBytes)

@@ -31,8 +31,9 @@ type Recovery struct {
 // LostGroup says how a group obtains its first state.
 type LostGroup struct {
 	// SurvivorID is the store with the newest replica, or zero.
-	SurvivorID             uint64
-	AwaitsVault, IsTrusted bool
+	SurvivorID uint64
+	// The remaining fields are those of nodepb.PendingRecovery.
+	AwaitsVault, IsTrusted, RequiresNewestLog bool
 }
 
 // NewUnplacedTopology returns the topology of a cluster that has lost every node.
@@ -78,7 +79,7 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 			placed.BootstrapStoreIds = slices.Clone(placed.StoreIds)
 		}
 		placed.Epoch = recovery.Epoch
-		placed.Recovery = &nodepb.PendingRecovery{AwaitsVault: lost.AwaitsVault, Trusted: lost.IsTrusted, StartedBy: recovery.StartedBy}
+		placed.Recovery = &nodepb.PendingRecovery{AwaitsVault: lost.AwaitsVault, Trusted: lost.IsTrusted, RequiresNewestLog: lost.RequiresNewestLog, StartedBy: recovery.StartedBy}
 	}
 	return next, nil
 }

@@ -104,6 +104,12 @@ func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, e
 	return entries, max(r.log.HardState().Commit, r.getApplied().Index), nil
 }
 
+// ReadRetiredEntries returns a prefix of a retired replica's entries in [first, end), of about maxBytes.
+func (r *Replica) ReadRetiredEntries(first, end, maxBytes uint64) ([]Entry, error) {
+	stored, err := r.log.ReadEntries(first, end, maxBytes)
+	return convertEntries(stored), err
+}
+
 // ReadAfter returns the entries of a retired replica that follow index, or nil if the log lacks some or they exceed maxBytes.
 func (r *Replica) ReadAfter(index uint64, maxBytes uint64) []Entry {
 	lastIndex := r.log.LastPosition().Index

@@ -152,14 +152,15 @@ func (g *Ingester) pollStores(ctx context.Context) error {
 
 // computeAcknowledgements returns, by shard, the sequence through which the described store may truncate its log.
 // That is the head, which the archive publishes after its fsync, unless the store may have entries of a gap that
-// can still be filled.
-func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedResponse) map[uint32]uint64 {
+// can still be filled. The heads are reported in any case, as evidence of what the cluster has committed.
+func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedResponse) *nodepb.AcknowledgeArchiveRequest {
 	replicas := map[uint32]*nodepb.FeedReplica{}
 	for _, replica := range description.GetReplicas() {
 		replicas[replica.GetShard()] = replica
 	}
-	archived := map[uint32]uint64{}
+	archived, heads := map[uint32]uint64{}, map[uint32]*logentry.Position{}
 	for _, shard := range g.options.Archive.ListShards() {
+		heads[shard.GetNumber()] = shard.GetHead()
 		// A sequence of another history would let the stores truncate entries that no copy has.
 		state, replica := shard.GetState(), replicas[shard.GetNumber()]
 		if state.GetHeadForked() || state.GetPendingEpoch() != nil || shard.CheckReplicaPosition(replica.GetApplied()) != nil {
@@ -174,7 +175,7 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		}
 		archived[shard.GetNumber()] = sequence
 	}
-	return archived
+	return &nodepb.AcknowledgeArchiveRequest{Sequences: archived, Heads: heads}
 }
 
 func (g *Ingester) listFollowers() []*follower {

@@ -102,8 +102,8 @@ func (s *Stores) ListStores() []*Store {
 	return slices.Collect(maps.Values(s.stores))
 }
 
-// acknowledgementFunc returns the sequences, by shard, to acknowledge to the described store.
-type acknowledgementFunc func(*nodepb.DescribeFeedResponse) map[uint32]uint64
+// acknowledgementFunc returns what to report to the described store.
+type acknowledgementFunc func(*nodepb.DescribeFeedResponse) *nodepb.AcknowledgeArchiveRequest
 
 // poll sends every store its acknowledgements, and replaces all descriptions at once so that they are
 // comparable. It returns the cluster's shard count, or why that is unknown. pinnedCount is the archive's, or zero.
@@ -170,9 +170,9 @@ func (s *Stores) pollStore(ctx context.Context, store *Store, computeAcknowledge
 	if expected := s.credentials.Identity().ClusterID; description.GetClusterId() != expected {
 		return nil, fmt.Errorf("store=%s has cluster_id=%q, expected %q", store.Name, description.GetClusterId(), expected)
 	}
-	if archived := computeAcknowledgements(description); len(archived) > 0 {
+	if request := computeAcknowledgements(description); len(request.GetHeads()) > 0 {
 		// Acknowledgements are cumulative, so the next poll repeats a failed one.
-		_, _ = store.feed.AcknowledgeArchive(ctx, &nodepb.AcknowledgeArchiveRequest{Sequences: archived})
+		_, _ = store.feed.AcknowledgeArchive(ctx, request)
 	}
 	return description, nil
 }

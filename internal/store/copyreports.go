@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// copyContactTimeout exceeds the time between two polls of a vault copy with the longest flush interval.
+const copyContactTimeout = 7 * time.Second
+
+// copyReports holds what the vault copies have told this process. It ignores copies beyond maxArchiveCopies.
+type copyReports struct {
+	// startTime is the monotonic time at which the store was opened.
+	startTime time.Duration
+
+	mutex   sync.Mutex
+	reports []*copyReport
+}
+
+type copyReport struct {
+	name        string
+	contactTime time.Duration
+	heads       map[uint32]*logentry.Position
+}
+
+// recordContact notes a call from a copy, with the heads that it reports by shard.
+func (c *copyReports) recordContact(name string, now time.Duration, heads map[uint32]*logentry.Position) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.reports, func(report *copyReport) bool { return report.name == name })
+	if index < 0 {
+		if index = len(c.reports); index >= maxArchiveCopies {
+			return
+		}
+		c.reports = append(c.reports, &copyReport{name: name, heads: map[uint32]*logentry.Position{}})
+	}
+	c.reports[index].contactTime = now
+	for shard, head := range heads {
+		// The decoded hash aliases the request.
+		c.reports[index].heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
+	}
+}
+
+// ListReachableCopies returns the vault copies that have lately called this store. isComplete is false if the store has
+// not run for long enough to have heard from all that can reach it.
+func (s *Store) ListReachableCopies() (names []string, isComplete bool) {
+	c, now := &s.copyReports, s.options.Clock.Monotonic()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, report := range c.reports {
+		if now-report.contactTime < copyContactTimeout {
+			names = append(names, report.name)
+		}
+	}
+	slices.Sort(names)
+	return names, now-c.startTime >= copyContactTimeout
+}
+
+// ListArchivedPositions returns the positions that vault copies have reported since the store started. A copy of an
+// earlier release reports only the sequences that it acknowledges.
+func (s *Store) ListArchivedPositions() (positions []*nodepb.WitnessedPosition) {
+	addPosition := func(copyName string, shard uint32, position *logentry.Position) {
+		positions = append(positions, &nodepb.WitnessedPosition{Shard: shard, Witness: "vault:" + copyName, Position: position})
+	}
+	s.copyReports.mutex.Lock()
+	for _, report := range s.copyReports.reports {
+		for shard, head := range report.heads {
+			addPosition(report.name, shard, head)
+		}
+	}
+	s.copyReports.mutex.Unlock()
+	s.archive.mutex.Lock()
+	defer s.archive.mutex.Unlock()
+	for copyName, sequences := range s.archive.sequences {
+		for shard, sequence := range sequences {
+			addPosition(copyName, shard, &logentry.Position{Sequence: sequence})
+		}
+	}
+	return positions
+}
