@@ -91,12 +91,7 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 			Wall:      min(request.sendTime.Wall, leaderTime) + int64(grant.LeaseDuration),
 		}}
 	}
-	for index := range h.waiters {
-		if candidate := &h.waiters[index]; candidate.firstRequest <= request.number {
-			candidate.lowerFloor(grant.Sequence)
-		}
-	}
-	h.advance()
+	h.advance(request.number, grant.Sequence)
 }
 
 // confirmLeader implements rule 16 for a lease whose quorum may have been the leader and the witness. Confirming at the
@@ -106,11 +101,19 @@ func (h *Holder[Change]) confirmLeader() bool {
 	return term != 0 && term <= h.term
 }
 
-func (h *Holder[Change]) advance() {
+// advance follows an update or a grant. grantedFloor answers the request with requestNumber, or is noFloor.
+func (h *Holder[Change]) advance(requestNumber, grantedFloor uint64) {
 	if g := &h.grants; h.received >= g.nextLease.sequence {
 		g.lease = g.nextLease
 	}
-	h.answerWaiters(h.tryRead)
+	for kind := range waiterKindCount {
+		h.answerWaiters(kind, func(bounds *waiterBounds) bool { return bounds.mayLowerFloor(requestNumber, grantedFloor) }, func(candidate *waiter[Change]) bool {
+			if candidate.firstRequest <= requestNumber {
+				candidate.lowerFloor(grantedFloor)
+			}
+			return h.tryRead(candidate)
+		})
+	}
 }
 
 func (h *Holder[Change]) isGrantOverdue(now Instant, timeout time.Duration) bool {

@@ -57,8 +57,9 @@ type Holder[Change any] struct {
 	grants     grantState
 	probes     probeState[Change]
 
-	waiters  []waiter[Change]
-	isClosed bool
+	waiters     [waiterKindCount]waiterQueue[Change]
+	waiterCount int
+	isClosed    bool
 }
 
 // sentRequest is a grant request or a probe.
@@ -114,13 +115,14 @@ func (h *Holder[Change]) Subscribe(term uint64) bool {
 	h.grants.outstanding, h.grants.isDue = nil, true
 	h.probes.outstanding, h.probes.completed = nil, nil
 	h.probes.leaderNumber = 0
-	for index := range h.waiters {
-		if candidate := &h.waiters[index]; candidate.kind != awaitsRelease {
+	for _, kind := range []waiterKind{awaitsAnyProof, awaitsGrant} {
+		h.removeWaiters(kind, func(*waiterBounds) bool { return true }, func(candidate *waiter[Change]) bool {
 			// A floor stays right, since what it covers is committed. The next grant lowers one that is too high.
-			candidate.blockedOn = 0
-			h.probes.isDue = h.probes.isDue || candidate.kind == awaitsAnyProof
-		}
+			candidate.blockedOn, candidate.isBlockedByReport = 0, false
+			return false
+		})
 	}
+	h.probes.isDue = h.probes.isDue || len(h.waiters[awaitsAnyProof].groups) > 0
 	return true
 }
 
@@ -137,7 +139,7 @@ func (h *Holder[Change]) Receive(update Update[Change]) bool {
 	if update.Released.Sequence > h.base.Sequence {
 		h.base = update.Released
 	}
-	h.advance()
+	h.advance(0, noFloor)
 	return true
 }
 
@@ -173,15 +175,18 @@ func appendOutstanding[Request any](outstanding []Request, request Request) []Re
 // Tick refuses the queries that have timed out or are cut off, and makes the requests due that time alone requires:
 // a renewal, a grant for queries that still wait, and probes while the leader is silent.
 func (h *Holder[Change]) Tick(now Instant) {
-	h.refuseWaiters(func(candidate waiter[Change]) bool {
-		return candidate.deadline <= now.Monotonic || h.isUnreachable(now, candidate.kind)
-	})
+	for kind := range waiterKindCount {
+		if h.isUnreachable(now, kind) {
+			h.refuseWaiters(kind, Never)
+		} else {
+			h.refuseWaiters(kind, now.Monotonic)
+		}
+	}
 	h.observeTime(now)
 	g := &h.grants
 	g.isDue = g.isDue || now.Monotonic-g.last.sendTime.Monotonic >= g.renewalInterval
-	for _, candidate := range h.waiters {
-		g.isDue = g.isDue || candidate.kind != awaitsRelease && candidate.firstRequest > g.last.number
-	}
+	lacksRequest := func(bounds *waiterBounds) bool { return bounds.maxFirstRequest > g.last.number }
+	g.isDue = g.isDue || h.hasGroup(awaitsAnyProof, lacksRequest) || h.hasGroup(awaitsGrant, lacksRequest)
 	if g.isDue {
 		// The cut-off timeout starts even if the request cannot be sent.
 		g.unansweredSince = min(g.unansweredSince, now.Monotonic)
@@ -207,5 +212,7 @@ func (h *Holder[Change]) IsReady(now Instant) bool {
 // return the lease to the leader (rule 9).
 func (h *Holder[Change]) Close() {
 	h.isClosed, h.grants.lease, h.grants.nextLease = true, lease{}, lease{}
-	h.refuseWaiters(func(waiter[Change]) bool { return true })
+	for kind := range waiterKindCount {
+		h.refuseWaiters(kind, Never)
+	}
 }

@@ -17,7 +17,7 @@ type mutant struct {
 }
 
 var mutants = []mutant{
-	{"rule 1, grant requested before the arrival", "grant.go", "candidate.firstRequest <= request.number", "candidate.kind != awaitsRelease"},
+	{"rule 1, grant requested before the arrival", "grant.go", "candidate.firstRequest <= requestNumber", "candidate.kind != awaitsRelease"},
 	{"rule 1, answered grant requested before the arrival", "query.go", "h.grants.sequenceSendTime > arrival.Monotonic", "h.grants.sequenceSendTime > 0"},
 	{"rule 1, floor not tested", "query.go", "candidate.floor > h.known ||", "candidate.floor == noFloor ||"},
 	{"rule 1, lease used before its sequence is received", "grant.go", "; h.received >= g.nextLease.sequence {", "; true {"},
@@ -52,14 +52,16 @@ var mutants = []mutant{
 	{"rule 13, reply for another process accepted", "probe.go", "reply.Holder != h.id {", "false {"},
 	{"rule 13, report after a gap added to the log", "probe.go", "reply.After <= h.known {", "true {"},
 	{"rule 13, report of another term added to the log", "probe.go", "!reply.IsRefused && reply.LastTerm == h.term {", "!reply.IsRefused {"},
-	{"rule 13, unknown part of a log ignored", "probe.go", "round.through == round.floor || round.through > h.known", "false"},
+	{"rule 13, unknown part of a log ignored", "probe.go", " && round.through != round.floor && round.through <= h.known", ""},
 	{"rule 13, one reply suffices", "probe.go", "count > len(voters)/2", "count > 0"},
 	{"rule 13, reported changes ignored", "probe.go", "h.base.Sequence, noFloor)", "noFloor, noFloor)"},
 	// The first condition alone only saves work. Without it, every round depends on the test of the pending changes.
 	{
 		"rule 13, pending changes ignored", "probe.go",
-		"round.through == round.floor || round.through > h.known {\n\t\treturn false\n\t}\n\tkeys := query.Read()\n\treturn h.changes.byKey.findBlockingSequence(query, keys, 0, round.through) == 0",
-		"round.through > h.known {\n\t\treturn false\n\t}\n\tkeys := query.Read()\n\treturn true",
+		"round.through != round.floor && round.through <= h.known\n}\n\nfunc (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], round *probeRound[Change]) bool {\n" +
+			"\tkeys := candidate.query.Read()\n\tcandidate.isBlockedByReport = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) != 0",
+		"round.through <= h.known\n}\n\nfunc (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], round *probeRound[Change]) bool {\n" +
+			"\tkeys := candidate.query.Read()\n\tcandidate.isBlockedByReport = false",
 	},
 	{"rule 13, another term's entries omitted", "protocol.go", "if lastTerm == p.Term {", "if true {"},
 	{"rule 13, floor from a later term", "probe.go", "if reply.LastTerm > h.term {", "if false {"},

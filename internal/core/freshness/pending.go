@@ -1,5 +1,11 @@
 package freshness
 
+import "sort"
+
+// maxComparedChanges bounds the calls of Query.IsAffectedBy for one key and one read. A query that depends on a key with more
+// unreleased changes counts as affected by them, and waits for a lower floor or for their release.
+const maxComparedChanges = 32
+
 // Key is a hash of a row's identity. A collision only costs a call of Query.IsAffectedBy. Zero is no key.
 type Key uint64
 
@@ -17,11 +23,11 @@ type SequencedChange[Change any] struct {
 	Change   Change
 }
 
-// changesByKey lists changes that the table lacks.
+// changesByKey lists changes that the table lacks, in sequence order.
 type changesByKey[Change any] map[Key][]SequencedChange[Change]
 
 // findBlockingSequence returns the sequence of a change in (after, through] that could alter the query's last result,
-// or zero if there is none.
+// or zero if there is none. It is the newest such change of its key, so that the query is not read again for each earlier one.
 func (c changesByKey[Change]) findBlockingSequence(query Query[Change], keys Dependencies, after, through uint64) uint64 {
 	if len(c) == 0 {
 		return 0
@@ -30,13 +36,21 @@ func (c changesByKey[Change]) findBlockingSequence(query Query[Change], keys Dep
 		if key == 0 {
 			continue
 		}
-		for _, candidate := range c[key] {
-			if candidate.Sequence > after && candidate.Sequence <= through && query.IsAffectedBy(candidate.Change) {
-				return candidate.Sequence
+		candidates := c.listChanges(key, after, through)
+		for index := len(candidates) - 1; index >= 0; index-- {
+			if index >= maxComparedChanges || query.IsAffectedBy(candidates[index].Change) {
+				return candidates[index].Sequence
 			}
 		}
 	}
 	return 0
+}
+
+// listChanges returns the changes of key in (after, through].
+func (c changesByKey[Change]) listChanges(key Key, after, through uint64) []SequencedChange[Change] {
+	changes := c[key]
+	end := sort.Search(len(changes), func(index int) bool { return changes[index].Sequence > through })
+	return changes[sort.Search(end, func(index int) bool { return changes[index].Sequence > after }):end]
 }
 
 // pendingChanges holds the changes that are received but not released.

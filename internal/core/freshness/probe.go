@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -74,10 +75,16 @@ func (h *Holder[Change]) ReceiveProbeReply(reply ProbeReply[Change]) {
 	if !h.countReply(reply) && !hasProgress && h.known == known {
 		return
 	}
-	h.answerWaiters(h.tryAnyProof)
-	for index := range h.waiters {
-		h.requestLowerFloor(&h.waiters[index])
-	}
+	h.answerWaiters(awaitsAnyProof, h.hasNewProbeResult, h.tryAnyProof)
+	h.answerWaiters(awaitsGrant, func(*waiterBounds) bool { return false }, h.tryRead)
+	h.grants.isDue = h.grants.isDue || h.hasGroup(awaitsAnyProof, func(bounds *waiterBounds) bool { return bounds.maxBlockedRequest > h.grants.last.number })
+}
+
+// hasNewProbeResult reports whether the replies so far may help a waiter that has not been tried with them.
+func (h *Holder[Change]) hasNewProbeResult(bounds *waiterBounds) bool {
+	round := h.probes.completed
+	return bounds.mayLowerFloor(h.probes.leaderNumber, h.probes.leaderFloor) ||
+		round != nil && (bounds.mayLowerFloor(round.number, round.floor) || bounds.minUncomparedRequest <= round.number && h.canUseReportedChanges(round))
 }
 
 // countReply reports whether the reply has completed its round.
@@ -88,7 +95,7 @@ func (h *Holder[Change]) countReply(reply ProbeReply[Change]) bool {
 		return false
 	}
 	if reply.IsRefused {
-		p.isFailing, h.grants.isDue = true, h.grants.isDue || len(h.waiters) > 0
+		p.isFailing, h.grants.isDue = true, h.grants.isDue || h.waiterCount > 0
 		return false
 	}
 	round := p.outstanding[index]
@@ -134,6 +141,9 @@ func (h *Holder[Change]) summarizeReplies(round *probeRound[Change]) {
 			round.changes[key] = append(round.changes[key], change)
 		}
 	}
+	for _, changes := range round.changes {
+		slices.SortFunc(changes, func(a, b SequencedChange[Change]) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	}
 	round.replies = nil
 }
 
@@ -145,14 +155,16 @@ func (h *Holder[Change]) tryAnyProof(candidate *waiter[Change]) bool {
 	}
 	candidate.lowerFloor(round.floor)
 	// Rule 13: the stream may never reach the end of another term's log, but its voter has reported the changes.
-	return h.tryRead(candidate) || h.isSnapshotReleased() && h.tryReportedChanges(candidate.query, round)
+	return h.tryRead(candidate) || !candidate.isBlockedByReport && h.canUseReportedChanges(round) && h.tryReportedChanges(candidate, round)
 }
 
-func (h *Holder[Change]) tryReportedChanges(query Query[Change], round *probeRound[Change]) bool {
-	if round.through == round.floor || round.through > h.known {
-		return false
-	}
-	keys := query.Read()
-	return h.changes.byKey.findBlockingSequence(query, keys, 0, round.through) == 0 &&
-		round.changes.findBlockingSequence(query, keys, h.base.Sequence, noFloor) == 0
+func (h *Holder[Change]) canUseReportedChanges(round *probeRound[Change]) bool {
+	return h.isSnapshotReleased() && round.through != round.floor && round.through <= h.known
+}
+
+func (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], round *probeRound[Change]) bool {
+	keys := candidate.query.Read()
+	candidate.isBlockedByReport = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) != 0 ||
+		round.changes.findBlockingSequence(candidate.query, keys, h.base.Sequence, noFloor) != 0
+	return !candidate.isBlockedByReport
 }

@@ -1,9 +1,6 @@
 package freshness
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// QueryTimeout is the longest time that a query waits. It outlasts an election and an assumed lease.
@@ -36,12 +33,16 @@ const (
 	awaitsAnyProof waiterKind = iota
 	awaitsGrant
 	awaitsRelease
+
+	waiterKindCount
 )
 
 type waiter[Change any] struct {
 	query Query[Change]
 	kind  waiterKind
-	floor uint64
+	// isBlockedByReport is set once a change has failed tryReportedChanges, which is then not repeated in this subscription.
+	isBlockedByReport bool
+	floor             uint64
 	// firstRequest is the number of the first grant request or probe that is sent after the query's arrival.
 	firstRequest uint64
 	// blockedOn is a sequence that must be released before the query is read again.
@@ -149,12 +150,12 @@ func (h *Holder[Change]) enqueue(now Instant, candidate *waiter[Change]) bool {
 	case !h.isClosed && h.tryAnyProof(candidate):
 		candidate.query.Answer(candidate.floor)
 		return false
-	case h.isClosed || h.isUnreachable(now, candidate.kind) || len(h.waiters) >= maxWaiters:
+	case h.isClosed || h.isUnreachable(now, candidate.kind) || h.waiterCount >= maxWaiters:
 		candidate.query.Refuse()
 		return false
 	}
 	candidate.deadline = now.Monotonic + QueryTimeout
-	h.waiters = append(h.waiters, *candidate)
+	h.addWaiter(candidate)
 	return true
 }
 
@@ -181,28 +182,4 @@ func (h *Holder[Change]) tryRead(candidate *waiter[Change]) bool {
 		}
 	}
 	return candidate.blockedOn == 0
-}
-
-// answerWaiters answers and removes the waiters for which tryRead returns true.
-func (h *Holder[Change]) answerWaiters(tryRead func(*waiter[Change]) bool) {
-	remaining := h.waiters[:0]
-	for index := range h.waiters {
-		if candidate := &h.waiters[index]; tryRead(candidate) {
-			candidate.query.Answer(candidate.floor)
-		} else {
-			remaining = append(remaining, *candidate)
-		}
-	}
-	clear(h.waiters[len(remaining):])
-	h.waiters = remaining
-}
-
-func (h *Holder[Change]) refuseWaiters(isRefused func(waiter[Change]) bool) {
-	h.waiters = slices.DeleteFunc(h.waiters, func(candidate waiter[Change]) bool {
-		if !isRefused(candidate) {
-			return false
-		}
-		candidate.query.Refuse()
-		return true
-	})
 }
