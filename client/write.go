@@ -45,13 +45,13 @@ func WithRequestID(requestID string) WriteOption {
 	return func(settings *writeSettings) { settings.requestID = requestID }
 }
 
-func selectRequestID(options []WriteOption) string {
+func selectRequestID(options []WriteOption, operations ...*tessalyv1.Operation) string {
 	var settings writeSettings
 	for _, option := range options {
 		option(&settings)
 	}
 	if settings.requestID == "" {
-		return requestid.Generate()
+		return requestid.Generate(operations...)
 	}
 	return settings.requestID
 }
@@ -67,7 +67,7 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	if err != nil {
 		return WriteResult{}, err
 	}
-	requestID := selectRequestID(options)
+	requestID := selectRequestID(options, prepared.message)
 	setRequestID(prepared.message, requestID)
 	// Sizes are checked before the first attempt. A large one is the likeliest to be abandoned as slow, and no
 	// gateway's rejection could settle the outcome after that.
@@ -103,7 +103,7 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 		return failAll(err)
 	}
 	states := make([]writeState, len(operations))
-	request := &tessalyv1.BatchWriteRequest{RequestId: selectRequestID(options)}
+	request := new(tessalyv1.BatchWriteRequest)
 	for index, operation := range operations {
 		prepared, err := operation.prepare()
 		if err != nil {
@@ -115,6 +115,7 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 	if len(operations) == 0 {
 		return results, nil
 	}
+	request.RequestId = selectRequestID(options, request.Operations...)
 	if err := registry.ValidateBatch(request); err != nil {
 		return failAll(convertError(err))
 	}

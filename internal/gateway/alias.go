@@ -4,7 +4,6 @@ import (
 	"context"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -174,70 +173,6 @@ func (g *Gateway) resolveDigestID(ctx context.Context, digestID token.ID) (token
 		return digestID, err
 	}
 	return aliases[0].ID, nil
-}
-
-// secretRevocation is a revocation that names a secret.
-type secretRevocation struct {
-	request  *tessalyv1.RevokeTokenRequest
-	digestID token.ID
-}
-
-func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []secretRevocation) {
-	for _, operation := range operations {
-		request := operation.GetRevokeToken()
-		if request == nil {
-			continue
-		}
-		// PrepareOperation reports an error.
-		if digestID, err := registry.SelectTokenID(request.GetTokenId(), request.GetImportedSha256()); err == nil && digestID.IsDigestID() {
-			revocations = append(revocations, secretRevocation{request, digestID})
-		}
-	}
-	return revocations
-}
-
-// resolveSecrets rewrites each revocation to name the imported token's ID, if the secret has an alias, and otherwise
-// its digest ID. It returns the latter. A stale alias may be one that a recovery lost, so each needs a proof.
-func (g *Gateway) resolveSecrets(ctx context.Context, revocations []secretRevocation) (unresolved []secretRevocation, err error) {
-	digests := make([]token.Digest, len(revocations))
-	for position, revocation := range revocations {
-		digests[position] = revocation.digestID.Digest()
-	}
-	aliases, err := g.proveAliases(ctx, digests)
-	for position, alias := range aliases {
-		revocation, id := revocations[position], alias.ID
-		if !alias.Exists || alias.HasTombstone {
-			id, unresolved = revocation.digestID, append(unresolved, revocation)
-		}
-		revocation.request.TokenId, revocation.request.ImportedSha256 = id.String(), ""
-	}
-	return unresolved, err
-}
-
-// settleSecrets writes the tombstone of each secret or, if the shard has its alias, rewrites the revocation to name the
-// imported token. Either fact is permanent, so every attempt of a request then sends the same operations. A tombstone that
-// is refused stays in the request, and is refused there again.
-func (g *Gateway) settleSecrets(ctx context.Context, sender *writeSender, revocations []secretRevocation) error {
-	operations, prepared := make([]*tessalyv1.Operation, len(revocations)), make([]registry.Prepared, len(revocations))
-	for index, revocation := range revocations {
-		tombstone := &tessalyv1.RevokeTokenRequest{TokenId: revocation.digestID.String()}
-		operations[index], prepared[index].Slot = &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: tombstone}}, revocation.digestID.Slot()
-	}
-	results, err := sender.sendIdempotent(ctx, operations, prepared)
-	for index, result := range results {
-		switch result.GetError().GetReason() {
-		case tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED:
-			return apierror.FromProto(result.GetError())
-		case tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS:
-			id, err := g.resolveDigestID(ctx, revocations[index].digestID)
-			if err != nil {
-				return err
-			}
-			revocations[index].request.TokenId = id.String()
-		default:
-		}
-	}
-	return err
 }
 
 // resolveReadID returns the ID that a read names. Only a principal that may read some token waits for an alias.

@@ -61,8 +61,9 @@ func (t *shardCommitTimes) recordTime(shard uint32, commitTime int64) {
 type writeArrival struct {
 	// attemptTime is the caller's, or zero.
 	attemptTime int64
-	clockTime   int64
-	commitTimes *commitTimeList
+	// clockTime and latestClockTime are the earliest and the latest time that the clocks allow.
+	clockTime, latestClockTime int64
+	commitTimes                *commitTimeList
 }
 
 // writeClock dates the arrival of writes. It is safe for concurrent use.
@@ -76,7 +77,8 @@ type writeClock struct {
 
 // stampWrite must precede every wait of the write.
 func (c *writeClock) stampWrite(attemptTime int64) writeArrival {
-	return writeArrival{attemptTime: attemptTime, clockTime: c.readWriteTime().UnixNano(), commitTimes: c.commitTimes.current.Load()}
+	now := c.majorityTime.Read()
+	return writeArrival{attemptTime: attemptTime, clockTime: now.Earliest, latestClockTime: now.Latest, commitTimes: c.commitTimes.current.Load()}
 }
 
 // stampUnaryWrite is stampWrite for the attempt time in a call's metadata.

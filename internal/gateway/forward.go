@@ -90,7 +90,7 @@ func (s *session) newWriteClient() *callstream.Client[*nodepb.WriteReply] {
 
 // write is one attempt of ShardService.Write, by the cheapest way that the store and the request allow.
 func (r *route) write(ctx context.Context, request *nodepb.WriteRequest) (results []*tessalyv1.WriteResult, err error) {
-	if local := r.findLocalStore(); local != nil {
+	if local := r.session.findLocalStore(); local != nil {
 		return r.writeLocally(ctx, local, request)
 	}
 	if request.SizeVT() <= callstream.MaxItemBytes {
@@ -122,9 +122,9 @@ func (r *route) writeLocally(ctx context.Context, local LocalStore, request *nod
 	}
 }
 
-// findLocalStore returns nil if the route leads to another process.
-func (r *route) findLocalStore() LocalStore {
-	if local := r.session.gateway.options.LocalStore; local != nil && local.ID() == r.session.storeID {
+// findLocalStore returns nil if the session's store is in another process.
+func (s *session) findLocalStore() LocalStore {
+	if local := s.gateway.options.LocalStore; local != nil && local.ID() == s.storeID {
 		return local
 	}
 	return nil

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -20,10 +21,11 @@ var errAttemptAbandoned = status.Error(codes.Unavailable, "the call to the leade
 // start at once. Every other attempt runs on a worker.
 type forwardedPart struct {
 	*writePart
-	write     *sentWrite
-	call      leaderCall
-	share     backlogShare
-	startTime time.Time
+	write         *sentWrite
+	call          leaderCall
+	share         backlogShare
+	startTime     time.Time
+	authorization authorization
 
 	// mutex guards the state of the attempt without a goroutine, which its reply, ctx or the route ends, whichever is first.
 	mutex                                  sync.Mutex
@@ -47,9 +49,10 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 		return
 	}
 	p := &forwardedPart{writePart: part, write: w, call: g.newLeaderCall(ctx, part.shard), share: share, startTime: time.Now()}
+	p.authorization = authorization{principal: s.principal, startTime: s.arrival.latestClockTime}
 	if leader, err := p.call.findRoute(); err != nil {
 		p.finish(nil, err)
-	} else if leader == nil || !p.tryStartAttempt(leader) {
+	} else if leader == nil || g.needsAuthentication(p.authorization) || !p.tryStartAttempt(leader) {
 		g.writeWorkers.start(p.runAttempts)
 	}
 }
@@ -57,15 +60,16 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
 	s := p.write.sender
 	return &nodepb.WriteRequest{
-		Shard:              p.shard.number,
-		Principal:          s.principal,
-		RequestId:          p.write.requestID,
-		Fingerprint:        p.write.fingerprint,
-		Operations:         p.operations,
-		ArrivalTime:        s.arrival.computeTime(p.shard.number),
-		ObservedCommitTime: s.gateway.observedCommitTime.Load(),
-		FirstAttempt:       p.call.lastErr == nil,
-		IndexUsage:         p.shard.measureIndexUsage(),
+		Shard:                 p.shard.number,
+		Principal:             p.authorization.principal,
+		AuthorizationDeadline: p.authorization.computeDeadline(),
+		RequestId:             p.write.requestID,
+		Fingerprint:           p.write.fingerprint,
+		Operations:            p.operations,
+		ArrivalTime:           s.arrival.computeTime(p.shard.number),
+		ObservedCommitTime:    s.gateway.observedCommitTime.Load(),
+		FirstAttempt:          p.call.lastErr == nil,
+		IndexUsage:            p.shard.measureIndexUsage(),
 	}
 }
 
@@ -75,7 +79,7 @@ func (p *forwardedPart) tryStartAttempt(leader *route) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	if local := leader.findLocalStore(); local != nil {
+	if local := leader.session.findLocalStore(); local != nil {
 		local.StartWrite(ctx, request, func(results []*tessalyv1.WriteResult, err error) {
 			// The store may hold a lock.
 			p.call.router.options.Multiplexer.Schedule(func() { p.endAttempt(results, err) })
@@ -122,11 +126,23 @@ func (p *forwardedPart) endAttempt(results []*tessalyv1.WriteResult, err error) 
 
 func (p *forwardedPart) runAttempts() {
 	var results []*tessalyv1.WriteResult
+	// rejection is set if the caller has lost its access before anything was sent.
+	var rejection error
 	err := p.call.run(func(ctx context.Context, leader *route) (err error) {
+		if g := p.write.sender.gateway; g.needsAuthentication(p.authorization) {
+			renewed, err := g.renewAuthorization(ctx)
+			if err != nil {
+				if p.call.lastErr == nil && status.Code(err) == codes.Unauthenticated {
+					rejection = err
+				}
+				return err
+			}
+			p.authorization = renewed
+		}
 		results, err = leader.write(ctx, p.buildRequest())
 		return err
 	})
-	p.finish(results, err)
+	p.finish(results, cmp.Or(rejection, err))
 }
 
 func (p *forwardedPart) finish(results []*tessalyv1.WriteResult, err error) {

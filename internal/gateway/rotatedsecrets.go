@@ -27,11 +27,8 @@ func (c *writeCall) checkRotatedSecrets() error {
 	}
 	aliases, err := c.gateway.proveAliases(c.ctx, digests)
 	for position := 0; err == nil && position < len(aliases); position++ {
-		switch alias := aliases[position]; {
-		case alias.HasTombstone:
-			err = c.revokeID(ids[position])
-		case !alias.Exists && alias.IsQuarantined:
-			err = c.checkNative(ids[position])
+		if alias := aliases[position]; alias.HasTombstone || !alias.Exists && alias.IsQuarantined {
+			err = c.checkRotatedSecret(ids[position], alias.HasTombstone)
 		}
 	}
 	return err
@@ -58,11 +55,15 @@ func (c *writeCall) revokeID(id token.ID) error {
 	return err
 }
 
-// checkNative refuses an imported token, whose tombstone a recovery may have lost.
-func (c *writeCall) checkNative(id token.ID) error {
-	times, err := c.gateway.readTokenTimes(c.ctx, c.principal, id)
-	if times.GetImported() {
+// checkRotatedSecret asks the token's shard whether it is imported, which an index that is loading or behind cannot tell.
+// A tombstone says nothing about a native token: anyone can derive the digest from its public ID.
+func (c *writeCall) checkRotatedSecret(id token.ID, hasTombstone bool) error {
+	switch times, err := c.gateway.readTokenTimes(c.ctx, c.principal, id); {
+	case !times.GetImported():
+		return ignoreTokenRejection(err)
+	case hasTombstone:
+		return c.revokeID(id)
+	default:
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the secret of token_id=%s predates a recovery whose loss no operator has accepted", id)
 	}
-	return ignoreTokenRejection(err)
 }

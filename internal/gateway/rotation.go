@@ -73,7 +73,7 @@ func (g *Gateway) readTokenTimes(ctx context.Context, principal *nodepb.Principa
 	if err := read.add(requestOverhead + readSize); err != nil {
 		return nil, err
 	}
-	response, err := read.readShard(ctx, target, &nodepb.ReadRequest{Query: &nodepb.ReadRequest_GetToken{GetToken: id.String()}})
+	response, err := read.readShard(ctx, target, &nodepb.ReadRequest{OmitsDocument: true, Query: &nodepb.ReadRequest_GetToken{GetToken: id.String()}})
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func selectOnlyResult(results []*tessalyv1.WriteResult, err error) (*tessalyv1.W
 }
 
 // write validates the operations, sends each shard its part, and returns one result for each operation.
-// An error means that nothing was sent, except perhaps the revocations of secrets.
+// An error other than UNAVAILABLE means that nothing has changed.
 func (g *Gateway) write(
 	ctx context.Context, principal *nodepb.Principal, arrival writeArrival, requestID string, operations []*tessalyv1.Operation,
 ) (results []*tessalyv1.WriteResult, err error) {
@@ -73,11 +73,15 @@ type writeCall struct {
 	// isCharged is set once the revocations have been charged, except for unchargedCount of them.
 	isCharged      bool
 	unchargedCount uint32
+	// needsLookup is set while the request ID may be in use on a shard that the request does not reach.
+	needsLookup bool
+	// tombstoneResults holds the tombstones that have committed ahead of the request, by the index of their operation.
+	tombstoneResults map[int]*tessalyv1.WriteResult
 }
 
 var writeSteps = [...]func(*writeCall) error{
 	(*writeCall).classifyRequest, (*writeCall).admitRequest, (*writeCall).resolveReferences, (*writeCall).prepareParts,
-	(*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets,
+	(*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets,
 }
 
 func (c *writeCall) run() {
@@ -85,6 +89,10 @@ func (c *writeCall) run() {
 		if err := writeSteps[c.nextStep](c); errors.Is(err, errMustWait) {
 			c.mayWait = true
 			c.gateway.writeWorkers.start(c.run)
+			return
+		} else if err != nil && apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED {
+			// A shard gives this as the result of each operation too.
+			c.finish(buildFailedResults(err, len(c.operations)), nil)
 			return
 		} else if err != nil {
 			c.finish(nil, err)
@@ -105,7 +113,7 @@ func (c *writeCall) finish(results []*tessalyv1.WriteResult, err error) {
 	if c.reserved != nil {
 		c.reserved.release()
 	}
-	c.done(results, err)
+	c.done(results, c.reportTombstones(results, err))
 }
 
 func (c *writeCall) classifyRequest() (err error) {
@@ -118,6 +126,8 @@ func (c *writeCall) classifyRequest() (err error) {
 	// The gateway repeats a write after a change of leader, so every write needs a request ID.
 	if c.requestID == "" {
 		c.requestID = requestid.Generate()
+	} else {
+		c.needsLookup = !requestid.IsGeneratedFor(c.requestID, c.operations...)
 	}
 	if c.class, c.size, err = c.gateway.admission.classifyWrite(c.principal, c.operations); err != nil {
 		c.gateway.metrics.denials.recordDenials(c.principal.GetName(), len(c.operations), err.Error())
@@ -145,11 +155,10 @@ func (c *writeCall) resolveReferences() error {
 		return err
 	}
 	if len(unresolved) > 0 {
-		// A tombstone is a revocation, so it must follow the charge.
-		if err := c.chargeRevocations(); err != nil {
+		if err := c.validateBeforeTombstones(unresolved); err != nil {
 			return err
 		}
-		if err := g.settleSecrets(c.ctx, &c.writeSender, unresolved); err != nil {
+		if err := c.settleSecrets(unresolved); err != nil {
 			return err
 		}
 	}
@@ -336,8 +345,8 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 	return parts, nil
 }
 
-// mergeResults combines two shards' results of one operation. It is committed at the later time if both
-// committed it, and rejected if both rejected it. Otherwise the caller must repeat it.
+// mergeResults combines two shards' results of one operation. It is rejected if both rejected it. If both committed it,
+// it has the earlier time, since one of them spares the tokens from after that. Otherwise the caller must repeat it.
 func mergeResults(merged, next *tessalyv1.WriteResult) *tessalyv1.WriteResult {
 	switch {
 	case merged == nil:
@@ -347,7 +356,7 @@ func mergeResults(merged, next *tessalyv1.WriteResult) *tessalyv1.WriteResult {
 			Reason:  tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 			Message: "the operation may have reached only some shards; repeat it",
 		}}
-	case next.GetCommitTime().AsTime().After(merged.GetCommitTime().AsTime()):
+	case next.GetCommitTime().AsTime().Before(merged.GetCommitTime().AsTime()):
 		return next
 	default:
 		return merged

@@ -59,6 +59,10 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if err := registry.CheckWriteDelay(request.GetArrivalTime(), environment.CommitTime); err != nil {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway too long ago: %v", err)
 				}
+				// The gateway checks the admin token again, and repeats the call.
+				if deadline := request.GetAuthorizationDeadline(); deadline != 0 && s.options.MajorityTime.Read().Earliest > deadline {
+					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the admin token too long ago")
+				}
 				outcome, err := registry.Evaluate(reader, environment, part)
 				if err != nil {
 					s.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)

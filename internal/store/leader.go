@@ -192,6 +192,16 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *pendingProposal {
 	return proposal
 }
 
+// openReader returns the state after the last evaluated entry. It is valid while l.mutex is held.
+func (l *leader) openReader() (reader registry.Reader, err error) {
+	if l.view == nil {
+		if l.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
+			return nil, err
+		}
+	}
+	return l.overlay.NewReader(l.view), nil
+}
+
 func (l *leader) closeView() {
 	if l.view != nil {
 		l.view.Close()
@@ -255,10 +265,9 @@ func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environ
 
 // evaluateTask appends the task's entry, if it needs one, to proposal and to the overlay. After an error both are unchanged.
 func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota registry.Quota) (outcome registry.Outcome, err error) {
-	if l.view == nil {
-		if l.view, err = l.replica.store.db.NewView(l.replica.shard); err != nil {
-			return registry.Outcome{}, err
-		}
+	reader, err := l.openReader()
+	if err != nil {
+		return registry.Outcome{}, err
 	}
 	environment := registry.Environment{
 		Sequence:   proposal.position.GetSequence() + 1,
@@ -267,7 +276,7 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 		Limits:     l.options.Limits,
 		Quota:      quota,
 	}
-	if outcome, err = task.Evaluate(l.overlay.NewReader(l.view), environment); err != nil {
+	if outcome, err = task.Evaluate(reader, environment); err != nil {
 		return registry.Outcome{}, err
 	} else if outcome.NeedsNoEntry {
 		return outcome, nil

@@ -135,7 +135,9 @@ func (r *recordReader) getToken(idText string) error {
 		return err
 	}
 	ownerFacts := r.collectOwnerFacts(record.account, record.uid, r.getAccountRow(record.account))
-	r.appendToken(ownerFacts, record).Document, _ = r.getValue(record.buildKey(logentry.KindTokenDocument))
+	if message := r.appendToken(ownerFacts, record); !r.request.GetOmitsDocument() {
+		message.Document, _ = r.getValue(record.buildKey(logentry.KindTokenDocument))
+	}
 	return nil
 }
 

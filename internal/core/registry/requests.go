@@ -38,25 +38,46 @@ func computeKeyDigest(principalName, requestID string) [keyDigestSize]byte {
 	return [keyDigestSize]byte(digest[:])
 }
 
+// findRequestRow returns the row of a request ID and its key, or else nil and the key for an entry at commitTime.
+func (t *transaction) findRequestRow(retained requestBuckets, commitTime int64, principalName, requestID string) (key []byte, row *logentry.RequestRow) {
+	// The ID's own prefix precedes the digest, so that the rows of time-ordered IDs are neighbors.
+	var suffix [requestid.OrderedPrefixLength + keyDigestSize]byte
+	digest := computeKeyDigest(principalName, requestID)
+	copy(suffix[:], requestID)
+	copy(suffix[requestid.OrderedPrefixLength:], digest[:])
+	for bucket := range retained.listReadBuckets(commitTime) {
+		key = logentry.BucketKey(logentry.KindRequest, bucket, suffix[:])
+		if value, found := t.getValue(key); found {
+			row = new(logentry.RequestRow)
+			t.decodeRow(key, value, row)
+			break
+		}
+	}
+	return key, row
+}
+
+// IsRequestIDReused reports whether the shard has the request ID with another fingerprint. commitTime is that of the
+// last entry that reader shows.
+func IsRequestIDReused(reader Reader, commitTime int64, request *nodepb.FindRequestIDRequest) (bool, error) {
+	t := transaction{reader: reader}
+	_, row := t.findRequestRow(t.getRequestBuckets(), commitTime, request.GetPrincipalName(), request.GetRequestId())
+	return t.err == nil && row != nil && row.GetFingerprint() != request.GetFingerprint(), t.err
+}
+
+// NewRequestIDReusedError rejects a request whose ID another request has used.
+func NewRequestIDReusedError(requestID string) error {
+	return apierror.New(reasonRequestIDReused, "request_id=%q was already used for a different request", requestID)
+}
+
 // evaluateOnce returns the stored results of a repeated request, or evaluates it and stores them.
 // Rejections are stored too: otherwise a delayed first attempt could commit after the caller was told
 // that its retry was rejected. A refusal makes no such promise to the caller, so it is stored only if the
 // gateway itself has sent an earlier attempt.
 func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
-	// The ID's own prefix precedes the digest, so that the rows of time-ordered IDs are neighbors.
-	var suffix [requestid.OrderedPrefixLength + keyDigestSize]byte
-	digest := computeKeyDigest(request.GetPrincipal().GetName(), request.GetRequestId())
-	copy(suffix[:], request.GetRequestId())
-	copy(suffix[requestid.OrderedPrefixLength:], digest[:])
-	var key []byte
 	retained := e.getRequestBuckets()
-	for bucket := range retained.listReadBuckets(e.CommitTime) {
-		key = logentry.BucketKey(logentry.KindRequest, bucket, suffix[:])
-		if value, found := e.getValue(key); found {
-			var row logentry.RequestRow
-			e.decodeRow(key, value, &row)
-			return Outcome{Results: replayResults(&row, request), NeedsNoEntry: true}
-		}
+	key, row := e.findRequestRow(retained, e.CommitTime, request.GetPrincipal().GetName(), request.GetRequestId())
+	if row != nil {
+		return Outcome{Results: replayResults(row, request), NeedsNoEntry: true}
 	}
 	outcome := e.evaluateOperations(request.GetOperations())
 	if outcome.NeedsNoEntry = request.GetFirstAttempt() && areAllRefused(outcome.Results); !outcome.NeedsNoEntry {
@@ -97,7 +118,7 @@ func buildRequestRow(request *nodepb.WriteRequest, results []*tessalyv1.WriteRes
 func replayResults(row *logentry.RequestRow, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
 	results := allocateResults(len(request.GetOperations()))
 	if row.GetFingerprint() != request.GetFingerprint() || len(row.GetResults()) != len(results) {
-		rejection := apierror.ToProto(apierror.New(reasonRequestIDReused, "request_id=%q was already used for a different request", request.GetRequestId()))
+		rejection := apierror.ToProto(NewRequestIDReusedError(request.GetRequestId()))
 		for _, result := range results {
 			result.Error = rejection
 		}

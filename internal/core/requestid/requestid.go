@@ -2,23 +2,61 @@
 package requestid
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/base32"
 	"encoding/binary"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 // OrderedPrefixLength is the number of leading characters by which a store orders the rows of request IDs.
 const OrderedPrefixLength = 10
 
+const (
+	randomOffset = 6
+	hashOffset   = 16
+	idSize       = 20
+)
+
 // encoding preserves the order of bytes.
 var encoding = base32.HexEncoding.WithPadding(base32.NoPadding)
 
-// Generate returns an ID of 112 random bits after the time in milliseconds. The rows of consecutive IDs are
-// neighbors in a store, which makes them cheaper to look up, insert and compact. Nothing else depends on the time.
-func Generate() string {
-	var id [20]byte
+// Generate returns an ID for the operations: the time in milliseconds, 80 random bits, and a hash of the records that
+// they name. The rows of consecutive IDs are neighbors in a store, which makes them cheaper to look up, insert and
+// compact. Nothing else depends on the time.
+func Generate(operations ...*tessalyv1.Operation) string {
+	var id [idSize]byte
 	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
-	_, _ = rand.Read(id[6:]) // It never returns an error.
+	_, _ = rand.Read(id[randomOffset:hashOffset]) // It never returns an error.
+	binary.BigEndian.PutUint32(id[hashOffset:], hashTargets(operations))
 	return encoding.EncodeToString(id[:])
+}
+
+// IsGeneratedFor reports whether Generate returned requestID for operations on the same records. Those went to the same
+// shards, so no other shard has the ID.
+func IsGeneratedFor(requestID string, operations ...*tessalyv1.Operation) bool {
+	id, err := encoding.DecodeString(requestID)
+	return err == nil && len(id) == idSize && binary.BigEndian.Uint32(id[hashOffset:]) == hashTargets(operations)
+}
+
+func hashTargets(operations []*tessalyv1.Operation) uint32 {
+	digest := xxhash.New()
+	for _, operation := range operations {
+		name := cmp.Or(
+			operation.GetIssueToken().GetAccount(), operation.GetRevokeAccountTokens().GetAccount(),
+			operation.GetCreateAccount().GetName(), operation.GetUpdateAccount().GetName(),
+			operation.GetDeleteAccount().GetName(), operation.GetRevokeAccount().GetName())
+		tokenID := cmp.Or(
+			operation.GetRevokeToken().GetTokenId(), operation.GetRotateToken().GetTokenId(),
+			operation.GetUpdateToken().GetTokenId(), operation.GetDeleteToken().GetTokenId())
+		for _, field := range [...]string{name, tokenID, operation.GetRevokeToken().GetImportedSha256(), operation.GetRevokePrefix().GetPrefix()} {
+			_, _ = digest.WriteString(field) // A hash never returns an error.
+			_, _ = digest.WriteString(" ")
+		}
+	}
+	return uint32(digest.Sum64())
 }

@@ -5,7 +5,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
+
+func TestGeneratedIDIsBoundToItsRecords(t *testing.T) {
+	revokeAccount := func(name string) *tessalyv1.Operation {
+		return &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeAccount{RevokeAccount: &tessalyv1.RevokeAccountRequest{Name: name}}}
+	}
+	revokePrefix := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokePrefix{RevokePrefix: &tessalyv1.RevokePrefixRequest{Prefix: "a"}}}
+	id := Generate(revokeAccount("a"))
+	require.True(t, IsGeneratedFor(id, revokeAccount("a")))
+	require.False(t, IsGeneratedFor(id, revokeAccount("b")))
+	require.False(t, IsGeneratedFor(id, revokeAccount("a"), revokeAccount("b")))
+	require.False(t, IsGeneratedFor(id, revokePrefix))
+	require.False(t, IsGeneratedFor("chosen", revokeAccount("a")))
+}
 
 func TestIDsAreDistinctAndOrderedByTime(t *testing.T) {
 	first := Generate()

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+// requestLookupTimeout bounds how long a store that has just failed delays the writes to the shards of other stores.
+const requestLookupTimeout = time.Second
+
+// checkRequestID rejects a request whose ID another request has used on any shard. A shard knows only the requests that
+// it has evaluated. See journal/bug-request-id-reused-across-shards.md.
+func (c *writeCall) checkRequestID() error {
+	if !c.needsLookup {
+		return nil
+	} else if !c.mayWait {
+		return errMustWait
+	}
+	c.needsLookup = false
+	if c.operations[0].GetRevokePrefix() != nil {
+		return c.lookUpAtEveryLeader()
+	}
+	return c.lookUpAtResponsiveStores()
+}
+
+func (c *writeCall) buildLookup(shards ...uint32) *nodepb.FindRequestIDRequest {
+	return &nodepb.FindRequestIDRequest{Shards: shards, PrincipalName: c.principal.GetName(), RequestId: c.requestID, Fingerprint: c.fingerprint}
+}
+
+// lookUpAtResponsiveStores disregards a store that fails, so that a write depends only on its own shards.
+func (c *writeCall) lookUpAtResponsiveStores() error {
+	var stores []*session
+	shardsByStore := make(map[*session][]uint32)
+	for _, target := range c.gateway.getShards() {
+		for _, replica := range c.gateway.listNewestReplicas(target) {
+			if shardsByStore[replica] == nil {
+				stores = append(stores, replica)
+			}
+			shardsByStore[replica] = append(shardsByStore[replica], target.number)
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, requestLookupTimeout)
+	defer cancel()
+	var isReused atomic.Bool
+	runInParallel(stores, func(store *session) {
+		client, err := store.dial(transport.LaneRequest)
+		if err != nil {
+			return
+		}
+		if response, err := client.FindRequestID(ctx, c.buildLookup(shardsByStore[store]...)); err == nil && response.GetReused() {
+			isReused.Store(true)
+		}
+	})
+	if isReused.Load() {
+		return registry.NewRequestIDReusedError(c.requestID)
+	}
+	return nil
+}
+
+// listNewestReplicas returns the shard's leader or, without a responsive one, every responsive replica.
+func (r *router) listNewestReplicas(target *shard) []*session {
+	if leader := target.leader.Load(); leader != nil && (leader.session.isResponsive() || leader.session.findLocalStore() != nil) {
+		return []*session{leader.session}
+	}
+	return r.listReplicas(target)
+}
+
+// lookUpAtEveryLeader also keeps a prefix revocation from starting while it cannot finish. Its repeat would spare the tokens
+// that the shards of the first attempt have issued meanwhile.
+func (c *writeCall) lookUpAtEveryLeader() error {
+	group, ctx := errgroup.WithContext(c.ctx)
+	for _, target := range c.gateway.getShards() {
+		group.Go(func() error {
+			var response *nodepb.FindRequestIDResponse
+			err := c.gateway.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
+				switch response, err = client.FindRequestID(ctx, c.buildLookup(target.number)); {
+				case status.Code(err) == codes.Unimplemented:
+					// The store is not upgraded yet.
+					return nil
+				case err == nil && !response.GetLeadsAllShards():
+					return status.Error(codes.Unavailable, "the store no longer leads the shard")
+				default:
+					return err
+				}
+			})
+			if response.GetReused() {
+				return registry.NewRequestIDReusedError(c.requestID)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,22 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+)
+
+func TestWriteAfterItsAuthorizationDeadlineIsNotEvaluated(t *testing.T) {
+	leader := startCluster(t, nil).waitForLeader(0)
+	request := buildRequest(t, buildCreateAccount("account", nil))
+	request.AuthorizationDeadline = time.Now().Add(-time.Second).UnixNano()
+	_, err := leader.shards.Write(newContext(t), request)
+	requireCode(t, codes.Unavailable, err)
+
+	request.AuthorizationDeadline = time.Now().Add(time.Hour).UnixNano()
+	response, err := leader.shards.Write(newContext(t), request)
+	require.NoError(t, err)
+	require.Nil(t, response.GetResults()[0].GetError())
+}

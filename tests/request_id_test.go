@@ -1,0 +1,87 @@
+package tests
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+)
+
+// createAccountOnEveryShard returns names under "app/", by shard.
+func (c *testCluster) createAccountOnEveryShard() []string {
+	names := make([]string, c.Manifest().ShardCount)
+	for index, createdCount := 0, 0; createdCount < len(names); index++ {
+		if name := fmt.Sprint("app/", index); names[c.GetShard(name)] == "" {
+			names[c.GetShard(name)] = name
+			c.commitWrite(client.CreateAccount{Name: name})
+			createdCount++
+		}
+	}
+	return names
+}
+
+func (c *testCluster) issueTokenOnEach(names []string) (secrets []string) {
+	for _, name := range names {
+		secrets = append(secrets, c.commitWrite(client.IssueToken{Account: name}).Token)
+	}
+	return secrets
+}
+
+func TestReusedRequestIDHasNoEffectOnAnyShard(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{}))
+	names := c.createAccountOnEveryShard()
+	secrets := c.issueTokenOnEach(names)
+	// A gateway always asks its own store, however busy the machine is.
+	c.pinLeader("first", "a1")
+	writer := c.openGatewayClient("a1")
+	_, err := c.openGatewayClient("b1").Write(c.ctx, client.CreateAccount{Name: "first"}, client.WithRequestID("used"))
+	require.NoError(t, err)
+
+	var revocations []client.Operation
+	for _, name := range names {
+		revocations = append(revocations, client.RevokeAccount{Name: name})
+	}
+	results, _ := callUntilAnswered(c, func() ([]client.BatchResult, error) {
+		return writer.WriteBatch(c.ctx, revocations, client.WithRequestID("used"))
+	})
+	for _, result := range results {
+		require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(result.Err))
+	}
+	for _, operation := range append(revocations, client.RevokePrefix{Prefix: "app/"}) {
+		_, err := callUntilAnswered(c, func() (client.WriteResult, error) {
+			return writer.Write(c.ctx, operation, client.WithRequestID("used"))
+		})
+		require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err), "operation=%+v", operation)
+	}
+	for _, secret := range secrets {
+		c.requireValid(secret)
+	}
+}
+
+// The first attempt goes to a gateway that cannot reach one shard's leader.
+func TestRepeatedPrefixRevocationCoversTokensBeforeItsCommitTime(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{GatewaysPerZone: 1}))
+	names := c.createAccountOnEveryShard()
+	c.pinLeader(names[0], "c1")
+	c.pinLeader(names[1], "a1")
+	require.NoError(t, c.CutBothWays("gateway-a1", "c1"))
+	revocation := &tessalyv1.RevokePrefixRequest{Prefix: "app/", RequestId: "revoke"}
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")).RevokePrefix(ctx, revocation)
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
+
+	secrets := c.issueTokenOnEach(names)
+	_, err = c.operator.Write(c.ctx, client.RevokePrefix{Prefix: revocation.Prefix}, client.WithRequestID(revocation.RequestId))
+	require.NoError(t, err)
+	require.NoError(t, c.Heal())
+	for _, secret := range secrets {
+		c.requireInvalid(secret, client.InvalidRevoked)
+	}
+}

@@ -1,0 +1,47 @@
+package tests
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+)
+
+func TestRejectedRequestWritesNoTombstone(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	_, err := c.operator.Write(c.ctx, client.CreateAccount{Name: ledgerAccount}, client.WithRequestID("used"))
+	require.NoError(t, err)
+	revocation := client.RevokeImportedToken{SHA256: client.ComputeSHA256("secret")}
+
+	_, err = callUntilAnswered(c, func() ([]client.BatchResult, error) {
+		return c.operator.WriteBatch(c.ctx, []client.Operation{client.CreateAccount{Name: "malformed name"}, revocation})
+	})
+	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err))
+	c.requireInvalid("secret", client.InvalidMalformed)
+
+	_, err = callUntilAnswered(c, func() (client.WriteResult, error) {
+		return c.operator.Write(c.ctx, revocation, client.WithRequestID("used"))
+	})
+	require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err))
+	c.requireImport(client.ImportImported, describeImport(ledgerAccount, "secret"))
+	c.requireValid("secret")
+}
+
+// The gateway's index lacks a token that the same batch issues, as it lacks every token while it loads.
+func TestTombstoneDoesNotAffectTheRotationOfANativeToken(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	secret, id := token.Generate(token.SlotOf(ledgerAccount), token.ExpiryAt(time.Now().Add(time.Hour)))
+	c.commitWrite(client.RevokeToken{TokenID: id.Digest().ID().String()})
+
+	results, err := c.operator.WriteBatch(c.ctx, []client.Operation{
+		client.IssueToken{Account: ledgerAccount, TokenID: id.String()}, client.RotateToken{TokenID: id.String(), TTL: time.Hour},
+	})
+	require.NoError(t, err)
+	c.requireInvalid(secret, client.InvalidRevoked)
+	c.requireValid(results[1].Token)
+}
