@@ -114,6 +114,7 @@ func TestOAuthRevocation(t *testing.T) {
 		"no permission":              {"Bearer " + kept, encodeTokenForm(kept), "unauthorized_client", http.StatusBadRequest},
 		"no permission, malformed":   {"Bearer " + kept, "token=x", "unauthorized_client", http.StatusBadRequest},
 		"account outside the prefix": {basic, encodeTokenForm(outside), "unauthorized_client", http.StatusBadRequest},
+		"secret without an account":  {basic, "token=x", "unauthorized_client", http.StatusBadRequest},
 		"no token":                   {basic, "token_type_hint=access_token", "invalid_request", http.StatusBadRequest},
 	} {
 		result := revoke(rejected.authorization, rejected.form)
@@ -122,7 +123,8 @@ func TestOAuthRevocation(t *testing.T) {
 	}
 	c.requireValid(kept)
 	c.requireValid(outside)
-	require.Equal(t, http.StatusOK, revoke(basic, "token=x").statusCode)
+	require.Equal(t, http.StatusOK, revoke(basic, "token=tsr_x").statusCode)
+	require.Equal(t, http.StatusOK, revoke("Bearer "+c.createAccountWithToken("services/unrestricted", "tessaly:revoke").Token, "token=x").statusCode)
 
 	// The revocation of a token that is invalid for another reason must outlast that reason.
 	for authorization, parameters := range map[string]string{basic: "&token_type_hint=refresh_token", "Bearer " + adminToken: "", "": "&client_secret=" + adminToken} {

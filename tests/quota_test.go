@@ -67,9 +67,8 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 				}
 			}
 			// The leader counts an upper bound for the tokens that no gateway has measured yet.
-			// The refusal of an attempt that was repeated, as after an election, does not name the limit.
-			isRepeated := client.ReasonOf(err) == client.ReasonUnavailable || strings.Contains(fmt.Sprint(err), "an earlier attempt")
-			if err != nil && !isRepeated && readRatio("a1") >= 0.75 {
+			// A refusal after an attempt without an answer leaves the outcome unknown.
+			if client.OutcomeOf(err) == client.OutcomeRejected && readRatio("a1") >= 0.75 {
 				require.Equal(t, client.ReasonLimitExceeded, client.ReasonOf(err), "error=%v", err)
 				require.ErrorContains(t, err, "gateway.index_memory_limit")
 				require.Less(t, readRatio("c1"), 0.8)

@@ -85,3 +85,31 @@ func TestRepeatedPrefixRevocationCoversTokensBeforeItsCommitTime(t *testing.T) {
 		c.requireInvalid(secret, client.InvalidRevoked)
 	}
 }
+
+// The issuances fill the first part of the batch, which leaves no record when it is refused.
+func TestRepeatOfAPartlyRefusedBatchKeepsItsOrder(t *testing.T) {
+	const issuanceCount = 256
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	scopes := []string{"tessaly:revoke", "tessaly:write"}
+	admin := c.openAdminClient("a1", c.createAccountWithToken("admin", scopes...).Token)
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	var batch []client.Operation
+	for range issuanceCount {
+		_, id := client.GenerateToken(ledgerAccount, time.Now().Add(time.Hour))
+		batch = append(batch, client.IssueToken{Account: ledgerAccount, TokenID: id})
+	}
+	batch = append(batch, client.RevokeAccountTokens{Account: ledgerAccount}, client.UpdateAccount{Name: ledgerAccount, Disabled: new(true)})
+
+	c.commitWrite(client.UpdateAccount{Name: "admin", Scopes: new(scopes[:1])})
+	results, _ := admin.WriteBatch(c.ctx, batch, client.WithRequestID("batch"))
+	require.NoError(t, results[issuanceCount].Err)
+	require.ErrorContains(t, results[issuanceCount+1].Err, "lacks scope")
+
+	c.commitWrite(client.UpdateAccount{Name: "admin", Scopes: &scopes})
+	results, _ = admin.WriteBatch(c.ctx, batch, client.WithRequestID("batch"))
+	for _, result := range results[:issuanceCount] {
+		require.Equal(t, client.ReasonFailedPrecondition, client.ReasonOf(result.Err))
+	}
+	require.NoError(t, results[issuanceCount+1].Err)
+	c.requireLedgerDisabled()
+}

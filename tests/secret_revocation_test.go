@@ -45,3 +45,25 @@ func TestTombstoneDoesNotAffectTheRotationOfANativeToken(t *testing.T) {
 	c.requireInvalid(secret, client.InvalidRevoked)
 	c.requireValid(results[1].Token)
 }
+
+func TestRevokerOfAPrefixCannotBlockAnImport(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{}))
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	revoker := c.openWriter("other/", client.IssueToken{})
+	digest, _ := token.ComputeImportedDigest("secret")
+	for _, revocation := range []client.Operation{
+		client.RevokeImportedToken{SHA256: client.ComputeSHA256("secret")},
+		client.RevokeToken{TokenID: digest.BuildID(token.SlotOf(ledgerAccount), token.NoExpiry).String()},
+	} {
+		_, err := callUntilAnswered(c, func() (client.WriteResult, error) { return revoker.Write(c.ctx, revocation) })
+		require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err), "operation=%+v", revocation)
+	}
+	c.requireImport(client.ImportImported, describeImport(ledgerAccount, "secret"))
+	c.requireValid("secret")
+
+	// It can still settle an issuance of its own whose outcome is unknown.
+	secret, id := client.GenerateToken("other/service", time.Now().Add(time.Hour))
+	_, err := revoker.Write(c.ctx, client.RevokeToken{TokenID: id})
+	require.NoError(t, err)
+	c.requireInvalid(secret, client.InvalidRevoked)
+}

@@ -63,7 +63,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if deadline := request.GetAuthorizationDeadline(); deadline != 0 && s.options.MajorityTime.Read().Earliest > deadline {
 					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the admin token too long ago")
 				}
-				outcome, err := registry.Evaluate(reader, environment, part)
+				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)
 				if err != nil {
 					s.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)
 					return registry.Outcome{}, status.Error(codes.Internal, err.Error())
@@ -97,7 +97,7 @@ func splitRequest(request *nodepb.WriteRequest, chunks iter.Seq[[]*tessalyv1.Ope
 	for operations := range chunks {
 		part := &nodepb.WriteRequest{
 			Shard: request.GetShard(), Principal: request.GetPrincipal(), RequestId: request.GetRequestId(),
-			Fingerprint: request.GetFingerprint(), Operations: operations, FirstAttempt: request.GetFirstAttempt(),
+			Fingerprint: request.GetFingerprint(), Operations: operations, FirstAttempt: request.GetFirstAttempt(), ArrivalTime: request.GetArrivalTime(),
 		}
 		if len(parts) > 0 && part.GetRequestId() != "" {
 			part.RequestId = fmt.Sprintf("%s %d", request.GetRequestId(), len(parts))

@@ -72,17 +72,18 @@ type effect struct {
 // Evaluate turns a request whose operations went through PrepareOperation into one entry. Each
 // operation sees the earlier ones. A rejection is a result; the error reports only a failure of reader
 // or a corrupt row. Evaluate uses only Reader.Get, and the outcome aliases the request's documents.
-func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest) (Outcome, error) {
+// laterParts are the parts of the same batch that follow request on this shard.
+func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest, laterParts ...*nodepb.WriteRequest) (Outcome, error) {
 	environment.Limits = environment.Limits.withDefaults()
 	e := &evaluator{transaction: transaction{reader: reader}, Environment: environment, access: NewAccess(request.GetPrincipal())}
 	e.reserveMutations(len(request.GetOperations()))
 	var outcome Outcome
 	// A principal that can write nothing is refused the same way each time, and gets no request row.
 	if request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)) {
-		outcome = e.evaluateOperations(request.GetOperations())
+		outcome = e.evaluateOperations(request.GetOperations(), nil)
 		outcome.NeedsNoEntry = areAllRefused(outcome.Results) || IsImport(request) && len(e.mutations) == 0
 	} else {
-		outcome = e.evaluateOnce(request)
+		outcome = e.evaluateOnce(request, laterParts)
 	}
 	if e.err != nil {
 		return Outcome{}, fmt.Errorf("evaluate request: sequence=%d: %w", environment.Sequence, e.err)
@@ -91,11 +92,18 @@ func Evaluate(reader Reader, environment Environment, request *nodepb.WriteReque
 	return outcome, nil
 }
 
-func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation) Outcome {
+// evaluateOperations takes a nil repeat unless an earlier attempt of the request has stored results.
+func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat *repeatedRequest) Outcome {
 	outcome := Outcome{Results: allocateResults(len(operations)), Operations: make([]*logentry.OperationRecord, 0, len(operations))}
 	records := make([]logentry.OperationRecord, len(operations))
 	commitTime := convertTime(e.CommitTime)
 	for index, operation := range operations {
+		if repeat != nil {
+			if result := repeat.findResult(index); result != nil {
+				outcome.Results[index] = result
+				continue
+			}
+		}
 		result, record, mutationCount := outcome.Results[index], &records[index], len(e.mutations)
 		committed, err := e.evaluateOperation(operation)
 		if err != nil {

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -20,8 +19,6 @@ const (
 	quotaBucketWidth   = 24 * time.Hour
 	keyDigestSize      = 16
 )
-
-const replayedRefusalMessage = "an earlier attempt with this request_id was refused; use a new request_id to learn the permission or limit"
 
 func computeBucket(commitTime int64, width time.Duration) uint32 {
 	return uint32(max(commitTime, 0) / int64(width))
@@ -69,72 +66,73 @@ func NewRequestIDReusedError(requestID string) error {
 	return apierror.New(reasonRequestIDReused, "request_id=%q was already used for a different request", requestID)
 }
 
-// evaluateOnce returns the stored results of a repeated request, or evaluates it and stores them.
-// Rejections are stored too: otherwise a delayed first attempt could commit after the caller was told
-// that its retry was rejected. A refusal makes no such promise to the caller, so it is stored only if the
-// gateway itself has sent an earlier attempt.
-func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest) Outcome {
+// evaluateOnce evaluates the operations that no earlier attempt has decided, and stores their results. Rejections are stored
+// too: otherwise a delayed first attempt could commit after the caller was told that its retry was rejected. A refusal decides
+// nothing, except for the attempts that the gateway itself has sent for the same call, of which the caller does not know.
+func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nodepb.WriteRequest) Outcome {
 	retained := e.getRequestBuckets()
 	key, row := e.findRequestRow(retained, e.CommitTime, request.GetPrincipal().GetName(), request.GetRequestId())
-	if row != nil {
-		return Outcome{Results: replayResults(row, request), NeedsNoEntry: true}
+	repeat, err := e.findRepeat(retained, request, row, laterParts)
+	if err != nil {
+		results, rejection := allocateResults(len(request.GetOperations())), apierror.ToProto(err)
+		for _, result := range results {
+			result.Error = rejection
+		}
+		return Outcome{Results: results, NeedsNoEntry: true}
 	}
-	outcome := e.evaluateOperations(request.GetOperations())
-	if outcome.NeedsNoEntry = request.GetFirstAttempt() && areAllRefused(outcome.Results); !outcome.NeedsNoEntry {
-		e.putRow(key, buildRequestRow(request, outcome.Results, e.CommitTime))
+	outcome, isNew := e.evaluateOperations(request.GetOperations(), repeat), row == nil
+	if isNew {
+		row = &logentry.RequestRow{Fingerprint: request.GetFingerprint(), CommitTime: e.CommitTime, Results: make([]*logentry.RequestResult, len(outcome.Results))}
+	}
+	needsRow := recordResults(row, request, outcome.Results, e.CommitTime)
+	if !request.GetFirstAttempt() && slices.ContainsFunc(outcome.Results, isRefusal) && (isNew || request.GetArrivalTime() > row.GetRefusedThrough()) {
+		row.RefusedThrough, needsRow = request.GetArrivalTime(), true
+	}
+	if outcome.NeedsNoEntry = !needsRow; needsRow {
+		e.putRow(key, row)
 		e.retainRequestBucket(retained, computeBucket(e.CommitTime, requestBucketWidth))
 	}
 	return outcome
 }
 
-// isRefusal reports whether an operation was rejected for its principal's permissions or limits.
-func isRefusal(result *tessalyv1.WriteResult) bool {
-	reason := result.GetError().GetReason()
+// isRefusalReason reports whether an operation was rejected for its principal's permissions or limits.
+func isRefusalReason(reason tessalyv1.ErrorReason) bool {
 	return reason == reasonPermissionDenied || reason == reasonLimitExceeded
+}
+
+func isRefusal(result *tessalyv1.WriteResult) bool {
+	return isRefusalReason(result.GetError().GetReason())
 }
 
 func areAllRefused(results []*tessalyv1.WriteResult) bool {
 	return !slices.ContainsFunc(results, func(result *tessalyv1.WriteResult) bool { return !isRefusal(result) })
 }
 
-func buildRequestRow(request *nodepb.WriteRequest, results []*tessalyv1.WriteResult, commitTime int64) *logentry.RequestRow {
-	row := &logentry.RequestRow{Fingerprint: request.GetFingerprint(), CommitTime: commitTime, Results: make([]*logentry.RequestResult, len(results))}
+// isDecided reports whether a stored result is that of every attempt. stored may be nil.
+func isDecided(stored *logentry.RequestResult) bool {
+	return stored != nil && !isRefusalReason(tessalyv1.ErrorReason(stored.GetErrorReason()))
+}
+
+// recordResults adds the results of an attempt to its request's row, and reports whether it has decided an operation.
+func recordResults(row *logentry.RequestRow, request *nodepb.WriteRequest, results []*tessalyv1.WriteResult, commitTime int64) (hasDecided bool) {
 	block := make([]logentry.RequestResult, len(results))
 	for index, result := range results {
+		if isDecided(row.GetResults()[index]) {
+			continue
+		}
 		stored := &block[index]
 		stored.Revision, stored.AccountUid = result.GetRevision(), result.GetAccountUid()
 		// One permitted operation must not let a batch store the text of many refusals.
 		if stored.ErrorReason = int32(result.GetError().GetReason()); !isRefusal(result) {
-			stored.ErrorMessage = result.GetError().GetMessage()
+			stored.ErrorMessage, hasDecided = result.GetError().GetMessage(), true
+		}
+		if result.GetError() == nil && commitTime != row.GetCommitTime() {
+			stored.CommitTime = commitTime
 		}
 		if _, isServerGenerated := getNewTokenID(request.GetOperations()[index]); isServerGenerated {
 			stored.TokenId = result.GetTokenId()
 		}
 		row.Results[index] = stored
 	}
-	return row
-}
-
-func replayResults(row *logentry.RequestRow, request *nodepb.WriteRequest) []*tessalyv1.WriteResult {
-	results := allocateResults(len(request.GetOperations()))
-	if row.GetFingerprint() != request.GetFingerprint() || len(row.GetResults()) != len(results) {
-		rejection := apierror.ToProto(NewRequestIDReusedError(request.GetRequestId()))
-		for _, result := range results {
-			result.Error = rejection
-		}
-		return results
-	}
-	commitTime := convertTime(row.GetCommitTime())
-	for index, stored := range row.GetResults() {
-		result := results[index]
-		if stored.GetErrorReason() != 0 {
-			result.Error = &tessalyv1.Error{Reason: tessalyv1.ErrorReason(stored.GetErrorReason()), Message: cmp.Or(stored.GetErrorMessage(), replayedRefusalMessage)}
-			continue
-		}
-		result.CommitTime, result.Revision, result.AccountUid = commitTime, stored.GetRevision(), stored.GetAccountUid()
-		if result.TokenId = stored.GetTokenId(); result.GetTokenId() == "" {
-			result.TokenId, _ = getNewTokenID(request.GetOperations()[index])
-		}
-	}
-	return results
+	return hasDecided
 }

@@ -3,10 +3,12 @@ package registry
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 func (e *evaluator) putRevocation(key []byte) {
@@ -34,12 +36,20 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 		return committed, nil
 	}
 	if marker == nil {
+		// An ID without an account may be under any prefix. One that no issuance can have is that of a secret to be imported.
+		isUnrestricted := e.access.AllowsAll(PermissionRevoke)
+		if !isUnrestricted && (id.Expiry() >= token.NoExpiry || CheckLifetime(id, time.Unix(0, e.CommitTime), e.Limits.MaxTokenLifetime) != nil) {
+			return effect{}, apierror.New(reasonPermissionDenied, "principal=%q lacks scope %s without a prefix, which a secret that is not imported requires",
+				e.access.principalName, PermissionRevoke)
+		}
 		if err := e.chargeQuota(); err != nil {
 			return effect{}, err
 		}
 		e.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
 		// The ID may be that of an import which has bound only its alias, or whose token a recovery lost.
-		e.keepSecretID(id)
+		if isUnrestricted {
+			e.keepSecretID(id)
+		}
 	}
 	// The sequence of an ID's revocation decides nothing, so a repeat overwrites it instead of reading.
 	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, id))

@@ -43,16 +43,21 @@ func IsGeneratedFor(requestID string, operations ...*tessalyv1.Operation) bool {
 	return err == nil && len(id) == idSize && binary.BigEndian.Uint32(id[hashOffset:]) == hashTargets(operations)
 }
 
+// GetTarget returns the account name or the ID of the existing token that an operation names, if any.
+func GetTarget(operation *tessalyv1.Operation) (name, tokenID string) {
+	name = cmp.Or(
+		operation.GetIssueToken().GetAccount(), operation.GetRevokeAccountTokens().GetAccount(),
+		operation.GetCreateAccount().GetName(), operation.GetUpdateAccount().GetName(),
+		operation.GetDeleteAccount().GetName(), operation.GetRevokeAccount().GetName())
+	return name, cmp.Or(
+		operation.GetRevokeToken().GetTokenId(), operation.GetRotateToken().GetTokenId(),
+		operation.GetUpdateToken().GetTokenId(), operation.GetDeleteToken().GetTokenId())
+}
+
 func hashTargets(operations []*tessalyv1.Operation) uint32 {
 	digest := xxhash.New()
 	for _, operation := range operations {
-		name := cmp.Or(
-			operation.GetIssueToken().GetAccount(), operation.GetRevokeAccountTokens().GetAccount(),
-			operation.GetCreateAccount().GetName(), operation.GetUpdateAccount().GetName(),
-			operation.GetDeleteAccount().GetName(), operation.GetRevokeAccount().GetName())
-		tokenID := cmp.Or(
-			operation.GetRevokeToken().GetTokenId(), operation.GetRotateToken().GetTokenId(),
-			operation.GetUpdateToken().GetTokenId(), operation.GetDeleteToken().GetTokenId())
+		name, tokenID := GetTarget(operation)
 		for _, field := range [...]string{name, tokenID, operation.GetRevokeToken().GetImportedSha256(), operation.GetRevokePrefix().GetPrefix()} {
 			_, _ = digest.WriteString(field) // A hash never returns an error.
 			_, _ = digest.WriteString(" ")
