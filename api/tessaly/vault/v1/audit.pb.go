@@ -790,7 +790,7 @@ func (x *RevocationPage) GetHasGap() bool {
 	return false
 }
 
-// RevokedRecord is an account or a token as it was before a revocation covered it, without the principal's own writes
+// RevokedRecord is an account or a token that a revocation covered, with every archived write but the principal's own
 // of the interval. An account precedes its tokens.
 type RevokedRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -809,10 +809,12 @@ type RevokedRecord struct {
 	CreateTime           *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	RevocationsPerMinute uint32                 `protobuf:"varint,11,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
 	WriteBytesPerMinute  uint64                 `protobuf:"varint,12,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
-	// Why the record should not be reissued, or empty: "deleted", "expired" or "never_issued" at revoke_time,
-	// "created_in_interval" if the principal itself created it there, or "revoked_by_others" if a revocation that is not
-	// among those listed covers it too.
-	SkipReason    string `protobuf:"bytes,13,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
+	// Why the record should not be reissued, or empty: "expired" or "never_issued" at revoke_time, "deleted" by another write,
+	// "created_in_interval" if the principal itself created it or its account there, or "revoked_by_others" if a revocation
+	// that is not among those listed covers it too.
+	SkipReason string `protobuf:"bytes,13,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
+	// The revision of the live record as of archived_through, or zero if it is absent there.
+	Revision      uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +940,13 @@ func (x *RevokedRecord) GetSkipReason() string {
 	return ""
 }
 
+func (x *RevokedRecord) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_api_tessaly_vault_v1_audit_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
@@ -1004,7 +1013,7 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12E\n" +
 	"\x10archived_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0farchivedThrough\x12\x17\n" +
-	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\xf7\x03\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\x93\x04\n" +
 	"\rRevokedRecord\x12;\n" +
 	"\vrevoke_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"revokeTime\x12\x1c\n" +
@@ -1023,7 +1032,8 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\x16revocations_per_minute\x18\v \x01(\rR\x14revocationsPerMinute\x123\n" +
 	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\x12\x1f\n" +
 	"\vskip_reason\x18\r \x01(\tR\n" +
-	"skipReason*\xd5\x01\n" +
+	"skipReason\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision*\xd5\x01\n" +
 	"\aRowType\x12\x18\n" +
 	"\x14ROW_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ROW_TYPE_ACCOUNT\x10\x01\x12\x12\n" +
