@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	bootstrapv3 "github.com/envoyproxy/go-control-plane/envoy/config/bootstrap/v3"
+	routev3 "github.com/envoyproxy/go-control-plane/envoy/config/route/v3"
 	extauthzv3 "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/ext_authz/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/router/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/network/http_connection_manager/v3"
@@ -37,6 +39,19 @@ func readDeployFile(t *testing.T, name string, replacements ...string) string {
 	return strings.NewReplacer(replacements...).Replace(string(content))
 }
 
+// normalizedAdminPaths are in the normal form of RFC 3986, and some applications read each as a path under /admin.
+var normalizedAdminPaths = []string{"/admin/x", "/Admin/x", "/orders/..;/admin", "/;a/admin", "/%20admin", "/%09admin", "/%2561dmin", "/orders/%252E%252E/admin"}
+
+// matchesEnvoyRoute follows the API's description of prefix, case_sensitive and safe_regex.
+func matchesEnvoyRoute(match *routev3.RouteMatch, path string) bool {
+	if pattern := match.GetSafeRegex(); pattern != nil {
+		return regexp.MustCompile("^(" + pattern.GetRegex() + ")$").MatchString(path)
+	} else if match.GetCaseSensitive() != nil && !match.GetCaseSensitive().GetValue() {
+		path = strings.ToLower(path)
+	}
+	return strings.HasPrefix(path, match.GetPrefix())
+}
+
 // TestEnvoyConfigurationIsValid applies the schema and the field rules of Envoy's API. It runs no Envoy binary.
 func TestEnvoyConfigurationIsValid(t *testing.T) {
 	var document map[string]any
@@ -47,6 +62,7 @@ func TestEnvoyConfigurationIsValid(t *testing.T) {
 	require.NoError(t, protojson.Unmarshal(encoded, bootstrap))
 
 	var filters []*extauthzv3.ExtAuthz
+	var routes []*routev3.Route
 	require.NoError(t, protorange.Range(bootstrap.ProtoReflect(), func(values protopath.Values) error {
 		message, isMessage := values.Index(-1).Value.Interface().(protoreflect.Message)
 		if !isMessage {
@@ -54,6 +70,9 @@ func TestEnvoyConfigurationIsValid(t *testing.T) {
 		}
 		if filter, ok := message.Interface().(*extauthzv3.ExtAuthz); ok {
 			filters = append(filters, filter)
+		}
+		if route, ok := message.Interface().(*routev3.Route); ok {
+			routes = append(routes, route)
 		}
 		if validator, ok := message.Interface().(interface{ ValidateAll() error }); ok {
 			return validator.ValidateAll()
@@ -63,6 +82,13 @@ func TestEnvoyConfigurationIsValid(t *testing.T) {
 	require.Len(t, filters, 1)
 	require.False(t, filters[0].GetFailureModeAllow())
 	require.EqualValues(t, 503, filters[0].GetStatusOnError().GetCode())
+	findRoute := func(path string) int {
+		return slices.IndexFunc(routes, func(route *routev3.Route) bool { return matchesEnvoyRoute(route.GetMatch(), path) })
+	}
+	require.Equal(t, len(routes)-1, findRoute("/orders/a%20b;version=2"))
+	for _, path := range normalizedAdminPaths {
+		require.Less(t, findRoute(path), len(routes)-1, "path=%s takes the route without a scope", path)
+	}
 }
 
 var (

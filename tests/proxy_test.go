@@ -34,9 +34,13 @@ func (c *testCluster) listCredentialReplacements() []string {
 	}
 }
 
+// requestTargetHeader returns the target that the application received.
+const requestTargetHeader = "Request-Target"
+
 // startApplication returns the address of a server that responds with the request's headers.
 func startApplication(t *testing.T) string {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set(requestTargetHeader, request.RequestURI)
 		_ = json.NewEncoder(response).Encode(request.Header)
 	}))
 	t.Cleanup(server.Close)
@@ -163,6 +167,7 @@ func (c *testCluster) requireRoutesAndHeaders(user protocolCaller, secret string
 	for _, path := range []string{"//admin", "/orders/../admin", "/%61dmin", "/orders/%2e%2e/admin"} {
 		require.Contains(t, []int{http.StatusBadRequest, http.StatusForbidden}, user.sendUntilAnswered(http.MethodGet, path, "", "Authorization", "Bearer "+secret).statusCode, path)
 	}
+	c.requireUnambiguousPaths(user, secret)
 	for _, name := range []string{"Tessaly_Account", "Tessaly.Account", "Tessaly-Account_Uid"} {
 		require.NotContains(t, user.sendUntilAnswered(http.MethodGet, "/", "", "Authorization", "Bearer "+secret, name, "forged").body, "forged", name)
 	}

@@ -22,7 +22,14 @@ static_resources:
                     - name: application
                       domains: ["*"]
                       routes:
-                        - match: {prefix: /admin}
+                        # Normalization keeps a segment that is empty, "." or ".." before a ";" or a space, an encoded
+                        # control character, and a character that is encoded twice. An application may resolve them.
+                        - match: {safe_regex: {regex: '(?i).*/(\.|%2e){0,2}(;|%3b|%20).*'}}
+                          direct_response: {status: 400}
+                        - match: {safe_regex: {regex: '(?i).*%([01]|25[2-7])[0-9a-f].*'}}
+                          direct_response: {status: 400}
+                        # Many applications ignore letter case.
+                        - match: {prefix: /admin, case_sensitive: false}
                           route: {cluster: application}
                           typed_per_filter_config:
                             envoy.filters.http.ext_authz:

@@ -6,8 +6,16 @@ http:
       middlewares: [tessaly, remove-token]
       service: application
     administration:
-      rule: PathPrefix(`/admin`)
+      # Many applications ignore letter case.
+      rule: PathRegexp(`(?i)^/admin`)
       middlewares: [tessaly-admin, remove-token]
+      service: application
+    # The application must not read the path as another route than Traefik does. So these are refused: an encoded slash, a backslash,
+    # a control character, a character that is encoded twice, and a segment that is empty, "." or "..", also before a ";" or a space.
+    ambiguous-path:
+      rule: 'PathRegexp(`(?i)%2f|%5c|[\\\x00-\x1f]|%([01]|25[2-7])[0-9a-f]|/\.{0,2}(/|;|%3b|\x20|%20)|/\.\.?$`)'
+      priority: 1000000
+      middlewares: [refuse]
       service: application
 
   middlewares:
@@ -29,6 +37,11 @@ http:
       forwardAuth:
         <<: *forward-auth
         address: https://10.0.1.1:7401/v1/auth?scope=application:admin
+    # No client has this address.
+    refuse:
+      ipAllowList:
+        sourceRange: [0.0.0.0/32]
+        rejectStatusCode: 400
     remove-token:
       headers:
         customRequestHeaders:
