@@ -1,0 +1,41 @@
+package statedb
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+type adjustableDisk struct {
+	vfs.FS
+	freeBytes atomic.Uint64
+}
+
+func (d *adjustableDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.freeBytes.Load()}, nil
+}
+
+func TestCompactionThatDoesNotFitIsDeferred(t *testing.T) {
+	disk := &adjustableDisk{FS: vfs.NewMem()}
+	disk.freeBytes.Store(minRemainingBytes)
+	db := openDB(t, disk)
+	importIndex(t, db, 1, 10)
+	writeIndex(t, db, 1, 11)
+	require.ErrorIs(t, db.ReclaimDocuments(t.Context()), errCompactionDeferred)
+	writeIndex(t, db, 1, 12)
+	require.NoError(t, db.Flush())
+
+	disk.freeBytes.Store(2 * minRemainingBytes)
+	require.NoError(t, db.ReclaimDocuments(t.Context()))
+	require.Zero(t, db.pebble.Metrics().Levels[0].TablesCount)
+	require.EqualValues(t, 12, readConsistentIndex(t, openView(t, db, 1)))
+}
+
+func TestRewritesThatFreeNothingStopInTheReserve(t *testing.T) {
+	guard := &spaceGuard{reserveBytes: 1 << 30}
+	require.True(t, guard.admitOutput(blobRewriteCategory, 400<<20))
+	require.False(t, guard.admitOutput(blobRewriteCategory, 350<<20))
+	require.True(t, guard.admitOutput(blobRewriteCategory, 410<<20))
+}
