@@ -34,6 +34,8 @@ type Account struct {
 	Revision   uint64
 	CreateTime time.Time
 	UpdateTime time.Time
+	// Disabled is also set if State is StateRevoked.
+	Disabled bool
 }
 
 // Token is a token record, which never includes the secret. Listings omit Document.
@@ -157,7 +159,7 @@ func iteratePages[Message, Record any](
 func convertAccount(account *tessalyv1.Account) Account {
 	return Account{
 		Name: account.Name, UID: account.Uid, Scopes: account.Scopes, State: account.State, Document: account.Document,
-		Revision: account.Revision, CreateTime: convertTime(account.CreateTime), UpdateTime: convertTime(account.UpdateTime),
+		Revision: account.Revision, CreateTime: convertTime(account.CreateTime), UpdateTime: convertTime(account.UpdateTime), Disabled: account.Disabled,
 	}
 }
 
