@@ -65,6 +65,8 @@ type Archive struct {
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
 	growth             growthCounter
+	// missingPolicySources is the argument of SetMissingPolicySources.
+	missingPolicySources atomic.Pointer[[]string]
 
 	mutex  sync.Mutex
 	shards []*Shard
@@ -115,11 +117,16 @@ func (a *Archive) openShards(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	a.shards = shards
-	return nil
+	if a.shards = shards; len(shards) == 0 {
+		return nil
+	}
+	// The node may have been given more shards, or have crashed during Initialize.
+	clusterID, shardCount := a.GetIdentity()
+	return a.Initialize(ctx, clusterID, shardCount)
 }
 
-// Initialize pins the archive to a cluster and creates the owned shards that do not exist yet.
+// Initialize pins the archive to a cluster and creates the owned shards that do not exist yet. They appear together,
+// so ListShards returns all owned shards or none. Calls must not overlap.
 func (a *Archive) Initialize(ctx context.Context, clusterID string, shardCount uint32) error {
 	if clusterID == "" || shardCount == 0 || shardCount > token.MaxShardCount {
 		return fmt.Errorf("initialize archive: cluster_id=%q shard_count=%d, expected an ID and 1 to %d shards", clusterID, shardCount, token.MaxShardCount)
@@ -127,6 +134,7 @@ func (a *Archive) Initialize(ctx context.Context, clusterID string, shardCount u
 	if pinnedID, pinnedCount := a.GetIdentity(); pinnedID != "" && (pinnedID != clusterID || pinnedCount != shardCount) {
 		return fmt.Errorf("%w: cluster_id=%s shard_count=%d, expected %s and %d", ErrFork, clusterID, shardCount, pinnedID, pinnedCount)
 	}
+	shards := slices.Clone(a.ListShards())
 	for number := range shardCount {
 		if _, err := a.GetShard(number); err == nil || !a.options.ownsShard(number) {
 			continue
@@ -135,11 +143,12 @@ func (a *Archive) Initialize(ctx context.Context, clusterID string, shardCount u
 		if err != nil {
 			return err
 		}
-		a.mutex.Lock()
-		a.shards = append(slices.Clone(a.shards), shard)
-		slices.SortFunc(a.shards, func(left, right *Shard) int { return int(left.number) - int(right.number) })
-		a.mutex.Unlock()
+		shards = append(shards, shard)
 	}
+	slices.SortFunc(shards, func(left, right *Shard) int { return int(left.number) - int(right.number) })
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.shards = shards
 	return nil
 }
 

@@ -59,6 +59,7 @@ func (c *manifestChain) commit(ctx context.Context, descriptor *vaultpb.Segment,
 	}
 	now, jumped := c.guard.Observe()
 	state.ClockUnconfirmed = state.GetClockUnconfirmed() || jumped
+	state.UnmeasuredClockAdvance = int64(c.guard.GetUnmeasuredAdvance())
 	manifest, err := signManifest(c.options.Keys, &vaultpb.Manifest{
 		Copy: c.options.Copy, Shard: c.number, Number: c.nextNumber,
 		PreviousNumber: c.newest.GetNumber(), PreviousHash: c.newest.computeHash(),
@@ -86,7 +87,7 @@ func (c *manifestChain) storeManifest(ctx context.Context, manifest *signedManif
 	}
 	if err == nil {
 		// The checkpoint needs no sync: after a crash an older one only proves less.
-		err = errors.Join(source.FS.Rename(source.Path, c.options.formatCheckpointPath(c.number)), c.archive.index.setCounter(c.number, counterIndexedManifest, manifest.GetNumber()))
+		err = errors.Join(source.FS.Rename(source.Path, c.options.formatCheckpointPath(c.number)), c.archive.index.setIndexedManifest(manifest))
 	}
 	if err != nil {
 		return fmt.Errorf("commit manifest: shard=%d number=%d: %w", c.number, manifest.GetNumber(), err)

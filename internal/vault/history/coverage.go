@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -112,11 +113,13 @@ func findFirstImage(state *vaultpb.ShardState, extent *vaultpb.Extent) *vaultpb.
 	return nil
 }
 
-// findBase returns the newest image from which entries lead to sequence.
+// findBase returns the newest image from which entries lead to sequence. It prefers any earlier one to an image that
+// CheckImages has yet to compare with them.
 func findBase(state *vaultpb.ShardState, sequence uint64) (*vaultpb.Image, error) {
 	if extent := findExtent(state, sequence); extent != nil {
 		for _, image := range slices.Backward(state.GetImages()) {
-			if base := image.GetPosition().GetSequence(); base <= sequence && containsSequence(extent, base) {
+			if base := image.GetPosition().GetSequence(); base <= sequence && containsSequence(extent, base) &&
+				(!retention.NeedsCheck(image) || image == findFirstImage(state, extent)) {
 				return image, nil
 			}
 		}

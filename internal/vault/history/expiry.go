@@ -55,9 +55,12 @@ func (e *expirer) raiseFloor(ctx context.Context) error {
 		e.logger.Error("the clock has jumped; expiry is suspended until an operator confirms it")
 		return e.chain.commitState(ctx, func(*vaultpb.ShardState) error { return nil })
 	}
-	floor := retention.FindOldestNeededImage(state, now).GetPosition()
+	floor := e.findFloor(state, now)
 	if floor.GetSequence() <= getFloor(state).GetSequence() {
 		return nil
+	}
+	if err := e.archive.checkPolicyIsKnown(); err != nil {
+		return err
 	}
 	first := state.GetFirstManifest()
 	for ; first < last; first++ {
@@ -71,11 +74,17 @@ func (e *expirer) raiseFloor(ctx context.Context) error {
 	return e.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		// The policy or the clock may have changed since the floor was chosen.
 		now, jumped := e.chain.guard.Observe()
-		if !jumped && retention.FindOldestNeededImage(state, now).GetPosition().GetSequence() == floor.GetSequence() {
+		if !jumped && e.findFloor(state, now).GetSequence() == floor.GetSequence() {
 			expireState(state, floor, first)
 		}
 		return nil
 	})
+}
+
+// findFloor returns the position below which history may expire, or nil. It takes now, a time from the guard, for as
+// early as it can truly be.
+func (e *expirer) findFloor(state *vaultpb.ShardState, now time.Time) *logentry.Position {
+	return retention.FindOldestNeededImage(state, now.Add(-e.chain.guard.GetUnmeasuredAdvance())).GetPosition()
 }
 
 func isSegmentBelow(descriptor *vaultpb.Segment, floor *logentry.Position) bool {
@@ -121,7 +130,7 @@ func (e *expirer) extendLocks(ctx context.Context) error {
 func (e *expirer) deleteExpiredObjects(ctx context.Context) error {
 	state, _ := e.chain.getCommitted()
 	end := state.GetFirstManifest()
-	if end == e.deletedBelow || retention.IsExpirySuspended(state) || state.GetFirstHeldManifest() != 0 {
+	if end == e.deletedBelow || retention.IsExpirySuspended(state) || state.GetFirstHeldManifest() != 0 || e.archive.checkPolicyIsKnown() != nil {
 		return nil
 	}
 	overdue, err := e.deleteManifests(ctx, 0, end)

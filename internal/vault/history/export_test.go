@@ -30,3 +30,13 @@ func (a *Archive) CompactIndex(ctx context.Context) (flushedBytes, compactedByte
 	err = database.Compact(ctx, []byte{0}, []byte{0xff, 0xff, 0xff}, false)
 	return flushedBytes, database.Metrics().Total().TablesSize, err
 }
+
+// WriteUncheckedImage stores rows as an earlier release stored the image that it built of the head.
+func (s *Shard) WriteUncheckedImage(ctx context.Context, rows RowBatches) error {
+	return s.writeImage(ctx, &vaultpb.Image{Position: s.GetHead()}, rows, func(*vaultpb.ShardState) {})
+}
+
+// SetIndexedManifestNumber records the indexed manifest without its hash, as an earlier release did.
+func (s *Shard) SetIndexedManifestNumber(number int) error {
+	return s.archive.index.setCounter(s.number, counterIndexedManifest, uint64(number))
+}

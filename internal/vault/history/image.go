@@ -26,7 +26,12 @@ func (s *Shard) BuildImage(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	committed, _ := s.chain.getCommitted()
-	position := getHead(committed)
+	return s.buildImage(ctx, &vaultpb.Image{Position: getHead(committed), Checked: true})
+}
+
+// buildImage writes image from the state at its position. The caller holds maintenanceMutex.
+func (s *Shard) buildImage(ctx context.Context, image *vaultpb.Image) error {
+	position := image.GetPosition()
 	rows := func(yield func([]*logentry.Row, error) bool) {
 		for batch, err := range s.ReadAllRows(ctx, position.GetSequence()) {
 			byteCount := 0
@@ -38,7 +43,7 @@ func (s *Shard) BuildImage(ctx context.Context) error {
 			}
 		}
 	}
-	return s.writeImage(ctx, &vaultpb.Image{Position: position}, rows, func(*vaultpb.ShardState) {})
+	return s.writeImage(ctx, image, rows, func(*vaultpb.ShardState) {})
 }
 
 // AddImage stores an image of a position that is archived or lies in a gap, and is not restorable.
@@ -158,7 +163,7 @@ func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBa
 	}
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		now, _ := s.chain.guard.Observe()
-		image.CreateTime = now.UnixNano()
+		image.CreateTime = cmp.Or(image.GetCreateTime(), now.UnixNano())
 		state.Images = append(state.Images, image)
 		slices.SortStableFunc(state.Images, func(left, right *vaultpb.Image) int {
 			return cmp.Compare(left.GetPosition().GetSequence(), right.GetPosition().GetSequence())

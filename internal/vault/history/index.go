@@ -42,7 +42,7 @@ const (
 
 // Keys of tableCounters.
 const (
-	// counterIndexedManifest is the last manifest whose segment is indexed.
+	// counterIndexedManifest is the last manifest whose segment is indexed. That manifest's hash follows the number.
 	counterIndexedManifest uint64 = iota
 	// counterPrunedSequence is the sequence below which the index has no records.
 	counterPrunedSequence
@@ -177,6 +177,18 @@ func (x *index) getCounter(shard uint32, counter uint64) (uint64, error) {
 
 func (x *index) setCounter(shard uint32, counter, value uint64) error {
 	return x.database.Set(encodeNumberKey(shard, tableCounters, counter), binary.AppendUvarint(nil, value), pebble.NoSync)
+}
+
+// getIndexedManifest returns an empty hash if an earlier release wrote the counter.
+func (x *index) getIndexedManifest(shard uint32) (number uint64, hash []byte, err error) {
+	value, err := x.get(encodeNumberKey(shard, tableCounters, counterIndexedManifest))
+	number, size := binary.Uvarint(value)
+	return number, value[max(size, 0):], err
+}
+
+func (x *index) setIndexedManifest(manifest *signedManifest) error {
+	value := append(binary.AppendUvarint(nil, manifest.GetNumber()), manifest.computeHash()...)
+	return x.database.Set(encodeNumberKey(manifest.GetShard(), tableCounters, counterIndexedManifest), value, pebble.NoSync)
 }
 
 func (x *index) deleteShard(shard uint32) error {

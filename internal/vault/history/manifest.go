@@ -95,10 +95,15 @@ func (t chainTail) getLastNumber() uint64 { return t.newest.GetNumber() + uint64
 // findChainTail consults the checkpoint as well as the object store, because a chain cannot show by itself
 // that its newest manifests were removed.
 func (o *Options) findChainTail(ctx context.Context, shard uint32) (chainTail, error) {
-	newest, err := o.readCheckpoint(shard)
+	checkpoint, err := o.readChainCheckpoint(ctx, shard)
 	if err != nil {
 		return chainTail{}, err
 	}
+	return o.findTailAfter(ctx, shard, checkpoint)
+}
+
+// findTailAfter returns the end of the stored chain, or newest if none follows that. newest may be nil.
+func (o *Options) findTailAfter(ctx context.Context, shard uint32, newest *signedManifest) (chainTail, error) {
 	var numbers []uint64
 	var after uint64
 	if newest != nil {

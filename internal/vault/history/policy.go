@@ -14,6 +14,8 @@ import (
 const (
 	maxLegalHolds     = 64
 	maxLegalHoldBytes = 128
+	// maxInheritedPolicySize bounds what another node can add to every manifest. Its holds can be those of several copies.
+	maxInheritedPolicySize = 16 * maxLegalHolds * maxLegalHoldBytes
 )
 
 // ErrInvalidPolicy reports a policy change that is refused.
@@ -47,6 +49,7 @@ func (s *Shard) AddLegalHold(ctx context.Context, name string) error {
 // ReleaseLegalHold ends a hold, if it exists. History within the retention period is unaffected.
 func (s *Shard) ReleaseLegalHold(ctx context.Context, name string) error {
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		s.releasedHolds.Store(name, nil)
 		state.LegalHolds = slices.DeleteFunc(state.GetLegalHolds(), func(hold string) bool { return hold == name })
 		return nil
 	})

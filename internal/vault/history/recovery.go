@@ -19,7 +19,7 @@ import (
 // with nothing or an older copy beneath it, looks like that, and opening the shard would irreversibly sign its intact
 // history as lost.
 func (a *Archive) checkShardIsStored(ctx context.Context, number uint32) error {
-	checkpoint, err := a.options.readCheckpoint(number)
+	checkpoint, err := a.options.readChainCheckpoint(ctx, number)
 	if checkpoint == nil {
 		return err
 	}
@@ -69,15 +69,9 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 // before any reader can see it.
 func (v *verifier) replayManifests(ctx context.Context) error {
 	state, last := v.chain.getCommitted()
-	indexed, err := v.archive.index.getCounter(v.number, counterIndexedManifest)
+	indexed, err := v.resetForeignIndex(ctx)
 	if err != nil {
 		return err
-	}
-	if indexed > last {
-		v.logger.Error("the object store has lost its newest manifests; rebuilding the index", "last_manifest", last, "indexed_manifest", indexed)
-		if indexed, err = 0, v.archive.index.deleteShard(v.number); err != nil {
-			return err
-		}
 	}
 	// The last manifest is always read, because it may have come from the checkpoint.
 	replay := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
@@ -88,7 +82,7 @@ func (v *verifier) replayManifests(ctx context.Context) error {
 		return err
 	}
 	if len(replay.damage) == 0 {
-		return v.archive.index.setCounter(v.number, counterIndexedManifest, last)
+		return v.archive.index.setIndexedManifest(v.chain.newest)
 	}
 	return v.recordPartialAudit(ctx, replay, last)
 }

@@ -36,6 +36,8 @@ type Shard struct {
 	// hasUnsignedFork is set if the stores contradict the head and that could not be signed, as on a full disk.
 	// The next entry from a store clears it.
 	hasUnsignedFork atomic.Bool
+	// releasedHolds has, as keys, the names of the holds that an operator has released in this process.
+	releasedHolds sync.Map
 }
 
 // shardContext is the constant environment of a shard's components.
@@ -64,7 +66,8 @@ func (r *Reader) GetState() *vaultpb.ShardState { return r.chain.getState() }
 // newShard returns a shard whose chain continues newest at nextNumber.
 func (a *Archive) newShard(number uint32, lastRecorded time.Time, newest *signedManifest, nextNumber uint64) *Shard {
 	base := shardContext{archive: a, options: &a.options, number: number, logger: a.options.Logger.With("shard", number)}
-	chain := &manifestChain{shardContext: base, guard: retention.NewGuard(a.options.Clock, lastRecorded), newest: newest, nextNumber: nextNumber}
+	guard := retention.NewGuard(a.options.Clock, lastRecorded, time.Duration(newest.GetState().GetUnmeasuredClockAdvance()))
+	chain := &manifestChain{shardContext: base, guard: guard, newest: newest, nextNumber: nextNumber}
 	chain.publishState(func() { chain.committed = newest.GetState() })
 	segments := &segmentStore{
 		shardContext: base, chain: chain,

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,15 @@ import (
 type PeerServer struct {
 	vaultpb.UnimplementedPeerServiceServer
 	Archive *history.Archive
+	// Retention is that of the node's configuration.
+	Retention time.Duration
+}
+
+// GetPolicy implements vaultpb.PeerServiceServer.
+func (p *PeerServer) GetPolicy(context.Context, *vaultpb.GetPolicyRequest) (*vaultpb.GetPolicyResponse, error) {
+	policy := p.Archive.GetPolicy()
+	policy.ConfiguredRetention = int64(p.Retention)
+	return policy, nil
 }
 
 // CompareHeads implements vaultpb.PeerServiceServer.

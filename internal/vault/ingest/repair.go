@@ -149,10 +149,11 @@ func (f *follower) pullPeerImage(ctx context.Context, request *vaultpb.ReadImage
 }
 
 func (f *follower) buildImageIfDue(ctx context.Context) error {
+	checkErr := f.shard.CheckImages(ctx)
 	if f.shard.GetImageAge() < f.options.ImageInterval || !f.shard.IsRestorable(f.shard.GetHead().GetSequence()) {
-		return nil
+		return checkErr
 	}
-	return f.shard.BuildImage(ctx)
+	return errors.Join(checkErr, f.shard.BuildImage(ctx))
 }
 
 func (f *follower) checkForeignObjects(ctx context.Context) error {

@@ -11,6 +11,8 @@ const (
 	// maxDowntime is the longest interval between two processes that is believed without confirmation. No
 	// monotonic clock spans a reboot, so a longer one cannot be told from a jump.
 	maxDowntime = time.Hour
+	// maxUnmeasuredAdvance bounds the sum of the downtimes and forward shifts, by which expiry is delayed.
+	maxUnmeasuredAdvance = 24 * time.Hour
 	// maxReadingTime is the longest pause between a wall and a monotonic reading that are compared.
 	maxReadingTime = time.Second
 )
@@ -28,16 +30,22 @@ type Guard struct {
 	anchorTime      time.Time
 	anchorMonotonic time.Duration
 	jumped          bool
+	// earlierAdvance is the unmeasured advance up to anchorTime, and forwardShift the largest one since.
+	earlierAdvance, forwardShift time.Duration
 }
 
 // NewGuard starts from lastRecorded, the last time that an earlier process stored, or the zero time.
-func NewGuard(clock Clock, lastRecorded time.Time) *Guard {
+// unmeasuredAdvance is the value of GetUnmeasuredAdvance that was stored with it.
+func NewGuard(clock Clock, lastRecorded time.Time, unmeasuredAdvance time.Duration) *Guard {
 	guard := &Guard{clock: clock}
 	guard.Confirm()
 	if guard.anchorTime.Before(lastRecorded) {
 		guard.anchorTime = lastRecorded
 	}
-	guard.jumped = !lastRecorded.IsZero() && guard.anchorTime.Sub(lastRecorded) > maxDowntime
+	if !lastRecorded.IsZero() {
+		downtime := guard.anchorTime.Sub(lastRecorded)
+		guard.jumped, guard.earlierAdvance = downtime > maxDowntime, unmeasuredAdvance+downtime
+	}
 	return guard
 }
 
@@ -48,11 +56,20 @@ func (g *Guard) Observe() (now time.Time, jumped bool) {
 	defer g.mutex.Unlock()
 	now, monotonic := g.readClocks()
 	expected := g.anchorTime.Add(monotonic - g.anchorMonotonic)
-	g.jumped = g.jumped || now.Sub(expected).Abs() > maxClockShift
+	g.forwardShift = max(g.forwardShift, now.Sub(expected))
+	g.jumped = g.jumped || now.Sub(expected).Abs() > maxClockShift || g.earlierAdvance+g.forwardShift > maxUnmeasuredAdvance
 	if now.Before(expected) {
 		now = expected
 	}
 	return now, g.jumped
+}
+
+// GetUnmeasuredAdvance returns how far the times of Observe have advanced since the last Confirm, in this and earlier
+// processes, without a monotonic clock to measure it. They can be that far ahead of the true time.
+func (g *Guard) GetUnmeasuredAdvance() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.earlierAdvance + g.forwardShift
 }
 
 // Confirm accepts the wall clock's current reading.
@@ -60,7 +77,7 @@ func (g *Guard) Confirm() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.anchorTime, g.anchorMonotonic = g.readClocks()
-	g.jumped = false
+	g.jumped, g.earlierAdvance, g.forwardShift = false, 0, 0
 }
 
 // readClocks returns two readings of the same moment, so that a pause of the process is not taken for a jump.

@@ -36,6 +36,12 @@ func IsExpirySuspended(state *vaultpb.ShardState) bool {
 	return len(state.GetLegalHolds()) > 0 || state.GetClockUnconfirmed()
 }
 
+// NeedsCheck reports whether an earlier release built the image, possibly from the index of another chain. The
+// history before such an image is what proves it right, and must not expire.
+func NeedsCheck(image *vaultpb.Image) bool {
+	return !image.GetChecked() && !image.GetImported() && image.GetPosition().GetSequence() > 0
+}
+
 // FindOldestNeededImage returns the image that the oldest restorable second needs; everything before it may
 // expire. It returns nil if nothing may. The image must be old enough by the vault's clock and by its commit
 // time, so a cluster that forges commit times can only lengthen retention.
@@ -46,7 +52,7 @@ func FindOldestNeededImage(state *vaultpb.ShardState, now time.Time) *vaultpb.Im
 	var needed *vaultpb.Image
 	windowStart := now.UnixNano() - state.GetRetention()
 	for _, image := range state.GetImages() {
-		if max(image.GetCreateTime(), image.GetPosition().GetCommitTime()) <= windowStart {
+		if !NeedsCheck(image) && max(image.GetCreateTime(), image.GetPosition().GetCommitTime()) <= windowStart {
 			needed = image
 		}
 	}

@@ -390,8 +390,12 @@ type ShardState struct {
 	CommitTimesAcceptedUntil int64 `protobuf:"varint,18,opt,name=commit_times_accepted_until,json=commitTimesAcceptedUntil,proto3" json:"commit_times_accepted_until,omitempty"`
 	// From this manifest on, objects may have the object store's legal hold. Zero if none has.
 	FirstHeldManifest uint64 `protobuf:"varint,19,opt,name=first_held_manifest,json=firstHeldManifest,proto3" json:"first_held_manifest,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The retention and legal holds include those that the other copies had when this chain began.
+	PolicyInherited bool `protobuf:"varint,20,opt,name=policy_inherited,json=policyInherited,proto3" json:"policy_inherited,omitempty"`
+	// Nanoseconds by which the wall clock has advanced, since an operator last confirmed it, that no monotonic clock measured.
+	UnmeasuredClockAdvance int64 `protobuf:"varint,21,opt,name=unmeasured_clock_advance,json=unmeasuredClockAdvance,proto3" json:"unmeasured_clock_advance,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -557,6 +561,20 @@ func (x *ShardState) GetFirstHeldManifest() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetPolicyInherited() bool {
+	if x != nil {
+		return x.PolicyInherited
+	}
+	return false
+}
+
+func (x *ShardState) GetUnmeasuredClockAdvance() int64 {
+	if x != nil {
+		return x.UnmeasuredClockAdvance
+	}
+	return 0
+}
+
 // ClockMismatch says that the commit times of a run of entries do not tell which of them had committed at a time
 // strictly between start_time and end_time.
 type ClockMismatch struct {
@@ -688,7 +706,9 @@ type Image struct {
 	SegmentCount uint32                 `protobuf:"varint,3,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	CreateTime   int64                  `protobuf:"varint,4,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	// The rows came from a store or another copy, so no hash chain vouches for them.
-	Imported      bool `protobuf:"varint,5,opt,name=imported,proto3" json:"imported,omitempty"`
+	Imported bool `protobuf:"varint,5,opt,name=imported,proto3" json:"imported,omitempty"`
+	// The rows were built from, or compared with, an index that was known to belong to this chain.
+	Checked       bool `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +774,13 @@ func (x *Image) GetCreateTime() int64 {
 func (x *Image) GetImported() bool {
 	if x != nil {
 		return x.Imported
+	}
+	return false
+}
+
+func (x *Image) GetChecked() bool {
+	if x != nil {
+		return x.Checked
 	}
 	return false
 }
@@ -1030,7 +1057,7 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x05 \x01(\rR\tendOffset\x121\n" +
 	"\x04last\x18\x06 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x19\n" +
-	"\bimage_id\x18\a \x01(\x06R\aimageId\"\xee\a\n" +
+	"\bimage_id\x18\a \x01(\x06R\aimageId\"\xd3\b\n" +
 	"\n" +
 	"ShardState\x12\x1d\n" +
 	"\n" +
@@ -1057,7 +1084,9 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x13forked_gap_sequence\x18\x10 \x01(\x04R\x11forkedGapSequence\x12S\n" +
 	"\x10clock_mismatches\x18\x11 \x03(\v2(.tessaly.vault.internal.v1.ClockMismatchR\x0fclockMismatches\x12=\n" +
 	"\x1bcommit_times_accepted_until\x18\x12 \x01(\x03R\x18commitTimesAcceptedUntil\x12.\n" +
-	"\x13first_held_manifest\x18\x13 \x01(\x04R\x11firstHeldManifest\"\x95\x01\n" +
+	"\x13first_held_manifest\x18\x13 \x01(\x04R\x11firstHeldManifest\x12)\n" +
+	"\x10policy_inherited\x18\x14 \x01(\bR\x0fpolicyInherited\x128\n" +
+	"\x18unmeasured_clock_advance\x18\x15 \x01(\x03R\x16unmeasuredClockAdvance\"\x95\x01\n" +
 	"\rClockMismatch\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x1d\n" +
@@ -1066,14 +1095,15 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\bend_time\x18\x04 \x01(\x03R\aendTime\"p\n" +
 	"\x06Extent\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
-	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\xb4\x01\n" +
+	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\xce\x01\n" +
 	"\x05Image\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12#\n" +
 	"\rsegment_count\x18\x03 \x01(\rR\fsegmentCount\x12\x1f\n" +
 	"\vcreate_time\x18\x04 \x01(\x03R\n" +
 	"createTime\x12\x1a\n" +
-	"\bimported\x18\x05 \x01(\bR\bimported\"\xbe\x01\n" +
+	"\bimported\x18\x05 \x01(\bR\bimported\x12\x18\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\"\xbe\x01\n" +
 	"\fPermanentGap\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x1f\n" +

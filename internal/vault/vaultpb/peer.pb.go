@@ -23,6 +23,113 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetPolicyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPolicyRequest) Reset() {
+	*x = GetPolicyRequest{}
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPolicyRequest) ProtoMessage() {}
+
+func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
+func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{0}
+}
+
+type GetPolicyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nanoseconds.
+	Retention  int64    `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHolds []string `protobuf:"bytes,2,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
+	// The node has shards, and each has ShardState.policy_inherited.
+	PolicyInherited bool `protobuf:"varint,3,opt,name=policy_inherited,json=policyInherited,proto3" json:"policy_inherited,omitempty"`
+	// The retention in the node's configuration, which binds no other copy.
+	ConfiguredRetention int64 `protobuf:"varint,4,opt,name=configured_retention,json=configuredRetention,proto3" json:"configured_retention,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *GetPolicyResponse) Reset() {
+	*x = GetPolicyResponse{}
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPolicyResponse) ProtoMessage() {}
+
+func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
+func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetPolicyResponse) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *GetPolicyResponse) GetLegalHolds() []string {
+	if x != nil {
+		return x.LegalHolds
+	}
+	return nil
+}
+
+func (x *GetPolicyResponse) GetPolicyInherited() bool {
+	if x != nil {
+		return x.PolicyInherited
+	}
+	return false
+}
+
+func (x *GetPolicyResponse) GetConfiguredRetention() int64 {
+	if x != nil {
+		return x.ConfiguredRetention
+	}
+	return 0
+}
+
 type CompareHeadsRequest struct {
 	state         protoimpl.MessageState        `protogen:"open.v1"`
 	Heads         map[uint32]*logentry.Position `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -32,7 +139,7 @@ type CompareHeadsRequest struct {
 
 func (x *CompareHeadsRequest) Reset() {
 	*x = CompareHeadsRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +151,7 @@ func (x *CompareHeadsRequest) String() string {
 func (*CompareHeadsRequest) ProtoMessage() {}
 
 func (x *CompareHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +164,7 @@ func (x *CompareHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHeadsRequest.ProtoReflect.Descriptor instead.
 func (*CompareHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{0}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CompareHeadsRequest) GetHeads() map[uint32]*logentry.Position {
@@ -79,7 +186,7 @@ type CompareHeadsResponse struct {
 
 func (x *CompareHeadsResponse) Reset() {
 	*x = CompareHeadsResponse{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -91,7 +198,7 @@ func (x *CompareHeadsResponse) String() string {
 func (*CompareHeadsResponse) ProtoMessage() {}
 
 func (x *CompareHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -104,7 +211,7 @@ func (x *CompareHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHeadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CompareHeadsResponse) GetHeads() map[uint32]*logentry.Position {
@@ -138,7 +245,7 @@ type ShardClockMismatch struct {
 
 func (x *ShardClockMismatch) Reset() {
 	*x = ShardClockMismatch{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +257,7 @@ func (x *ShardClockMismatch) String() string {
 func (*ShardClockMismatch) ProtoMessage() {}
 
 func (x *ShardClockMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +270,7 @@ func (x *ShardClockMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClockMismatch.ProtoReflect.Descriptor instead.
 func (*ShardClockMismatch) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardClockMismatch) GetShard() uint32 {
@@ -194,7 +301,7 @@ type ReadImageRequest struct {
 
 func (x *ReadImageRequest) Reset() {
 	*x = ReadImageRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +313,7 @@ func (x *ReadImageRequest) String() string {
 func (*ReadImageRequest) ProtoMessage() {}
 
 func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +326,7 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
 func (*ReadImageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadImageRequest) GetShard() uint32 {
@@ -254,7 +361,14 @@ var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"\xbf\x01\n" +
+	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"\x12\n" +
+	"\x10GetPolicyRequest\"\xb0\x01\n" +
+	"\x11GetPolicyResponse\x12\x1c\n" +
+	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
+	"\vlegal_holds\x18\x02 \x03(\tR\n" +
+	"legalHolds\x12)\n" +
+	"\x10policy_inherited\x18\x03 \x01(\bR\x0fpolicyInherited\x121\n" +
+	"\x14configured_retention\x18\x04 \x01(\x03R\x13configuredRetention\"\xbf\x01\n" +
 	"\x13CompareHeadsRequest\x12O\n" +
 	"\x05heads\x18\x01 \x03(\v29.tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntryR\x05heads\x1aW\n" +
 	"\n" +
@@ -276,11 +390,12 @@ const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x122\n" +
-	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch2\xad\x02\n" +
+	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch2\x95\x03\n" +
 	"\vPeerService\x12o\n" +
 	"\fCompareHeads\x12..tessaly.vault.internal.v1.CompareHeadsRequest\x1a/.tessaly.vault.internal.v1.CompareHeadsResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12Z\n" +
-	"\tReadImage\x12+.tessaly.vault.internal.v1.ReadImageRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01B4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
+	"\tReadImage\x12+.tessaly.vault.internal.v1.ReadImageRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12f\n" +
+	"\tGetPolicy\x12+.tessaly.vault.internal.v1.GetPolicyRequest\x1a,.tessaly.vault.internal.v1.GetPolicyResponseB4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
 
 var (
 	file_internal_vault_vaultpb_peer_proto_rawDescOnce sync.Once
@@ -294,35 +409,39 @@ func file_internal_vault_vaultpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_vault_vaultpb_peer_proto_rawDescData
 }
 
-var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_vault_vaultpb_peer_proto_goTypes = []any{
-	(*CompareHeadsRequest)(nil),       // 0: tessaly.vault.internal.v1.CompareHeadsRequest
-	(*CompareHeadsResponse)(nil),      // 1: tessaly.vault.internal.v1.CompareHeadsResponse
-	(*ShardClockMismatch)(nil),        // 2: tessaly.vault.internal.v1.ShardClockMismatch
-	(*ReadImageRequest)(nil),          // 3: tessaly.vault.internal.v1.ReadImageRequest
-	nil,                               // 4: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	nil,                               // 5: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
-	(*ClockMismatch)(nil),             // 6: tessaly.vault.internal.v1.ClockMismatch
-	(*logentry.Position)(nil),         // 7: tessaly.logentry.v1.Position
-	(*nodepb.PullEntriesRequest)(nil), // 8: tessaly.node.v1.PullEntriesRequest
-	(*nodepb.EntryBatch)(nil),         // 9: tessaly.node.v1.EntryBatch
-	(*nodepb.SnapshotChunk)(nil),      // 10: tessaly.node.v1.SnapshotChunk
+	(*GetPolicyRequest)(nil),          // 0: tessaly.vault.internal.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),         // 1: tessaly.vault.internal.v1.GetPolicyResponse
+	(*CompareHeadsRequest)(nil),       // 2: tessaly.vault.internal.v1.CompareHeadsRequest
+	(*CompareHeadsResponse)(nil),      // 3: tessaly.vault.internal.v1.CompareHeadsResponse
+	(*ShardClockMismatch)(nil),        // 4: tessaly.vault.internal.v1.ShardClockMismatch
+	(*ReadImageRequest)(nil),          // 5: tessaly.vault.internal.v1.ReadImageRequest
+	nil,                               // 6: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	nil,                               // 7: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	(*ClockMismatch)(nil),             // 8: tessaly.vault.internal.v1.ClockMismatch
+	(*logentry.Position)(nil),         // 9: tessaly.logentry.v1.Position
+	(*nodepb.PullEntriesRequest)(nil), // 10: tessaly.node.v1.PullEntriesRequest
+	(*nodepb.EntryBatch)(nil),         // 11: tessaly.node.v1.EntryBatch
+	(*nodepb.SnapshotChunk)(nil),      // 12: tessaly.node.v1.SnapshotChunk
 }
 var file_internal_vault_vaultpb_peer_proto_depIdxs = []int32{
-	4,  // 0: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	5,  // 1: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
-	2,  // 2: tessaly.vault.internal.v1.CompareHeadsResponse.clock_mismatches:type_name -> tessaly.vault.internal.v1.ShardClockMismatch
-	6,  // 3: tessaly.vault.internal.v1.ShardClockMismatch.mismatch:type_name -> tessaly.vault.internal.v1.ClockMismatch
-	7,  // 4: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	7,  // 5: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 6: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
-	8,  // 7: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	3,  // 8: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
-	1,  // 9: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
-	9,  // 10: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	10, // 11: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
+	6,  // 0: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	7,  // 1: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	4,  // 2: tessaly.vault.internal.v1.CompareHeadsResponse.clock_mismatches:type_name -> tessaly.vault.internal.v1.ShardClockMismatch
+	8,  // 3: tessaly.vault.internal.v1.ShardClockMismatch.mismatch:type_name -> tessaly.vault.internal.v1.ClockMismatch
+	9,  // 4: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	9,  // 5: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	2,  // 6: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
+	10, // 7: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	5,  // 8: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
+	0,  // 9: tessaly.vault.internal.v1.PeerService.GetPolicy:input_type -> tessaly.vault.internal.v1.GetPolicyRequest
+	3,  // 10: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
+	11, // 11: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	12, // 12: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	1,  // 13: tessaly.vault.internal.v1.PeerService.GetPolicy:output_type -> tessaly.vault.internal.v1.GetPolicyResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -340,7 +459,7 @@ func file_internal_vault_vaultpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vault_vaultpb_peer_proto_rawDesc), len(file_internal_vault_vaultpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

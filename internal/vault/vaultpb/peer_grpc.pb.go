@@ -23,13 +23,14 @@ const (
 	PeerService_CompareHeads_FullMethodName = "/tessaly.vault.internal.v1.PeerService/CompareHeads"
 	PeerService_PullEntries_FullMethodName  = "/tessaly.vault.internal.v1.PeerService/PullEntries"
 	PeerService_ReadImage_FullMethodName    = "/tessaly.vault.internal.v1.PeerService/ReadImage"
+	PeerService_GetPolicy_FullMethodName    = "/tessaly.vault.internal.v1.PeerService/GetPolicy"
 )
 
 // PeerServiceClient is the client API for PeerService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// PeerService is what a vault node offers to the nodes of other copies. It only reads.
+// PeerService is what a vault node offers to the other vault nodes. It only reads.
 type PeerServiceClient interface {
 	// CompareHeads exchanges heads. Whichever side is ahead can check the other's hash.
 	CompareHeads(ctx context.Context, in *CompareHeadsRequest, opts ...grpc.CallOption) (*CompareHeadsResponse, error)
@@ -38,6 +39,8 @@ type PeerServiceClient interface {
 	PullEntries(ctx context.Context, in *nodepb.PullEntriesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[nodepb.EntryBatch], error)
 	// ReadImage streams the state at the oldest restorable sequence in the range, or fails with OUT_OF_RANGE.
 	ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error)
+	// GetPolicy returns the longest retention and every legal hold of the node's shards.
+	GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*GetPolicyResponse, error)
 }
 
 type peerServiceClient struct {
@@ -96,11 +99,21 @@ func (c *peerServiceClient) ReadImage(ctx context.Context, in *ReadImageRequest,
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PeerService_ReadImageClient = grpc.ServerStreamingClient[nodepb.SnapshotChunk]
 
+func (c *peerServiceClient) GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*GetPolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetPolicyResponse)
+	err := c.cc.Invoke(ctx, PeerService_GetPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServiceServer is the server API for PeerService service.
 // All implementations must embed UnimplementedPeerServiceServer
 // for forward compatibility.
 //
-// PeerService is what a vault node offers to the nodes of other copies. It only reads.
+// PeerService is what a vault node offers to the other vault nodes. It only reads.
 type PeerServiceServer interface {
 	// CompareHeads exchanges heads. Whichever side is ahead can check the other's hash.
 	CompareHeads(context.Context, *CompareHeadsRequest) (*CompareHeadsResponse, error)
@@ -109,6 +122,8 @@ type PeerServiceServer interface {
 	PullEntries(*nodepb.PullEntriesRequest, grpc.ServerStreamingServer[nodepb.EntryBatch]) error
 	// ReadImage streams the state at the oldest restorable sequence in the range, or fails with OUT_OF_RANGE.
 	ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error
+	// GetPolicy returns the longest retention and every legal hold of the node's shards.
+	GetPolicy(context.Context, *GetPolicyRequest) (*GetPolicyResponse, error)
 	mustEmbedUnimplementedPeerServiceServer()
 }
 
@@ -127,6 +142,9 @@ func (UnimplementedPeerServiceServer) PullEntries(*nodepb.PullEntriesRequest, gr
 }
 func (UnimplementedPeerServiceServer) ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadImage not implemented")
+}
+func (UnimplementedPeerServiceServer) GetPolicy(context.Context, *GetPolicyRequest) (*GetPolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetPolicy not implemented")
 }
 func (UnimplementedPeerServiceServer) mustEmbedUnimplementedPeerServiceServer() {}
 func (UnimplementedPeerServiceServer) testEmbeddedByValue()                     {}
@@ -189,6 +207,24 @@ func _PeerService_ReadImage_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PeerService_ReadImageServer = grpc.ServerStreamingServer[nodepb.SnapshotChunk]
 
+func _PeerService_GetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetPolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServiceServer).GetPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerService_GetPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServiceServer).GetPolicy(ctx, req.(*GetPolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PeerService_ServiceDesc is the grpc.ServiceDesc for PeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -199,6 +235,10 @@ var PeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompareHeads",
 			Handler:    _PeerService_CompareHeads_Handler,
+		},
+		{
+			MethodName: "GetPolicy",
+			Handler:    _PeerService_GetPolicy_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

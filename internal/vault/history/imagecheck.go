@@ -1,0 +1,85 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+var errImageDiffers = errors.New("the image differs from the state that the entries lead to")
+
+// CheckImages compares each image for which retention.NeedsCheck holds with the history before it, oldest first. It
+// signs a right one as checked, and builds a wrong one again. Calls must not overlap.
+func (s *Shard) CheckImages(ctx context.Context) error {
+	for {
+		state := s.GetState()
+		index := slices.IndexFunc(state.GetImages(), func(image *vaultpb.Image) bool {
+			return retention.NeedsCheck(image) && image != findFirstImage(state, findExtent(state, image.GetPosition().GetSequence()))
+		})
+		if index < 0 {
+			return nil
+		}
+		image := state.GetImages()[index]
+		err := s.compareImage(ctx, image)
+		if errors.Is(err, errImageDiffers) {
+			s.logger.Error("rebuilding a wrong image", "sequence", image.GetPosition().GetSequence(), "commit_time", formatTime(image.GetPosition().GetCommitTime()))
+			err = s.rebuildImage(ctx, image)
+		} else if err == nil {
+			err = s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+				for _, each := range state.GetImages() {
+					each.Checked = each.GetChecked() || each.GetId() == image.GetId()
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("check image: shard=%d sequence=%d: %w", s.number, image.GetPosition().GetSequence(), err)
+		}
+	}
+}
+
+// compareImage returns errImageDiffers unless image has the rows that an earlier image and the entries give. It reads only the index.
+func (s *Shard) compareImage(ctx context.Context, image *vaultpb.Image) error {
+	sequence := image.GetPosition().GetSequence()
+	start, end := appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableOtherVersions+1)
+	var chargedBytes int64
+	return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
+		// The cursor reaches an image's version before any other of the state at its sequence.
+		actual, err := c.readSnapshot(snapshot{base: sequence, sequence: sequence, imageID: image.GetId()})
+		if err != nil {
+			return err
+		}
+		expected, err := c.readSnapshot(snapshots[0])
+		if err != nil {
+			return err
+		}
+		// A newer image of the same sequence has overwritten this one's records, and replaces it.
+		if snapshots[0].base == sequence || !(&Change{Before: expected, After: actual}).IsIdentical() {
+			return errImageDiffers
+		}
+		byteCount := c.bytesRead - chargedBytes
+		chargedBytes = c.bytesRead
+		return s.archive.waitForMaintenanceRate(ctx, int(byteCount))
+	})
+}
+
+// rebuildImage removes the wrong image first, because the new one overwrites its index records.
+func (s *Shard) rebuildImage(ctx context.Context, wrong *vaultpb.Image) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if err := s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool { return image.GetId() == wrong.GetId() })
+		// While the entries before it were missing, later images may have been built on it.
+		for _, image := range state.GetImages() {
+			image.Checked = image.GetChecked() && image.GetPosition().GetSequence() <= wrong.GetPosition().GetSequence()
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return s.buildImage(ctx, &vaultpb.Image{Position: wrong.GetPosition(), CreateTime: wrong.GetCreateTime(), Checked: true})
+}

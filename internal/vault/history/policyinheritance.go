@@ -1,0 +1,69 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// GetPolicy returns the longest retention and every legal hold of this node's shards.
+func (a *Archive) GetPolicy() *vaultpb.GetPolicyResponse {
+	shards := a.ListShards()
+	policy := &vaultpb.GetPolicyResponse{PolicyInherited: len(shards) > 0}
+	for _, shard := range shards {
+		state := shard.GetState()
+		policy.Retention, policy.PolicyInherited = max(policy.GetRetention(), state.GetRetention()), policy.GetPolicyInherited() && state.GetPolicyInherited()
+		for _, name := range state.GetLegalHolds() {
+			if !slices.Contains(policy.GetLegalHolds(), name) {
+				policy.LegalHolds = append(policy.LegalHolds, name)
+			}
+		}
+	}
+	return policy
+}
+
+// InheritPolicy signs, on each shard, what it lacks of policy. It removes nothing.
+func (a *Archive) InheritPolicy(ctx context.Context, policy *vaultpb.GetPolicyResponse) error {
+	if policy.GetRetention() > int64(retention.Maximum) || policy.SizeVT() > maxInheritedPolicySize {
+		return fmt.Errorf("%w: retention=%d ns size=%d, expected at most %s and %d bytes", ErrInvalidPolicy, policy.GetRetention(), policy.SizeVT(), retention.Maximum, maxInheritedPolicySize)
+	}
+	for _, shard := range a.ListShards() {
+		state := shard.GetState()
+		merged := proto.CloneOf(state)
+		if shard.mergePolicy(merged, policy); proto.Equal(merged, state) {
+			continue
+		}
+		if err := shard.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+			shard.mergePolicy(state, policy)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergePolicy omits the holds that were released here, because policy may have been read before that release.
+func (s *Shard) mergePolicy(state *vaultpb.ShardState, policy *vaultpb.GetPolicyResponse) {
+	state.Retention, state.PolicyInherited = max(state.GetRetention(), policy.GetRetention()), state.GetPolicyInherited() || policy.GetPolicyInherited()
+	for _, name := range policy.GetLegalHolds() {
+		if _, isReleased := s.releasedHolds.Load(name); !isReleased && !slices.Contains(state.GetLegalHolds(), name) {
+			state.LegalHolds = append(state.LegalHolds, name)
+		}
+	}
+}
+
+// SetMissingPolicySources suspends expiry unless nodes is empty. They may have a policy that this archive lacks.
+func (a *Archive) SetMissingPolicySources(nodes []string) { a.missingPolicySources.Store(&nodes) }
+
+func (a *Archive) checkPolicyIsKnown() error {
+	if nodes := a.missingPolicySources.Load(); nodes != nil && len(*nodes) > 0 {
+		return fmt.Errorf("expiry waits for the retention and legal holds of nodes=%v; start or upgrade them, or remove them from the configuration", *nodes)
+	}
+	return nil
+}

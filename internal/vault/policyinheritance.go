@@ -1,0 +1,92 @@
+package vault
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// policyInheritance gives a starting node's shards the retention and legal holds that operators set while those shards
+// did not exist or belonged to another node. Nothing expires until it has ended.
+//
+// It asks the nodes of this copy at every start. It asks those of other copies only once in a chain's life, so copies
+// can still be given different policies, and one stolen node key cannot change that of a running copy.
+type policyInheritance struct {
+	server *Server
+	// pending are the nodes whose policy is not merged yet.
+	pending []Member
+}
+
+func newPolicyInheritance(s *Server) *policyInheritance {
+	p := &policyInheritance{server: s, pending: slices.Clone(s.config.Nodes)}
+	if s.archive.GetPolicy().GetPolicyInherited() {
+		p.dropOtherCopies()
+	}
+	p.publishPending()
+	return p
+}
+
+func (p *policyInheritance) run(ctx context.Context) {
+	archive := p.server.archive
+	for more := true; more; more = wakeup.Sleep(ctx, p.server.config.FlushInterval.Duration) {
+		if len(archive.ListShards()) == 0 {
+			continue
+		}
+		p.mergePending(ctx)
+		if p.publishPending(); len(p.pending) == 0 && archive.InheritPolicy(ctx, &vaultpb.GetPolicyResponse{PolicyInherited: true}) == nil {
+			return
+		}
+	}
+}
+
+// mergePending asks each pending node once. A node of another copy that has inherited its own policy has every command
+// that all copies acknowledged, so the unreachable copies are then not needed.
+func (p *policyInheritance) mergePending(ctx context.Context) {
+	hasCompleteSource := false
+	p.pending = slices.DeleteFunc(p.pending, func(member Member) bool {
+		policy, err := p.readPolicy(ctx, member)
+		if err != nil {
+			return false
+		}
+		inherited := &vaultpb.GetPolicyResponse{LegalHolds: policy.GetLegalHolds()}
+		if !p.isOfOtherCopy(member) || policy.GetRetention() > policy.GetConfiguredRetention() {
+			inherited.Retention = policy.GetRetention()
+		}
+		if err := p.server.archive.InheritPolicy(ctx, inherited); err != nil {
+			p.server.logger.Warn("policy was not inherited", "source", member.Name, "error", err)
+			return false
+		}
+		hasCompleteSource = hasCompleteSource || p.isOfOtherCopy(member) && policy.GetPolicyInherited()
+		return true
+	})
+	if hasCompleteSource {
+		p.dropOtherCopies()
+	}
+}
+
+func (p *policyInheritance) readPolicy(ctx context.Context, member Member) (*vaultpb.GetPolicyResponse, error) {
+	if member.Name == p.server.config.Name {
+		return p.server.archive.GetPolicy(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	return vaultpb.NewPeerServiceClient(p.server.connections[member.Name]).GetPolicy(ctx, new(vaultpb.GetPolicyRequest))
+}
+
+func (p *policyInheritance) isOfOtherCopy(member Member) bool {
+	return member.Zone != p.server.config.GetSelf().Zone
+}
+
+func (p *policyInheritance) dropOtherCopies() {
+	p.pending = slices.DeleteFunc(p.pending, p.isOfOtherCopy)
+}
+
+func (p *policyInheritance) publishPending() {
+	var names []string
+	for _, member := range p.pending {
+		names = append(names, member.Name)
+	}
+	p.server.archive.SetMissingPolicySources(names)
+}
