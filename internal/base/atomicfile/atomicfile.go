@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 )
 
-// Write durably creates or replaces the file at path.
+// Write durably creates or replaces the file at path. A replaced file keeps its owner and group, if the caller may set them.
 func Write(path string, data []byte, mode fs.FileMode) error {
 	return publish(path, data, mode, os.Rename)
 }
@@ -37,7 +37,7 @@ func publish(path string, data []byte, mode fs.FileMode, link func(from, to stri
 	defer func() { _ = os.Remove(file.Name()) }()
 
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, copyOwner(file, path), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if err := link(file.Name(), path); err != nil {
