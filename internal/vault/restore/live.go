@@ -8,6 +8,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -27,6 +32,8 @@ type liveComparer struct {
 
 // liveStream is the live rows of one kind. row is the current one, and nil at the end.
 type liveStream struct {
+	// reopen replaces stream with one that continues after row, and moves to its first row.
+	reopen  func() error
 	stream  nodepb.RestoreApplyService_ReadLiveRowsClient
 	pending []*logentry.Row
 	row     *logentry.Row
@@ -80,19 +87,42 @@ func (l *liveComparer) openRows(ctx context.Context, names registry.NameRange) (
 	return rows, nil
 }
 
-// openLiveStream returns a stream at its first row, and waits for a change of leader. It ends with ctx.
+// openLiveStream returns a stream at its first row, and waits for a change of leader, also between two rows. It ends with ctx.
 func openLiveStream(ctx context.Context, find FindLeaderFunc, request *nodepb.ReadLiveRowsRequest) (*liveStream, error) {
 	s := new(liveStream)
-	// The stream outlives the context of the retries.
-	return s, find.retry(ctx, request.GetShard(), jobCallTimeout, func(_ context.Context, client nodepb.RestoreApplyServiceClient) (err error) {
-		if s.stream, err = client.ReadLiveRows(ctx, request); err != nil {
-			return err
-		}
-		return s.advance()
-	})
+	s.reopen = func() error {
+		// The stream outlives the context of the retries.
+		return find.retry(ctx, request.GetShard(), jobCallTimeout, func(_ context.Context, client nodepb.RestoreApplyServiceClient) (err error) {
+			if s.stream, err = client.ReadLiveRows(ctx, s.buildResumption(request)); err != nil {
+				return err
+			}
+			return s.receiveRow()
+		})
+	}
+	return s, s.reopen()
 }
 
-func (s *liveStream) advance() (err error) {
+// buildResumption returns request with its start at the name or ID of the current row, if there is one.
+func (s *liveStream) buildResumption(request *nodepb.ReadLiveRowsRequest) *nodepb.ReadLiveRowsRequest {
+	if s.row == nil {
+		return request
+	}
+	resumption := proto.CloneOf(request)
+	if resumption.Start = s.key.Name; len(s.key.Name) == 0 {
+		resumption.Start = s.row.GetKey()[1:]
+	}
+	return resumption
+}
+
+func (s *liveStream) advance() error {
+	if err := s.receiveRow(); status.Code(err) != codes.Unavailable {
+		return err
+	}
+	return s.reopen()
+}
+
+// receiveRow moves to the stream's first row above the current one.
+func (s *liveStream) receiveRow() (err error) {
 	for len(s.pending) == 0 {
 		chunk, err := s.stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -101,7 +131,7 @@ func (s *liveStream) advance() (err error) {
 		} else if err != nil {
 			return fmt.Errorf("read live rows: %w", err)
 		}
-		s.pending = chunk.GetRows()
+		s.pending = slices.DeleteFunc(chunk.GetRows(), func(row *logentry.Row) bool { return bytes.Compare(row.GetKey(), s.row.GetKey()) <= 0 })
 	}
 	s.row, s.pending = s.pending[0], s.pending[1:]
 	s.key, err = logentry.ParseKey(s.row.GetKey())
