@@ -19,12 +19,13 @@ const (
 	maxListingPrologSize = 64 << 10
 )
 
-// s3Transport adds the checks of hosts and response bodies that minio-go lacks.
+// s3Transport adds the checks of hosts and bodies that minio-go lacks.
 type s3Transport struct {
 	base http.RoundTripper
 	// hostnames are the only hosts that a request may go to.
 	hostnames []string
-	// readTimeout bounds each read of a body, so a slow response that makes progress never fails.
+	// readTimeout bounds each read of a response's body, and the time between two reads of a request's. So a slow
+	// transfer that makes progress never fails.
 	readTimeout time.Duration
 }
 
@@ -37,7 +38,7 @@ func (t *s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, fmt.Errorf("the S3 client selected host=%s, expected the host of storage.s3.endpoint; use a bucket without a dot in its name", hostname)
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
-	response, err := t.base.RoundTrip(request.WithContext(ctx))
+	response, err := t.sendRequest(request.WithContext(ctx), cancel)
 	if err != nil {
 		cancel(nil)
 		return nil, err
@@ -52,6 +53,28 @@ func (t *s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		body.reader = io.MultiReader(&consumed, body.reader)
 	}
 	return response, nil
+}
+
+// sendRequest cancels request, which it may modify, if its upload stalls. The base transport's own timeout starts only
+// when the whole request is written.
+func (t *s3Transport) sendRequest(request *http.Request, cancel context.CancelCauseFunc) (*http.Response, error) {
+	if request.Body != nil && request.Body != http.NoBody {
+		timer := time.AfterFunc(t.readTimeout, func() { cancel(fmt.Errorf("the upload made no progress for timeout=%s", t.readTimeout)) })
+		defer timer.Stop()
+		request.Body = progressBody{ReadCloser: request.Body, recordProgress: func() { timer.Reset(t.readTimeout) }}
+	}
+	return t.base.RoundTrip(request)
+}
+
+// progressBody reports each Read, which the transport calls only once it has written the previous bytes.
+type progressBody struct {
+	io.ReadCloser
+	recordProgress func()
+}
+
+func (b progressBody) Read(buffer []byte) (int, error) {
+	b.recordProgress()
+	return b.ReadCloser.Read(buffer)
 }
 
 // checkListingRoot rejects any other XML document, which minio-go would decode as an empty listing.

@@ -101,7 +101,8 @@ func (s *S3Storage) createClient() (*minio.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = maxIdleS3Connections
+	// The default would send requests to the host in HTTPS_PROXY.
+	transport.Proxy, transport.MaxIdleConnsPerHost = nil, maxIdleS3Connections
 	if s.CAFile != "" && isSecure {
 		certificates, err := os.ReadFile(s.CAFile)
 		if transport.TLSClientConfig.RootCAs = x509.NewCertPool(); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
