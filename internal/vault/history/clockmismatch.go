@@ -30,9 +30,21 @@ const (
 // not do for long. Either way a mismatch lasts until commit times follow a clock again.
 type mismatchDetector struct {
 	mismatches []*vaultpb.ClockMismatch
-	// frozen is the current run of 1 ns steps, and frozenReceiptTime when its first entry arrived.
-	frozen            *vaultpb.ClockMismatch
-	frozenReceiptTime int64
+	// frozen is the current run of 1 ns steps, and frozenSpan the time over which its entries arrived.
+	frozen     *vaultpb.ClockMismatch
+	frozenSpan receiptSpan
+}
+
+// receiptSpan measures the time over which frames arrived, without the longest interval between two of them. That one
+// may be a pause of the vault or of its feed, which says nothing about the cluster's clock.
+type receiptSpan struct {
+	first, last, longestInterval int64
+}
+
+// extend adds a frame's receipt time, and returns the span.
+func (s *receiptSpan) extend(receiptTime int64) time.Duration {
+	s.last, s.longestInterval = receiptTime, max(s.longestInterval, receiptTime-s.last)
+	return time.Duration(s.last - s.first - s.longestInterval)
 }
 
 // addFrame takes the commit time before the frame's first entry, and the mismatches of the earlier segments.
@@ -45,9 +57,10 @@ func (d *mismatchDetector) addFrame(frame decodedFrame, previous int64, earlier 
 		if !isFrozen {
 			d.frozen = nil
 		} else if d.frozen == nil {
-			d.frozen, d.frozenReceiptTime = &vaultpb.ClockMismatch{FirstSequence: sequence, StartTime: previous}, frame.ReceiptTime
+			d.frozen = &vaultpb.ClockMismatch{FirstSequence: sequence, StartTime: previous}
+			d.frozenSpan = receiptSpan{first: frame.ReceiptTime, last: frame.ReceiptTime}
 		}
-		isBehind := isFrozen && delay > maxCommitTimeError && time.Duration(frame.ReceiptTime-d.frozenReceiptTime) >= minFrozenSpan
+		isBehind := isFrozen && d.frozenSpan.extend(frame.ReceiptTime) >= minFrozenSpan && delay > maxCommitTimeError
 		isWrong := isBehind || delay < -maxCommitTimeError
 		if isWrong || isOpen {
 			if found == nil && isBehind {
