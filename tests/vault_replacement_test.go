@@ -50,6 +50,7 @@ func TestRestoreFromAShardThatReturnedWithAnotherChain(t *testing.T) {
 	for _, name := range names {
 		c.commitWrite(client.UpdateAccount{Name: name, Scopes: new([]string{"damaged"})})
 	}
+	require.NoError(t, c.KillNodes("vault-b", "vault-c"))
 	c.restorePrefix("app/", target)
 	require.Equal(t, names, c.listAccountNames("app/"))
 	require.False(t, c.checkUntilAnswered(c.operator, disabled.Token).Valid)

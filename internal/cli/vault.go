@@ -75,10 +75,7 @@ stderr, as JSON lines with --json. On SIGINT or SIGTERM the node seals its open 
 			}
 			configuration.AcceptsLostManifests = acceptsLostManifests
 			defer memory.TuneHeap(vault.HeapHeadroomBytes)()
-			server, err := vault.Open(command.Context(), configuration, new(clock.Clock), logger)
-			if err == nil {
-				err = server.Run(command.Context())
-			}
+			err = vault.Serve(command.Context(), configuration, new(clock.Clock), logger)
 			if err != nil || !app.jsonOutput {
 				return withExitCode(exitFailure, err)
 			}

@@ -101,10 +101,10 @@ func TestCopyCrossesAnEpochThatWasOpenedOnAnother(t *testing.T) {
 
 	_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
 	require.NoError(t, err)
-	h.waitUntilArchived("b1", gap{0, entriesMissing, 11, 20, true})
+	h.waitUntilArchived("b1", gap{0, epochBoundary, 11, 20, true})
 	h.write(5)
 	h.waitUntilArchived("a1", gap{0, epochBoundary, 11, 20, true})
-	require.Empty(t, h.waitUntilArchived("b1", gap{0, entriesMissing, 11, 20, true}).GetAlarms())
+	require.Empty(t, h.waitUntilArchived("b1", gap{0, epochBoundary, 11, 20, true}).GetAlarms())
 }
 
 // forkAndOpenEpoch starts an epoch on shard 0 while the named nodes are stopped, and opens it on each of them.
@@ -131,7 +131,7 @@ func TestOpenedEpochOutlastsTheReplacementOfEveryCopy(t *testing.T) {
 	h.waitUntilArchived("a1")
 	h.forkAndOpenEpoch(7, 11, "a1")
 	h.start("b1")
-	expectedGap := gap{0, entriesMissing, 11, 20, true}
+	expectedGap := gap{0, epochBoundary, 11, 20, true}
 	h.waitUntilArchived("b1", expectedGap)
 
 	h.stops["a1"]()
@@ -163,7 +163,7 @@ func TestEpochBoundaryShrinksToWhatNoCopyHas(t *testing.T) {
 	h.waitUntil("b1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
 		// Permanent gaps are retried by the clock.
 		h.write(1)
-		assert.Equal(t, []gap{{0, entriesMissing, 21, 30, true}, {0, epochBoundary, 41, 50, true}}, listGaps(status))
+		assert.Equal(t, []gap{{0, epochBoundary, 21, 30, true}, {0, epochBoundary, 41, 50, true}}, listGaps(status))
 	})
 }
 

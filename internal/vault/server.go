@@ -56,7 +56,7 @@ func Open(ctx context.Context, config *Config, clock retention.Clock, logger *sl
 	return s, nil
 }
 
-// Run ingests and serves until ctx ends or a listener fails.
+// Run ingests and serves until ctx ends, or a listener or the index fails.
 func (s *Server) Run(ctx context.Context) error {
 	restores, err := newRestoreService(s)
 	if err != nil {
@@ -67,11 +67,15 @@ func (s *Server) Run(ctx context.Context) error {
 	vaultv1.RegisterRecoveryServiceServer(grpcServer, &recoveryService{server: s})
 	vaultv1.RegisterAuditServiceServer(grpcServer, &auditService{server: s})
 	vaultv1.RegisterRestoreServiceServer(grpcServer, restores)
-	vaultpb.RegisterPeerServiceServer(grpcServer, &ingest.PeerServer{Archive: s.archive})
+	vaultpb.RegisterPeerServiceServer(grpcServer, &ingest.PeerServer{Archive: s.archive, Retention: s.config.Retention.Duration})
+	s.archive.KeepHistoryFrom(restores.manager.FindOldestTargetTime)
+	inheritance := newPolicyInheritance(s)
 
 	s.logger.Info("vault node started", "version", buildinfo.GetVersion(), "copy", s.config.GetSelf().Zone, "grpc_address", s.grpcListener.Addr().String())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.credentials.Watch(ctx, s.logger); return nil })
+	group.Go(func() error { return s.archive.WaitForFailure(ctx) })
+	group.Go(func() error { inheritance.run(ctx); return nil })
 	group.Go(func() error { s.ingester.Run(ctx); return nil })
 	group.Go(func() error { restores.manager.Run(ctx); return nil })
 	group.Go(func() error { return ignoreError(grpcServer.Serve(s.grpcListener), grpc.ErrServerStopped) })

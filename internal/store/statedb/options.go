@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/tessaly/registry/internal/base/fatal"
 	"github.com/tessaly/registry/internal/base/yieldfs"
 )
 
@@ -78,7 +79,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) { l.log(slog.LevelError
 
 // Fatalf must not return: Pebble calls it when it cannot continue safely.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	panic("state database failed: " + fmt.Sprintf(format, args...))
+	fatal.Exit(fmt.Errorf("state database failed: %s", fmt.Sprintf(format, args...)))
 }
 
 func (l pebbleLogger) log(level slog.Level, format string, args []any) {

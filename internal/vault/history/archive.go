@@ -13,10 +13,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -65,6 +67,8 @@ type Archive struct {
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
 	growth             growthCounter
+	// getNeededTime is the argument of KeepHistoryFrom, or nil.
+	getNeededTime func() time.Time
 	// missingPolicySources is the argument of SetMissingPolicySources.
 	missingPolicySources atomic.Pointer[[]string]
 
@@ -203,7 +207,16 @@ func (a *Archive) checkFreeSpace() error {
 	if err == nil && usage.AvailBytes < a.options.MinimumFreeBytes {
 		return fmt.Errorf("%w: free_bytes=%d, minimum %d", ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes)
 	}
-	return nil
+	return a.index.checkWritable()
+}
+
+// computeStagingLimit returns the bytes that a backfill may stage: half of what remains before ingest stops.
+func (a *Archive) computeStagingLimit() uint64 {
+	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
+	if err != nil {
+		return math.MaxUint64
+	}
+	return (max(usage.AvailBytes, a.options.MinimumFreeBytes) - a.options.MinimumFreeBytes) / 2
 }
 
 // waitForMaintenanceRate returns once Options.MaintenanceRate allows byteCount more bytes.

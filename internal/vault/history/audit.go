@@ -2,8 +2,10 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -104,7 +106,28 @@ func (a *auditor) removeDamage(state *vaultpb.ShardState) {
 	}
 }
 
+// confirmUnreadable fails unless each unreadable object among damages is still so after the object store has accepted
+// a synced write. A volume that fails as a whole, or for a moment, has lost nothing.
+func (v *verifier) confirmUnreadable(ctx context.Context, damages []Damage) error {
+	damages = slices.DeleteFunc(slices.Clone(damages), func(damage Damage) bool { return !errors.Is(damage.Err, objectstore.ErrUnreadable) })
+	if len(damages) == 0 {
+		return nil
+	}
+	if err := v.chain.commitState(ctx, func(*vaultpb.ShardState) error { return nil }); err != nil {
+		return err
+	}
+	for _, damage := range damages {
+		if _, err := readObject(ctx, v.options.Store, objectstore.Object{Name: damage.Object}, math.MaxInt64); !isDamage(err) {
+			return cmp.Or(err, fmt.Errorf("object=%s was unreadable for a time; check the disk, and verify again", damage.Object))
+		}
+	}
+	return nil
+}
+
 func (v *verifier) recordDamage(ctx context.Context, audit *auditor) error {
+	if err := v.confirmUnreadable(ctx, audit.damage); err != nil {
+		return err
+	}
 	for _, damage := range audit.damage {
 		v.logger.Error("damaged object", "object", damage.Object, "error", damage.Err)
 	}
@@ -126,6 +149,12 @@ func (v *verifier) recordPartialAudit(ctx context.Context, partial *auditor, las
 	}}
 	if err := whole.run(ctx, partial.state.GetFirstManifest(), last); err != nil {
 		return err
+	}
+	for _, damage := range partial.damage {
+		// The partial run has not checked the segment of a manifest that it could not read.
+		if !slices.ContainsFunc(whole.damage, func(repeated Damage) bool { return repeated.Manifest == damage.Manifest }) {
+			return fmt.Errorf("object=%s failed one read and passed the next; check the storage: %w", damage.Object, damage.Err)
+		}
 	}
 	return v.recordDamage(ctx, whole)
 }

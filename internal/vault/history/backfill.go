@@ -16,15 +16,31 @@ import (
 // ErrIncompleteRun reports entries that reach neither end of their gap, so that no archived hash vouches for them.
 var ErrIncompleteRun = errors.New("the entries end before their gap does")
 
+// StagingLimitError reports a run of entries that the data directory cannot hold until its end is verified.
+type StagingLimitError struct {
+	// EntryCount is the number of entries that fitted. It is at least one.
+	EntryCount uint64
+}
+
+func (e *StagingLimitError) Error() string {
+	return fmt.Sprintf("the data directory has room for only entry_count=%d of the run", e.EntryCount)
+}
+
 // Backfill fills the gap that starts after afterSequence from batches of consecutive encoded entries, and stops
 // reading at its end. Only the last entry's hash can prove a source forked, so nothing is indexed or sealed before
-// the batches end. After ErrFork it keeps nothing; after any other error, the entries before it.
+// the batches end. After ErrFork it keeps nothing; after any other error, the entries before it. It also stops, without an
+// error, when the entries take half of the free space that ingest has left.
 func (s *Shard) Backfill(ctx context.Context, afterSequence uint64, batches iter.Seq2[[][]byte, error]) error {
-	return s.fillGap(ctx, afterSequence, (*gapFiller).receive, batches)
+	err := s.fillGap(ctx, afterSequence, (*gapFiller).receive, batches)
+	if _, isLimit := errors.AsType[*StagingLimitError](err); isLimit {
+		return nil
+	}
+	return err
 }
 
 // BackfillEnd is Backfill for entries that start anywhere in the gap. It keeps them only if they reach its end. No
-// image precedes them, so they add to the record of who wrote what, but to no restorable interval.
+// image precedes them, so they add to the record of who wrote what, but to no restorable interval. After a
+// StagingLimitError the caller must offer a shorter run.
 func (s *Shard) BackfillEnd(ctx context.Context, afterSequence uint64, batches iter.Seq2[[][]byte, error]) error {
 	return s.fillGap(ctx, afterSequence, (*gapFiller).receiveEnd, batches)
 }
@@ -37,7 +53,7 @@ func (s *Shard) fillGap(ctx context.Context, afterSequence uint64, receive func(
 	if index < 0 {
 		return nil
 	}
-	filler := gapFiller{store: s.segments, position: gaps[index].After, end: gaps[index].Last}
+	filler := gapFiller{store: s.segments, position: gaps[index].After, end: gaps[index].Last, maxBytes: s.archive.computeStagingLimit()}
 	defer filler.discardSegments()
 	err := receive(&filler, batches)
 	if errors.Is(err, ErrFork) || errors.Is(err, ErrIncompleteRun) {
@@ -50,6 +66,8 @@ type gapFiller struct {
 	store         *segmentStore
 	position, end *logentry.Position
 	segments      []*stagedSegment
+	// stagedBytes exceeds maxBytes by at most one batch.
+	stagedBytes, maxBytes, stagedCount uint64
 }
 
 func (f *gapFiller) receive(batches iter.Seq2[[][]byte, error]) error {
@@ -120,6 +138,12 @@ func (f *gapFiller) append(batch [][]byte) error {
 	}
 	if err = cmp.Or(err, f.store.archive.checkFreeSpace()); err != nil || len(batch) == 0 {
 		return err
+	}
+	if f.stagedBytes > f.maxBytes {
+		return &StagingLimitError{EntryCount: f.stagedCount}
+	}
+	for _, encoded := range batch {
+		f.stagedBytes, f.stagedCount = f.stagedBytes+uint64(len(encoded)), f.stagedCount+1
 	}
 	if len(f.segments) == 0 || f.segments[len(f.segments)-1].file == nil {
 		staged, err := f.store.createSegment(f.position, temporarySuffix)

@@ -24,6 +24,8 @@ import (
 type manifestChain struct {
 	shardContext
 	guard *retention.Guard
+	// isReplaying is set, before the shard is published, while the index may lack a segment that the state claims.
+	isReplaying bool
 
 	// commitMutex serializes manifests. uncertain is a manifest whose Create did not succeed; it may be
 	// stored, so its number can hold nothing else.
@@ -87,7 +89,10 @@ func (c *manifestChain) storeManifest(ctx context.Context, manifest *signedManif
 	}
 	if err == nil {
 		// The checkpoint needs no sync: after a crash an older one only proves less.
-		err = errors.Join(source.FS.Rename(source.Path, c.options.formatCheckpointPath(c.number)), c.archive.index.setIndexedManifest(manifest))
+		err = source.FS.Rename(source.Path, c.options.formatCheckpointPath(c.number))
+	}
+	if err == nil && !c.isReplaying {
+		err = c.archive.index.setIndexedManifest(manifest)
 	}
 	if err != nil {
 		return fmt.Errorf("commit manifest: shard=%d number=%d: %w", c.number, manifest.GetNumber(), err)

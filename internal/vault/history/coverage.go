@@ -157,6 +157,10 @@ func listGaps(state *vaultpb.ShardState) []Gap {
 				gap.Permanent, gap.EpochBoundary = true, signed.GetEpochBoundary()
 			}
 		}
+		// A copy that took an epoch from another copy signed no boundary, and may have backfilled the epoch's first entries.
+		if slices.ContainsFunc(state.GetEpochs(), func(epoch *vaultpb.Epoch) bool { return containsSequence(extent, epoch.GetSequence()) }) {
+			gap.Permanent, gap.EpochBoundary = true, true
+		}
 		gaps = append(gaps, gap)
 	}
 	return gaps

@@ -84,8 +84,18 @@ func (e *expirer) raiseFloor(ctx context.Context) error {
 // findFloor returns the position below which history may expire, or nil. It takes now, a time from the guard, for as
 // early as it can truly be.
 func (e *expirer) findFloor(state *vaultpb.ShardState, now time.Time) *logentry.Position {
-	return retention.FindOldestNeededImage(state, now.Add(-e.chain.guard.GetUnmeasuredAdvance())).GetPosition()
+	now = now.Add(-e.chain.guard.GetUnmeasuredAdvance())
+	if e.archive.getNeededTime != nil {
+		if needed, duration := e.archive.getNeededTime(), time.Duration(state.GetRetention()); !needed.IsZero() && now.Sub(needed) > duration {
+			now = needed.Add(duration)
+		}
+	}
+	return retention.FindOldestNeededImage(state, now).GetPosition()
 }
+
+// KeepHistoryFrom keeps the commit time that getNeededTime returns restorable, unless it is zero. It must precede the
+// first EnforceRetention.
+func (a *Archive) KeepHistoryFrom(getNeededTime func() time.Time) { a.getNeededTime = getNeededTime }
 
 func isSegmentBelow(descriptor *vaultpb.Segment, floor *logentry.Position) bool {
 	last := descriptor.GetLast().GetSequence()
@@ -190,7 +200,7 @@ func (e *expirer) pruneIndex(ctx context.Context) error {
 		}
 		value := iterator.LazyValue()
 		if byteCount += len(iterator.Key()) + value.Len(); err == nil && byteCount >= pruneBatchSize {
-			err = errors.Join(batch.Commit(pebble.NoSync), e.archive.waitForMaintenanceRate(ctx, byteCount))
+			err = errors.Join(batch.Commit(pebble.NoSync), index.checkWritable(), e.archive.waitForMaintenanceRate(ctx, byteCount))
 			batch.Reset()
 			byteCount = 0
 		}

@@ -40,3 +40,6 @@ func (s *Shard) WriteUncheckedImage(ctx context.Context, rows RowBatches) error 
 func (s *Shard) SetIndexedManifestNumber(number int) error {
 	return s.archive.index.setCounter(s.number, counterIndexedManifest, uint64(number))
 }
+
+// StartIndexFlush returns a channel that is closed when the index's memtable is written.
+func (a *Archive) StartIndexFlush() (<-chan struct{}, error) { return a.index.database.AsyncFlush() }

@@ -59,7 +59,18 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 	if s.IsRestorable(position.GetSequence()) {
 		return fmt.Errorf("add image: sequence=%d: %w", position.GetSequence(), ErrRedundantImage)
 	}
-	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, dropRedundantImports)
+	var offered lineage
+	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, offered.observeRows(rows), func(state *vaultpb.ShardState) {
+		dropRedundantImports(state)
+		// The image may be of an epoch that this copy missed entirely.
+		for _, gap := range listGaps(state) {
+			if gap.Last.GetSequence() == position.GetSequence() && offered.recovery.GetStartSequence() > gap.After.GetSequence() {
+				state.PermanentGaps = append(state.PermanentGaps, &vaultpb.PermanentGap{
+					After: gap.After, Last: position, CreateTime: s.options.Clock.Now().UnixNano(), EpochBoundary: true,
+				})
+			}
+		}
+	})
 }
 
 // AddHeadImage stores a store's image. One beyond the head becomes the head and leaves a gap before it. Any

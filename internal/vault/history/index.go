@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/tessaly/registry/internal/base/fatal"
 	"github.com/tessaly/registry/internal/base/yieldfs"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -76,6 +77,12 @@ type index struct {
 	bytesRead atomic.Int64
 	// stopPacing must be called before database is closed.
 	stopPacing func()
+
+	options Options
+	disk    *spaceWaitingFS
+	// usable ends, with the cause that fail was given, when the index is damaged or cannot be written.
+	usable context.Context
+	fail   context.CancelCauseFunc
 }
 
 // location is a byte of a segment. Each record has its own, which is also its nonce.
@@ -94,10 +101,12 @@ func (s stamp) isImage() bool          { return ^s&1 == 1 }
 
 func openIndex(options Options) (*index, error) {
 	directory := path.Join(options.Directory, indexDirectory)
-	pacer := newCompactionPacer(options.FS)
+	opened := &index{options: options, disk: &spaceWaitingFS{FS: options.FS}}
+	opened.usable, opened.fail = context.WithCancelCause(context.Background())
+	pacer := newCompactionPacer(opened.disk)
 	pebbleOptions := &pebble.Options{
 		FS: yieldfs.Wrap(pacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
-		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger},
+		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger}, EventListener: opened.newFailureListener(),
 		L0CompactionThreshold: 2 * compactedSublevelCount, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newSequenceCollector},
@@ -109,14 +118,15 @@ func openIndex(options Options) (*index, error) {
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	database, err := pebble.Open(directory, pebbleOptions)
 	if err == nil {
-		opened := &index{database: database}
+		opened.database = database
 		if opened.cipher, err = loadIndexCipher(database, options); err == nil {
+			opened.disk.isEnabled.Store(true)
 			opened.startPacing(pacer)
 			return opened, nil
 		}
 		err = errors.Join(err, database.Close())
 	}
-	return nil, fmt.Errorf("open index: directory=%s (if it is damaged, remove it and it is rebuilt): %w", directory, err)
+	return nil, fmt.Errorf("open index: directory=%s (if it is damaged, remove it and it is rebuilt): %w", directory, errors.Join(err, opened.removeIfDamaged()))
 }
 
 func loadIndexCipher(database *pebble.DB, options Options) (cipher.AEAD, error) {
@@ -154,8 +164,9 @@ func (x *index) startPacing(pacer *compactionPacer) {
 }
 
 func (x *index) close() error {
+	x.disk.isEnabled.Store(false)
 	x.stopPacing()
-	return errors.Join(x.database.Flush(), x.database.Close())
+	return errors.Join(x.flushIfWritable(), x.database.Close(), x.removeIfDamaged())
 }
 
 // get returns a copy of the value, or nil.
@@ -275,4 +286,8 @@ func (l pebbleLogger) Infof(format string, args ...any) {
 func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.logger.Error("index", "detail", fmt.Sprintf(format, args...))
 }
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	fatal.Exit(fmt.Errorf("index failed: %s", fmt.Sprintf(format, args...)))
+}

@@ -83,7 +83,7 @@ func (x *index) deriveRecords(header *vaultpb.SegmentHeader, frame decodedFrame)
 // indexFrame writes the records of a frame in one batch.
 func (x *index) indexFrame(header *vaultpb.SegmentHeader, frame decodedFrame) error {
 	records, err := x.deriveRecords(header, frame)
-	if err != nil {
+	if err = cmp.Or(err, x.checkWritable()); err != nil {
 		return err
 	}
 	size := 0

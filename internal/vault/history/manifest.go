@@ -118,6 +118,8 @@ func (o *Options) findTailAfter(ctx context.Context, shard uint32, newest *signe
 		if manifest, lastErr = o.readManifest(ctx, shard, number); lastErr == nil {
 			newest = manifest
 			break
+		} else if errors.Is(lastErr, objectstore.ErrUnreadable) && !o.AcceptsLostManifests {
+			return chainTail{}, fmt.Errorf("%w; check the disk, or start once with --accept-lost-manifests if that object is lost", lastErr)
 		} else if !isDamage(lastErr) || errors.Is(lastErr, errUnknownKey) {
 			return chainTail{}, fmt.Errorf("object=%s: %w", o.formatManifestName(shard, number), lastErr)
 		}
@@ -146,9 +148,11 @@ func (o *Options) readCheckpoint(shard uint32) (checkpoint *signedManifest, err 
 	return checkpoint, nil
 }
 
-// isDamage reports whether err proves an object wrong or missing. Other errors may be transient.
+// isDamage reports whether err proves an object wrong or missing. Other errors may be transient. So may
+// objectstore.ErrUnreadable, which recordDamage confirms before it signs a loss.
 func isDamage(err error) bool {
-	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrTruncated)
+	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrTruncated) ||
+		errors.Is(err, objectstore.ErrUnreadable)
 }
 
 func readObject(ctx context.Context, store objectstore.Store, object objectstore.Object, maxSize int64) ([]byte, error) {

@@ -81,10 +81,14 @@ func (v *verifier) replayManifests(ctx context.Context) error {
 	if err := replay.run(ctx, max(min(indexed+1, last), state.GetFirstManifest()), last); err != nil {
 		return err
 	}
-	if len(replay.damage) == 0 {
-		return v.archive.index.setIndexedManifest(v.chain.newest)
+	if len(replay.damage) > 0 {
+		v.chain.isReplaying = true
+		if err := v.recordPartialAudit(ctx, replay, last); err != nil {
+			return err
+		}
+		v.chain.isReplaying = false
 	}
-	return v.recordPartialAudit(ctx, replay, last)
+	return v.archive.index.setIndexedManifest(v.chain.newest)
 }
 
 // recoverStaging adopts the head segment that the previous process left, and removes its other files.

@@ -192,6 +192,7 @@ func (v *verifier) deleteForgedRecords(ctx context.Context) (deletedCount int64,
 		}
 		err = cmp.Or(err, ctx.Err())
 	}
+	index.failIfUnreadable(iterator.Error())
 	return deletedCount, errors.Join(err, iterator.Close())
 }
 
@@ -214,5 +215,6 @@ func (v *verifier) repairFrameRecords(header *vaultpb.SegmentHeader, frame decod
 			repairedCount, err = repairedCount+1, cmp.Or(iterator.Error(), index.database.Set(record.key, record.value, pebble.NoSync))
 		}
 	}
+	index.failIfUnreadable(iterator.Error())
 	return repairedCount, errors.Join(err, iterator.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
@@ -105,11 +106,11 @@ func (f *follower) fillEpochBoundary(ctx context.Context, gap history.Gap) (chan
 
 // backfillFromSource reports whether gap has shrunk, and otherwise whether the source lacks what request selects.
 func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) (changed, isLacking bool, err error) {
-	backfill := f.shard.Backfill
 	if request.GetRequiredSequence() != 0 {
-		backfill = f.shard.BackfillEnd
+		err = f.backfillEnd(ctx, gap, source, proto.CloneOf(request))
+	} else {
+		err = f.shard.Backfill(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
 	}
-	err = backfill(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
 	isSameGap := func(current history.Gap) bool {
 		return current.After.GetSequence() == gap.After.GetSequence() && current.Last.GetSequence() == gap.Last.GetSequence()
 	}
@@ -125,6 +126,20 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 		return false, true, f.shard.MarkGapForked(ctx, gap)
 	default:
 		return false, isOutOfRange(err) || errors.Is(err, history.ErrFork), nil
+	}
+}
+
+// backfillEnd takes as much of the gap's end as the data directory can stage, and raises the start of request for that.
+// So a long gap is filled backwards, in parts that each end at an archived hash.
+func (f *follower) backfillEnd(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) error {
+	for {
+		err := f.shard.BackfillEnd(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
+		limit, isLimit := errors.AsType[*history.StagingLimitError](err)
+		if !isLimit {
+			return err
+		}
+		// The margin is for entries that are larger at the end.
+		request.FirstSequence = gap.Last.GetSequence() + 1 - max(limit.EntryCount*3/4, 1)
 	}
 }
 

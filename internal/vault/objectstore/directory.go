@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -115,7 +116,7 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 		_ = file.Close()
 	}
 	if err != nil {
-		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapNotExist(object.Name, err))
+		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapFileError(object.Name, err))
 	}
 	return nil
 }
@@ -124,7 +125,7 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 func (d *Directory) Stat(_ context.Context, object Object) (Object, int64, error) {
 	info, err := d.fs.Stat(path.Join(d.root, object.Name))
 	if err != nil {
-		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, d.mapNotExist(object.Name, err))
+		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, d.mapFileError(object.Name, err))
 	}
 	if _, isKnown := d.knownObjects.Load(getTopDirectory(object.Name)); !isKnown {
 		d.recordObject(object.Name)
@@ -194,15 +195,19 @@ func (d *Directory) SetLegalHold(context.Context, Object, bool) error { return n
 
 // DeleteExpired implements Store.
 func (d *Directory) DeleteExpired(_ context.Context, object Object) error {
-	if err := d.mapNotExist(object.Name, d.fs.Remove(path.Join(d.root, object.Name))); err != nil && !errors.Is(err, ErrNotFound) {
+	if err := d.mapFileError(object.Name, d.fs.Remove(path.Join(d.root, object.Name))); err != nil && !errors.Is(err, ErrNotFound) {
 		return fmt.Errorf("delete object: name=%s: %w", object.Name, err)
 	}
 	return nil
 }
 
-func (d *Directory) mapNotExist(name string, err error) error {
+func (d *Directory) mapFileError(name string, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(d.checkVolume(name), ErrNotFound)
+	}
+	// A file system reports a wrong checksum as EBADMSG.
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return err
 }

@@ -17,6 +17,8 @@ var (
 	ErrNotFound = errors.New("object not found")
 	// ErrTruncated is returned by ReadAt if the object ends before the requested range does.
 	ErrTruncated = errors.New("object is shorter than the requested range")
+	// ErrUnreadable is returned by ReadAt and Stat if the disk fails, which may concern the object alone or the whole volume.
+	ErrUnreadable = errors.New("object is unreadable")
 	// ErrLocked is returned by DeleteExpired while the back end still enforces the object's lock.
 	ErrLocked = errors.New("object is locked")
 )

@@ -1,0 +1,14 @@
+# A restore's target time could expire while the job ran
+
+**Found by** an independent model-run test, which saw it once.
+
+**How it showed.** A job stayed open and half applied after the history of its target time had expired.
+
+**Cause.** Expiry knew nothing of restores.
+
+**Fix.** A node keeps the target time of each job that it has approved and not seen closed. A job that is only open keeps nothing, because a
+live credential must not decide what the vault stores, and it has changed nothing yet.
+
+**Tests.** `TestTargetTimeOfAnApprovedRestoreDoesNotExpire`, on the archive alone.
+
+**Cost.** A stalled, approved job delays expiry until it is cancelled.
