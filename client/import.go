@@ -91,7 +91,7 @@ func (c *Client) GetImportedToken(ctx context.Context, sha256Text string) (Token
 
 // ImportTokens imports up to 10,000 tokens, of at most 8 MiB in total, and requires an operator certificate. It is not
 // atomic, so there is always one result per token, and it can be repeated at any time. The error is that of the first
-// token that has one.
+// token that has one. An import has no request ID, so after an attempt without an answer every rejection is an unknown outcome.
 func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, options ImportOptions) ([]ImportResult, error) {
 	results := make([]ImportResult, len(tokens))
 	messages, states := make([]*tessalyv1.ImportedToken, len(tokens)), make([]writeState, len(tokens))
@@ -103,6 +103,7 @@ func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, optio
 		messages[index] = &tessalyv1.ImportedToken{
 			Account: imported.Account, Sha256: imported.SHA256, Scopes: imported.Scopes, Audiences: imported.Audiences, Document: imported.Document,
 		}
+		states[index].lacksRequestID = !options.DryRun
 		if !imported.ExpireTime.IsZero() {
 			messages[index].ExpireTime = timestamppb.New(imported.ExpireTime)
 		}
@@ -137,6 +138,6 @@ func sendImport(ctx context.Context, connection *attempt, messages []*tessalyv1.
 			request.Tokens, pending = append(request.Tokens, messages[index]), append(pending, state)
 		}
 	}
-	response, err := tessalyv1.NewRegistryServiceClient(connection).ImportTokens(ctx, request)
+	response, err := tessalyv1.NewRegistryServiceClient(connection).ImportTokens(connection.gateway.client.attachAttemptTime(ctx), request)
 	return recordResults(connection, pending, response.GetResults(), err)
 }

@@ -181,6 +181,8 @@ type writeState struct {
 	rejection *Error
 	// hasUnknownAttempt is set once an attempt may have reached a gateway without an answer.
 	hasUnknownAttempt bool
+	// lacksRequestID is set for an import, of which no shard records a rejection.
+	lacksRequestID bool
 }
 
 func (s *writeState) recordFailure(failure *Error, mayHaveArrived bool) {
@@ -202,7 +204,7 @@ func (s *writeState) buildResult(requestID string, lastFailure *Error) (WriteRes
 	}
 	failure := *cmp.Or(s.rejection, lastFailure)
 	failure.RequestID = requestID
-	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable && !failure.isRecorded() {
+	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable && (s.lacksRequestID || !failure.isRecorded()) {
 		failure.Reason, failure.Message = ReasonUnavailable, "an attempt got no answer, and another was rejected: "+failure.Message
 	}
 	if failure.Reason != ReasonUnavailable {

@@ -37,7 +37,9 @@ func describeImport(account, secret string) client.ImportedToken {
 
 // importToken returns the result of one token, which may be a rejection.
 func (c *testCluster) importToken(imported client.ImportedToken) client.ImportResult {
-	results, _ := c.operator.ImportTokens(c.ctx, []client.ImportedToken{imported}, client.ImportOptions{})
+	results, _ := callUntilAnswered(c, func() ([]client.ImportResult, error) {
+		return c.operator.ImportTokens(c.ctx, []client.ImportedToken{imported}, client.ImportOptions{})
+	})
 	return results[0]
 }
 

@@ -161,8 +161,23 @@ func (p *forwardedPart) finish(results []*tessalyv1.WriteResult, err error) {
 			g.observeCommitTime(p.shard.number, result.GetCommitTime().AsTime().UnixNano(), now)
 		}
 		p.results = results
+		p.withholdUnrecordedRejections()
 	}
 	p.write.finishPart()
+}
+
+// withholdUnrecordedRejections makes a rejection unknown if an earlier attempt may still commit. Only a request ID keeps it from that.
+func (p *forwardedPart) withholdUnrecordedRejections() {
+	if p.write.requestID != "" || p.call.lastErr == nil || p.operations[0].GetImportStep().GetDryRun() {
+		return
+	}
+	for index, result := range p.results {
+		if result.GetError() != nil {
+			p.results[index] = &tessalyv1.WriteResult{Error: &tessalyv1.Error{
+				Reason: tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, Message: "an attempt got no answer, and another was rejected: " + result.GetError().GetMessage(),
+			}}
+		}
+	}
 }
 
 func buildFailedResults(err error, count int) []*tessalyv1.WriteResult {

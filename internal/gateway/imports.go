@@ -25,6 +25,9 @@ func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.Im
 	if err := cmp.Or(registry.ValidateImport(request), g.checkFormatLevel(logentry.AliasFormatLevel)); err != nil {
 		return nil, err
 	}
+	if err := g.checkConnectionAge(ctx, arrival); err != nil {
+		return nil, err
+	}
 	sender := &writeSender{gateway: g, principal: principal, arrival: arrival, class: g.admission.writes, size: request.SizeVT()}
 	reserved, err := g.admission.admit(ctx, sender.class, principal, sender.size)
 	if err != nil {
@@ -59,6 +62,8 @@ type importBatch struct {
 	results     []*tessalyv1.WriteResult
 	// pending holds the indexes of the tokens that the next step is for.
 	pending []int
+	// mayHaveWritten is set once a step that writes has been sent.
+	mayHaveWritten bool
 }
 
 // run takes three steps, each of which can be repeated. The account's shard validates a token, so that a mistake binds
@@ -82,10 +87,10 @@ func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 		err = b.bindAliases(ctx, isDryRun)
 	}
 	if err == nil {
-		err = b.runStep(ctx, importStep{}, func(index int, result *tessalyv1.WriteResult) bool {
-			b.results[index] = result
-			return false
-		})
+		err = b.writeTokens(ctx)
+	}
+	if err != nil && b.mayHaveWritten {
+		return newIncompleteImportError(err)
 	}
 	for index, result := range b.results {
 		if err == nil && result.GetError() == nil {
@@ -93,6 +98,26 @@ func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 		}
 	}
 	return err
+}
+
+// writeTokens is the last step. Its failure is no rejection, because the token's alias stays.
+func (b *importBatch) writeTokens(ctx context.Context) error {
+	bound, isWritten := slices.Clone(b.pending), make(map[token.ID]bool)
+	err := b.runStep(ctx, importStep{}, func(index int, result *tessalyv1.WriteResult) bool {
+		b.results[index], isWritten[b.ids[index]] = result, true
+		return false
+	})
+	for _, index := range bound {
+		// The alias may be that of another token of this call, with other scopes or audiences.
+		if failure := apierror.FromProto(b.results[index].GetError()); failure != nil && !isWritten[b.ids[index]] {
+			b.results[index] = &tessalyv1.WriteResult{Error: apierror.ToProto(newIncompleteImportError(failure))}
+		}
+	}
+	return err
+}
+
+func newIncompleteImportError(cause error) error {
+	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the secret may be bound to its account and expire_time without a token; repeat the import: %v", cause)
 }
 
 // bindAliases leaves those tokens pending that are still to be written. A recovered shard may have lost an alias, so it
@@ -160,6 +185,7 @@ func (b *importBatch) runStep(ctx context.Context, step importStep, consume func
 		operations[position] = &tessalyv1.Operation{Kind: &tessalyv1.Operation_ImportStep{ImportStep: message}}
 	}
 	results, err := b.sender.sendIdempotent(ctx, operations, prepared)
+	b.mayHaveWritten = b.mayHaveWritten || !step.isDryRun && len(results) > 0
 	remaining := b.pending[:0]
 	for position, result := range results {
 		index := b.pending[position]

@@ -29,6 +29,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 	// reused is the first part's rejection if another request has used the ID. That request may have had
 	// fewer parts, so the later parts cannot find this out themselves.
 	var reused *tessalyv1.WriteResult
+	var admittedIndexBytes int64
 	var pacer *pacing.Pacer
 	chunks := slices.Chunk(request.GetOperations(), maxPartOperations)
 	if registry.IsImport(request) {
@@ -63,11 +64,13 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if deadline := request.GetAuthorizationDeadline(); deadline != 0 && s.options.MajorityTime.Read().Earliest > deadline {
 					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the admin token too long ago")
 				}
+				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
 				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)
 				if err != nil {
 					s.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)
 					return registry.Outcome{}, status.Error(codes.Internal, err.Error())
 				}
+				admittedIndexBytes = outcome.AdmittedIndexBytes
 				if len(outcome.Results) > 0 && outcome.Results[0].GetError().GetReason() == tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED {
 					reused = outcome.Results[0]
 				}

@@ -27,6 +27,8 @@ type Quota struct {
 	Index IndexCapacity
 	// RecentIndexBytes is the principal's recent part of the shard's growth.
 	RecentIndexBytes int64
+	// AdmittedIndexBytes is the size of the tokens that the request has validated for an import, and that are not written yet.
+	AdmittedIndexBytes int64
 	// ExceededWriteBytesPerMinute is the principal's byte limit if it is used up, and otherwise zero.
 	ExceededWriteBytesPerMinute uint64
 }
@@ -82,10 +84,10 @@ func IsPureRevocation(operation *tessalyv1.Operation) bool {
 	return IsRevocation(operation) && operation.GetRotateToken() == nil
 }
 
-// addsToIndex includes the removal of scopes, since the shorter list may be shared with no other record.
+// addsToIndex includes the removal of scopes, since the shorter list may be shared with no other record. The steps of
+// an import call checkIndexCapacity themselves.
 func addsToIndex(operation *tessalyv1.Operation) bool {
 	return operation.GetIssueToken() != nil || operation.GetRotateToken() != nil || operation.GetCreateAccount() != nil ||
-		operation.GetImportStep() != nil && !operation.GetImportStep().GetDryRun() ||
 		len(operation.GetUpdateAccount().GetScopes().GetScopes()) > 0
 }
 
@@ -96,15 +98,25 @@ func (e *evaluator) checkQuota(operation *tessalyv1.Operation) error {
 		return apierror.New(reasonLimitExceeded, "principal=%q has used up its write_bytes_per_minute=%d",
 			e.access.principalName, quota.ExceededWriteBytesPerMinute)
 	}
-	if quota.Index.LimitBytes == 0 || !addsToIndex(operation) {
+	if !addsToIndex(operation) {
+		return nil
+	}
+	return e.checkIndexCapacity()
+}
+
+// checkIndexCapacity refuses a further row in the gateways' indexes.
+func (e *evaluator) checkIndexCapacity() error {
+	quota := e.Quota
+	if quota.Index.LimitBytes == 0 {
 		return nil
 	}
 	for _, mutation := range e.mutations[e.estimatedCount:] {
 		e.addedIndexBytes += EstimateIndexBytes(mutation)
 	}
 	e.estimatedCount = len(e.mutations)
-	quota.Index.UsedBytes += e.addedIndexBytes
-	recentBytes := quota.RecentIndexBytes + e.addedIndexBytes
+	addedBytes := e.addedIndexBytes + quota.AdmittedIndexBytes
+	quota.Index.UsedBytes += addedBytes
+	recentBytes := quota.RecentIndexBytes + addedBytes
 	// A principal may take as much as it leaves to the others, so the largest consumer is refused first.
 	if quota.Index.IsNearLimit() && recentBytes >= quota.Index.LimitBytes-quota.Index.UsedBytes {
 		return apierror.New(reasonLimitExceeded,

@@ -31,6 +31,8 @@ type Outcome struct {
 	Results []*tessalyv1.WriteResult
 	// NeedsNoEntry is set for a refusal or a repeated request, which leave nothing in the history.
 	NeedsNoEntry bool
+	// AdmittedIndexBytes is the value of that field of Quota for the request's next part.
+	AdmittedIndexBytes int64
 }
 
 // evaluator holds the state of one request. Each of its operation methods checks every precondition
@@ -88,7 +90,7 @@ func Evaluate(reader Reader, environment Environment, request *nodepb.WriteReque
 	if e.err != nil {
 		return Outcome{}, fmt.Errorf("evaluate request: sequence=%d: %w", environment.Sequence, e.err)
 	}
-	outcome.Mutations = e.mutations
+	outcome.Mutations, outcome.AdmittedIndexBytes = e.mutations, e.Quota.AdmittedIndexBytes
 	return outcome, nil
 }
 

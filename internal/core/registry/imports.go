@@ -161,8 +161,13 @@ func (e *evaluator) bindAlias(id token.ID, step *tessalyv1.ImportStep, epoch uin
 	case found:
 	case epoch != 0 && step.GetAliasEpoch() != epoch:
 		committed.importStep.NeedsSearch = true
-	case !step.GetDryRun():
-		e.putBoundID(logentry.KindAlias, id)
+	default:
+		if err := e.checkIndexCapacity(); err != nil {
+			return effect{}, err
+		}
+		if !step.GetDryRun() {
+			e.putBoundID(logentry.KindAlias, id)
+		}
 	}
 	return committed, nil
 }
@@ -221,12 +226,24 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 	if e.isImportRevokedByName(name) {
 		committed.importOutcome = tessalyv1.ImportOutcome_IMPORT_OUTCOME_REVOKED
 	}
-	if !isDryRun {
-		row := &logentry.TokenRow{Scopes: imported.GetScopes(), Audiences: imported.GetAudiences(), Imported: true}
-		e.createToken(&tokenRecord{id: id, account: name, uid: account.GetUid(), row: row}, importedSequence, imported.GetDocument())
-		e.putBoundID(logentry.KindSecretID, id)
+	record := &tokenRecord{id: id, account: name, uid: account.GetUid(), row: &logentry.TokenRow{Scopes: imported.GetScopes(), Audiences: imported.GetAudiences(), Imported: true}}
+	if isDryRun {
+		return committed, e.admitImportedToken(record)
 	}
+	e.createToken(record, importedSequence, imported.GetDocument())
+	e.putBoundID(logentry.KindSecretID, id)
 	return committed, nil
+}
+
+// admitImportedToken applies the index's limit in the step that validates a token. The step that writes it follows the
+// alias, which is permanent, so that one is not refused.
+func (e *evaluator) admitImportedToken(record *tokenRecord) error {
+	if err := e.checkIndexCapacity(); err != nil {
+		return err
+	}
+	var rows transaction
+	e.Quota.AdmittedIndexBytes += EstimateIndexBytes(rows.putRow(record.buildKey(logentry.KindToken), record.row))
+	return nil
 }
 
 func (e *evaluator) isImportRevokedByName(name string) bool {
