@@ -110,7 +110,8 @@ func hasMoved(view *clusterView, storeID uint64, status multiraft.Status) bool {
 	}
 	led := view.leaders[status.Group]
 	_, isMember := view.stores[storeID]
-	return isMember && led.GetSettled() && !slices.Contains(led.MemberIds, storeID) && led.AppliedIndex >= status.LastIndex
+	return isMember && led.GetSettled() && !slices.Contains(led.MemberIds, storeID) && led.AppliedIndex >= status.LastIndex &&
+		view.isPlacementDurable(status.Group)
 }
 
 func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) error {

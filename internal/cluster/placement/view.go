@@ -25,6 +25,8 @@ type clusterView struct {
 	// leaders holds, by group, the report of the leader that has applied the most. A group is absent if
 	// no reachable store with the same topology version leads it.
 	leaders map[uint32]*nodepb.LedGroup
+	// backlogs holds ProbeResponse.Backlogs of each store that has answered. It is set only to evaluate a store's removal.
+	backlogs map[uint64]map[uint32]*nodepb.ArchiveBacklog
 }
 
 type storeView struct {
@@ -37,6 +39,9 @@ type storeView struct {
 	outOfSpace     bool
 	// leaderCount excludes the metadata group.
 	leaderCount int
+	// hasTopology means that the store has reported with the view's topology version, to which unsettledGroups refers.
+	hasTopology     bool
+	unsettledGroups []uint32
 }
 
 func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now, probeInterval time.Duration) *clusterView {
@@ -55,6 +60,7 @@ func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now,
 			store.stable = now-peer.Since >= minReachableDuration
 			store.acceptsLeaders, store.lowOnSpace = peer.Report.AcceptsLeaders, peer.Report.LowOnSpace
 			store.outOfSpace = peer.Report.OutOfSpace
+			store.hasTopology, store.unsettledGroups = peer.Report.TopologyVersion == current.Version, peer.Report.UnsettledGroups
 			store.leaderCount = view.addLedGroups(peer.Report)
 		}
 		view.stores[node.StoreId] = store
@@ -72,6 +78,17 @@ func (v *clusterView) addLedGroups(report *nodepb.ProbeResponse) (shardCount int
 		}
 	}
 	return shardCount
+}
+
+// hasSettled reports whether the store has durably recorded the group's placement, which must include it, as the voters.
+func (s storeView) hasSettled(group uint32) bool {
+	return s.hasTopology && !slices.Contains(s.unsettledGroups, group)
+}
+
+// isPlacementDurable reports whether any majority of the group's placement can elect a leader after a power loss, without
+// the earlier voters.
+func (v *clusterView) isPlacementDurable(group uint32) bool {
+	return multiraft.Configuration{Voters: v.groups[group].StoreIds}.HasQuorum(func(storeID uint64) bool { return v.stores[storeID].hasSettled(group) })
 }
 
 // describeLedGroup reports a leader's replica for ProbeResponse.

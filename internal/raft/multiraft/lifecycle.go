@@ -46,6 +46,11 @@ func commitRecord(log *raftlog.Group, record *nodepb.ReplicaRecord, write raftlo
 	return log.Commit(write)
 }
 
+// HasHadReplica reports whether the data directory has or had a replica of any group.
+func (h *Host) HasHadReplica() bool {
+	return slices.ContainsFunc(h.log.Groups(), func(log *raftlog.Group) bool { return log.ID() != incarnationGroup && len(log.Metadata()) > 0 })
+}
+
 func (h *Host) recoverReplicas() error {
 	for _, log := range h.log.Groups() {
 		record, err := readRecord(log)

@@ -56,6 +56,8 @@ type Replica struct {
 	// node is nil until the replica is verified, and after it stops.
 	node   *raft.RawNode
 	record *nodepb.ReplicaRecord
+	// unsyncedVoterRecordCount counts the writes of recordVoters that are not durable yet.
+	unsyncedVoterRecordCount int
 	// isRetired is set by Retire.
 	isRetired bool
 	// isDiverged is set by markDiverged.
@@ -102,8 +104,7 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 // startRaft requires r.mutex.
 func (r *Replica) startRaft() {
 	r.hardState, r.lastIndex = r.log.HardState(), r.log.LastPosition().Index
-	// A commit index is stored only along with other changes, so the state machine may be ahead.
-	r.hardState.Commit = max(r.hardState.Commit, r.applied.Index)
+	r.hardState.Commit = r.findDurableCommitIndex()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.host.options.StoreID,
 		ElectionTick:              electionTicks,

@@ -52,6 +52,7 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 	case raftpb.MsgVote:
 		return meetsVoteFloor(message, r.getVoteFloor())
 	case raftpb.MsgPreVote:
+		r.commitByPreVote(message)
 		return meetsVoteFloor(message, r.getVoteFloor()) && r.elector.admitPreVote(message)
 	case raftpb.MsgVoteResp:
 		r.confirmations.observeVote(message)
@@ -173,6 +174,9 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		r.snapshotSender.startSnapshotTransfer(message.GetTo(), message.GetTerm())
 	case message.GetType() == raftpb.MsgHeartbeat:
 		annotateHeartbeat(message, r.log.Term)
+		r.host.sendMessage(r.log, message, false)
+	case message.GetType() == raftpb.MsgPreVote:
+		r.annotatePreVote(message)
 		r.host.sendMessage(r.log, message, false)
 	case message.GetType() == raftpb.MsgVoteResp:
 		r.confirmations.annotateVote(message)

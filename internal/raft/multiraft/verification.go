@@ -81,10 +81,15 @@ func (r *Replica) recordVoters(index uint64) {
 	}
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
+		r.unsyncedVoterRecordCount++
 		err = r.log.Enqueue(raftlog.Write{Metadata: metadata}, func(err error) {
 			if err != nil {
 				r.host.fail(err)
+				return
 			}
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.unsyncedVoterRecordCount--
 		})
 	}
 	if err != nil {
