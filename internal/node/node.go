@@ -208,6 +208,7 @@ func (n *node) createPlacement() {
 	}
 	if n.store != nil {
 		options.Host, options.CanLead, options.DescribeShards = n.host, n.canLead, n.describeShards
+		options.DescribeBacklogs = n.store.DescribeBacklogs
 		options.IsLowOnSpace, options.IsOutOfSpace = n.isLowOnSpace, n.isOutOfSpace
 	}
 	n.placement = placement.NewManager(options)

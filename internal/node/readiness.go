@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/store"
 )
 
@@ -75,6 +76,9 @@ func (n *node) findMembershipProblem() string {
 func (n *node) listStoreProblems() []string {
 	if n.store == nil {
 		return nil
+	}
+	if err := n.placement.CheckNotReplaced(); err != nil {
+		return []string{apierror.ToProto(err).GetMessage()}
 	}
 	if _, found := n.topology.NodeByStoreID(n.self.StoreId); !found {
 		return []string{"the store has a new data directory, and waits for the metadata group to admit it"}

@@ -46,6 +46,9 @@ func applyChange(view *clusterView, change *nodepb.TopologyChange) (*nodepb.Topo
 func addNode(next *nodepb.Topology, added *nodepb.Node) error {
 	existing := findNode(next, added.Name)
 	if existing == nil {
+		if slices.Contains(next.FormerStoreIds, added.StoreId) {
+			return newFormerStoreError(added)
+		}
 		next.Nodes = append(next.Nodes, added)
 		slices.SortFunc(next.Nodes, compareNames)
 	} else if !isDescribedBy(existing, added) {
@@ -64,10 +67,15 @@ func updateNode(view *clusterView, next *nodepb.Topology, updated *nodepb.Node) 
 		return newUnknownNodeError(updated.Name)
 	case node.Zone != updated.Zone:
 		return apierror.New(reasonPrecondition, "node %q has zone=%q, expected %q: remove the node and add it again", node.Name, updated.Zone, node.Zone)
-	case node.StoreId != 0 && updated.StoreId == 0:
+	case node.StoreId == updated.StoreId:
+	case updated.StoreId == 0:
 		if err := requireNoReplicas(view, node); err != nil {
 			return err
 		}
+	case slices.Contains(next.FormerStoreIds, updated.StoreId):
+		return newFormerStoreError(updated)
+	case node.StoreId != 0:
+		next.FormerStoreIds = append(next.FormerStoreIds, node.StoreId)
 	}
 	for _, placed := range ListGroups(next) {
 		replaceStore(placed, node.StoreId, updated.StoreId)
@@ -113,8 +121,11 @@ func requireNoReplicas(view *clusterView, node *nodepb.Node) error {
 		if led == nil {
 			return apierror.New(reasonUnavailable, "no leader of group=%d has confirmed that node %q has no replica", group, node.Name)
 		}
+		if led.Settled && !view.isPlacementDurable(uint32(group)) {
+			return apierror.New(reasonUnavailable, "most voters of group=%d have not confirmed that they need no vote of node %q", group, node.Name)
+		}
 	}
-	return nil
+	return requireArchivedLog(view, node)
 }
 
 // isDescribedBy compares a member with a node's description of itself, which has no draining state.

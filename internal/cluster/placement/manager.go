@@ -34,7 +34,7 @@ type Options struct {
 	// moves them.
 	ReplaceStoreAfter time.Duration
 
-	// Host, CanLead, IsLowOnSpace, IsOutOfSpace and DescribeShards are nil if the node is not a store.
+	// Host, CanLead, IsLowOnSpace, IsOutOfSpace, DescribeShards and DescribeBacklogs are nil if the node is not a store.
 	Host *multiraft.Host
 	// CanLead is the hook of the same name in multiraft.Options.
 	CanLead func() bool
@@ -42,6 +42,8 @@ type Options struct {
 	IsLowOnSpace, IsOutOfSpace func() bool
 	// DescribeShards returns the state of the store's shard replicas by group.
 	DescribeShards func() map[uint32]ShardState
+	// DescribeBacklogs returns ProbeResponse.Backlogs.
+	DescribeBacklogs func() map[uint32]*nodepb.ArchiveBacklog
 
 	Credentials *pki.Credentials
 	Topology    *topology.Cache
@@ -166,6 +168,9 @@ func (m *Manager) updateOwnMembership(ctx context.Context, view *clusterView) er
 	member := findNode(view.topology, m.options.Self.Name)
 	if member == nil || isDescribedBy(member, m.options.Self) {
 		return nil
+	}
+	if err := m.CheckNotReplaced(); err != nil {
+		return err
 	}
 	_, err := m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_UpdateNode{UpdateNode: m.options.Self}})
 	return err

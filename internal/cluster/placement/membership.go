@@ -22,6 +22,8 @@ const (
 	proposalTimeout = 2 * time.Second
 	// changeTimeout bounds a membership change with its retries.
 	changeTimeout = 8 * time.Second
+	// backlogProbeTimeout bounds the wait for the stores' backlogs. It is below a client's timeout for one attempt.
+	backlogProbeTimeout = time.Second
 )
 
 var errNotBootstrapped = apierror.New(reasonPrecondition, "the cluster is not bootstrapped: run 'tessaly cluster bootstrap'")
@@ -104,6 +106,10 @@ func (m *Manager) sendChange(ctx context.Context, change *nodepb.TopologyChange)
 
 // commitChange evaluates the change again after each proposal, because another may have won its version.
 func (m *Manager) commitChange(ctx context.Context, change *nodepb.TopologyChange) (*nodepb.Topology, error) {
+	var backlogs map[uint64]map[uint32]*nodepb.ArchiveBacklog
+	if removesStore(m.options.Topology.Get(), change) {
+		backlogs = m.collectBacklogs(ctx)
+	}
 	m.proposalMutex.Lock()
 	defer m.proposalMutex.Unlock()
 	for proposed := false; ; proposed = true {
@@ -112,6 +118,7 @@ func (m *Manager) commitChange(ctx context.Context, change *nodepb.TopologyChang
 			return nil, apierror.New(reasonUnavailable, "change topology: node %q does not lead the metadata group", m.options.Self.Name)
 		}
 		view := m.buildView()
+		view.backlogs = backlogs
 		next, err := applyChange(view, change)
 		if err != nil || proto.Equal(next, view.topology) {
 			return next, err

@@ -33,6 +33,17 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 	for _, status := range s.manager.listLedReplicas() {
 		response.LedGroups = append(response.LedGroups, describeLedGroup(status, groups[status.Group].StoreIds))
 	}
+	for group, placed := range groups {
+		if !slices.Contains(placed.StoreIds, options.Self.StoreId) {
+			continue
+		}
+		if replica := options.Host.Replica(uint32(group)); replica == nil || !replica.HasDurableVoters(placed.StoreIds) {
+			response.UnsettledGroups = append(response.UnsettledGroups, uint32(group))
+		}
+	}
+	if request.DescribeBacklogs && options.Host != nil {
+		response.Backlogs = options.DescribeBacklogs()
+	}
 	return response, nil
 }
 
@@ -55,6 +66,9 @@ func (s *membershipService) ChangeTopology(ctx context.Context, change *nodepb.T
 	if updated := change.GetUpdateNode(); updated != nil {
 		if caller, err := s.manager.options.Credentials.IdentifyCaller(ctx); err != nil || caller.Name != updated.Name {
 			return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "caller=%q may not update node %q", caller.Name, updated.Name)
+		}
+		if err := s.manager.requireNoOtherProcess(ctx, updated); err != nil {
+			return nil, err
 		}
 	}
 	return s.manager.commitChange(ctx, change)

@@ -1,0 +1,81 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// removesStore reports whether the change takes a store out of the topology without a successor.
+func removesStore(current *nodepb.Topology, change *nodepb.TopologyChange) bool {
+	name := change.GetRemoveNode().GetName()
+	if updated := change.GetUpdateNode(); updated != nil && updated.StoreId == 0 {
+		name = updated.Name
+	}
+	return findNode(current, name).GetStoreId() != 0
+}
+
+// collectBacklogs returns clusterView.backlogs.
+func (m *Manager) collectBacklogs(ctx context.Context) map[uint64]map[uint32]*nodepb.ArchiveBacklog {
+	ctx, cancel := context.WithTimeout(ctx, backlogProbeTimeout)
+	defer cancel()
+	current := m.options.Topology.Get()
+	reports := make([]*nodepb.ProbeResponse, len(current.GetNodes()))
+	var probes sync.WaitGroup
+	for index, node := range current.GetNodes() {
+		if node.StoreId == 0 {
+			continue
+		}
+		probes.Go(func() {
+			if client, err := m.dialMembership(node.Name); err == nil {
+				// Any failure makes the store count as down.
+				reports[index], _ = client.Probe(ctx, &nodepb.ProbeRequest{TopologyVersion: current.Version, DescribeBacklogs: true})
+			}
+		})
+	}
+	probes.Wait()
+	backlogs := map[uint64]map[uint32]*nodepb.ArchiveBacklog{}
+	for _, report := range reports {
+		if storeID := report.GetNode().GetStoreId(); storeID != 0 {
+			backlogs[storeID] = report.Backlogs
+		}
+	}
+	return backlogs
+}
+
+// requireArchivedLog refuses to remove a store that keeps entries for the vault, which reads only from members. A store that
+// is down may do so if no store of the placement has the entries that the vault needs next.
+func requireArchivedLog(view *clusterView, node *nodepb.Node) error {
+	own, hasAnswered := view.backlogs[node.StoreId]
+	var shards []int
+	// A running vault archives the last entries within seconds, so the caller retries.
+	reason := reasonUnavailable
+	for shard := range view.topology.Shards {
+		group := uint32(shard) + 1
+		var lacksNextEntry []bool
+		for _, storeID := range view.groups[group].StoreIds {
+			if backlog, hasReplica := view.backlogs[storeID][group]; hasReplica {
+				lacksNextEntry = append(lacksNextEntry, backlog.GetLacksNextEntry())
+			}
+		}
+		isMissing := len(lacksNextEntry) > 0 && !slices.Contains(lacksNextEntry, false)
+		if own[group].GetHasEntries() || !hasAnswered && isMissing {
+			if shards = append(shards, shard); isMissing {
+				reason = reasonPrecondition
+			}
+		}
+	}
+	switch {
+	case len(shards) == 0:
+		return nil
+	case hasAnswered:
+		return apierror.New(reason, "node %q keeps entries of shards=%v that the vault has not archived: wait with 'tessaly cluster drain-node %s'",
+			node.Name, shards, node.Name)
+	default:
+		return apierror.New(reason, "node %q is down, and may have the only entries of shards=%v that the vault has not archived: "+
+			"start that store or the vault", node.Name, shards)
+	}
+}

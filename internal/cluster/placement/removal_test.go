@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+)
+
+func removeA2(view *clusterView) error {
+	_, err := applyChange(view, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_RemoveNode{RemoveNode: &tessalyv1.RemoveNodeRequest{Name: "a2"}}})
+	return err
+}
+
+// buildDrainedView returns a view in which nothing is placed on a2.
+func buildDrainedView(t *testing.T) *clusterView {
+	current := buildTopology(t, 1, 1, 1, 1)
+	current.Nodes = buildNodes(2, 1, 1)
+	return buildSettledView(current, nil)
+}
+
+func TestEarlierVoterStaysUntilAMajorityHasRecordedTheChange(t *testing.T) {
+	view := buildDrainedView(t)
+	for unsettledCount, storeID := range []uint64{101, 201} {
+		store := view.stores[storeID]
+		store.unsettledGroups = []uint32{1}
+		view.stores[storeID] = store
+		require.Equal(t, unsettledCount == 0, hasMoved(view, 102, multiraft.Status{Group: 1, LastIndex: 100}))
+		require.Equal(t, unsettledCount == 0, removeA2(view) == nil)
+	}
+}
+
+func TestStoreThatMayHaveTheOnlyUnarchivedLogIsNotRemoved(t *testing.T) {
+	type backlogs = map[uint64]map[uint32]*nodepb.ArchiveBacklog
+	view := buildDrainedView(t)
+	view.backlogs = backlogs{102: {1: {HasEntries: true}}}
+	require.ErrorContains(t, removeA2(view), "keeps entries of shards=[0]")
+	view.backlogs = backlogs{101: {1: {LacksNextEntry: true}}, 201: {1: {LacksNextEntry: true}}}
+	require.ErrorContains(t, removeA2(view), "is down, and may have the only entries of shards=[0]")
+	view.backlogs[102] = nil
+	require.NoError(t, removeA2(view), "it has answered, and has no replica")
+	view.backlogs = backlogs{101: {1: {LacksNextEntry: true}}, 201: {1: {HasEntries: true}}}
+	require.NoError(t, removeA2(view), "it is down, and another store has the entries")
+}
+
+func TestFormerStoreIsAdmittedOnlyByARecovery(t *testing.T) {
+	current := buildTopology(t, 1, 1, 1, 1)
+	register := func(storeID uint64) (*nodepb.Topology, error) {
+		updated := &nodepb.Node{Name: "c1", Zone: "c", Gateway: true, StoreId: storeID}
+		return applyChange(buildSettledView(current, nil), &nodepb.TopologyChange{Change: &nodepb.TopologyChange_UpdateNode{UpdateNode: updated}})
+	}
+	current, err := register(399)
+	require.NoError(t, err)
+	_, err = register(301)
+	require.ErrorContains(t, err, "has been replaced")
+	current, err = PlanRecovery(current, Recovery{Epoch: 1000, Reachable: buildNodes(1, 1, 1)})
+	require.NoError(t, err)
+	_, err = register(399)
+	require.ErrorContains(t, err, "has been replaced")
+}
