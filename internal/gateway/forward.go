@@ -29,6 +29,8 @@ const (
 // LocalStore is the store in the gateway's process.
 type LocalStore interface {
 	ID() uint64
+	// GetIncarnation returns the store's incarnation, or the highest one that it knows of another store.
+	GetIncarnation(storeID uint64) uint64
 	// ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica.
 	ReadConfirmableTerm(shard uint32) uint64
 	// ConfirmTerm is ReadConfirmableTerm that the next leader counts as a confirmation of its predecessor.

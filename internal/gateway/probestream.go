@@ -22,6 +22,8 @@ type probeStream struct {
 	answerLocally func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse
 	// call is nil while there is none.
 	call atomic.Pointer[nodepb.ShardService_ProbeLogsClient]
+	// incarnations are the last that the current call has delivered. Only the receiver of its responses uses them.
+	incarnations map[uint64]uint64
 }
 
 func newProbeStream(owner *session) *probeStream {
@@ -69,6 +71,7 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.incarnations = nil
 	p.call.Store(&call)
 	defer p.call.Store(nil)
 	for {
@@ -83,6 +86,9 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 }
 
 func (p *probeStream) handleResponse(response *nodepb.LogProbeResponse) error {
+	if known := response.GetKnownIncarnations(); len(known) > 0 {
+		p.incarnations = known
+	}
 	source := p.session
 	messageTime := source.boundMessageTime(source.gateway.readClocks(), response.GetWallTime())
 	return dispatchByShard(source.gateway, response.GetReplies(), func(target *shard, reply *nodepb.ProbeReply) error {

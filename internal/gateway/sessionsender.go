@@ -122,6 +122,7 @@ func (s *sessionSender) collectMessage(now freshness.Instant) *nodepb.FollowRequ
 	}
 	if witness := gateway.options.LocalStore; witness != nil && len(message.GetGrantRequests()) > 0 {
 		message.WitnessStoreId = witness.ID()
+		message.WitnessIncarnation, message.LeaderIncarnation = witness.GetIncarnation(witness.ID()), witness.GetIncarnation(s.session.storeID)
 	}
 	return message
 }

@@ -89,7 +89,7 @@ func (s *shard) receiveProbeReply(source *session, message *nodepb.ProbeReply, m
 			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(), Voter: source.storeID,
 			IsRefused: err != nil || len(message.GetVoters()) == 0, Voters: message.GetVoters(), OutgoingVoters: message.GetOutgoingVoters(),
 			LastTerm: message.GetLastTerm(), LastSequence: message.GetLastSequence(), After: message.GetAfterSequence(), Changes: changes,
-			ReleasedFloor: message.GetReleasedFloor(),
+			ReleasedFloor: message.GetReleasedFloor(), Incarnations: source.probes.incarnations,
 		})
 	})
 }

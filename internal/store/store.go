@@ -131,6 +131,8 @@ func Open(options Options) (*Store, error) {
 		Multiplexer:       options.Raft.Multiplexer,
 		ConfirmLeadership: s.confirmLeadership,
 		ReadLog:           s.readLog,
+
+		GetKnownIncarnations: s.host.GetKnownIncarnations,
 	})
 	s.rounds = newRoundScheduler(options.Raft.Multiplexer, s.host, s.hub)
 	if options.Metrics != nil {
@@ -158,6 +160,8 @@ func (s *Store) openHost() (err error) {
 	options.Logger, options.Metrics = s.options.Logger, s.options.Metrics
 	options.HasApplyBacklog = func() bool { return s.unappliedBytes.Load() >= applyBacklogBytes }
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
+	// The margin releases a held log before it could stop writes.
+	options.IsLowOnSpace = func() bool { return s.GetFreeBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
 	s.host, err = multiraft.Open(options)
 	return err
 }
@@ -182,6 +186,11 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 
 // ID returns the random ID of the data directory, which is the store's Raft ID in every group.
 func (s *Store) ID() uint64 { return s.id }
+
+// GetIncarnation returns this store's incarnation, or the highest one that it knows of another store.
+func (s *Store) GetIncarnation(storeID uint64) uint64 {
+	return s.host.GetKnownIncarnations().ByStoreID[storeID]
+}
 
 // ConfirmTerm is ReadConfirmableTerm for a gateway that accepts a lease, which the next leader must then assume.
 func (s *Store) ConfirmTerm(shard uint32) uint64 { return s.host.ConfirmTerm(GetGroup(shard)) }
@@ -222,6 +231,8 @@ func (s *Store) Run(ctx context.Context) error {
 	select {
 	case <-s.db.Failed():
 		s.stop(s.db.Err())
+	case <-s.host.Done():
+		s.stop(cmp.Or(s.host.Err(), errStopped))
 	case <-s.running.Done():
 	}
 	group.Wait()

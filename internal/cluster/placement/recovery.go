@@ -105,9 +105,11 @@ func keepVoters(current, reachable *nodepb.Topology, survivorID uint64, placedID
 	return voters, addStores(slices.Clone(voters), current, ReplicaCount, isPlaced)
 }
 
-// admitNodes adds or updates members, and returns them in name order.
+// admitNodes adds or updates members, and returns them in name order. That includes a former store that answers in the place
+// of its replacement, because it may have the newest log.
 func admitNodes(next *nodepb.Topology, nodes []*nodepb.Node) (members []*nodepb.Node, err error) {
 	for _, node := range nodes {
+		next.FormerStoreIds = subtractIDs(next.FormerStoreIds, []uint64{node.StoreId})
 		if findNode(next, node.Name) == nil {
 			err = addNode(next, node)
 		} else {

@@ -114,12 +114,18 @@ func (r *probeRound[Change]) hasMajority(reference ProbeReply[Change], voters []
 	count := 0
 	for _, voter := range voters {
 		if slices.ContainsFunc(r.replies, func(reply ProbeReply[Change]) bool {
-			return reply.Voter == voter && slices.Equal(reply.Voters, reference.Voters) && slices.Equal(reply.OutgoingVoters, reference.OutgoingVoters)
+			return reply.Voter == voter && !r.isSuperseded(reply) && slices.Equal(reply.Voters, reference.Voters) && slices.Equal(reply.OutgoingVoters, reference.OutgoingVoters)
 		}) {
 			count++
 		}
 	}
 	return count > len(voters)/2
+}
+
+// isSuperseded reports whether another voter knows of a later process of the reply's store, whose log may be longer (rule 14).
+func (r *probeRound[Change]) isSuperseded(reply ProbeReply[Change]) bool {
+	own := reply.Incarnations[reply.Voter]
+	return own != 0 && slices.ContainsFunc(r.replies, func(other ProbeReply[Change]) bool { return other.Incarnations[reply.Voter] > own })
 }
 
 func (h *Holder[Change]) summarizeReplies(round *probeRound[Change]) {

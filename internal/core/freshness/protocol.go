@@ -90,4 +90,6 @@ type ProbeReply[Change any] struct {
 	Changes []SequencedChange[Change]
 	// ReleasedFloor is Leader.GetReleasedFloor if the voter leads LastTerm, and otherwise zero.
 	ReleasedFloor uint64
+	// Incarnations has the voter's own incarnation, and the highest that it knows of each other store.
+	Incarnations map[uint64]uint64
 }

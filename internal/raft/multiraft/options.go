@@ -29,7 +29,8 @@ const (
 	// DefaultRetainedLogBytes is the default of Options.RetainedLogBytes.
 	DefaultRetainedLogBytes = 512 << 20
 
-	minElectionTimeout = 10 * time.Millisecond
+	minElectionTimeout     = 10 * time.Millisecond
+	defaultSnapshotTimeout = 10 * time.Second
 )
 
 // Dialer returns the shared connection of one lane to a store. It must not block.
@@ -71,6 +72,8 @@ type Options struct {
 	// HasApplyBacklog is polled like CanLead, and reports that committed entries arrive faster than the state
 	// machines store them. See Host.IsOverloaded.
 	HasApplyBacklog func() bool
+	// IsLowOnSpace must not block. While it returns true, no more log is kept for a copy of the state than for a follower.
+	IsLowOnSpace func() bool
 	// IsStarved is called once per tick, and reports that the process cannot keep up with its peers' messages.
 	// Election timeouts then stand still, and leaders go on sending heartbeats. The default probes the run queue.
 	IsStarved func() bool
@@ -80,6 +83,8 @@ type Options struct {
 	// SnapshotBytesPerSecond bounds the snapshot data that the store sends, and separately what it
 	// receives, so that rebalancing leaves the links and disks to the writes. Zero is unlimited.
 	SnapshotBytesPerSecond int64
+	// SnapshotTimeout ends a transfer that makes no progress, apart from waits for that rate. The default is 10 s.
+	SnapshotTimeout time.Duration
 	// SegmentSize is the size of one log file. The default is raftlog.DefaultSegmentSize.
 	SegmentSize int64
 	// FS holds Directory and RuntimeDirectory. The default is vfs.Default.
@@ -98,6 +103,7 @@ func (o *Options) normalize() error {
 		return fmt.Errorf("election_timeout=%s, expected at least %s", o.ElectionTimeout, minElectionTimeout)
 	}
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, DefaultRetainedLogBytes)
+	o.SnapshotTimeout = cmp.Or(o.SnapshotTimeout, defaultSnapshotTimeout)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	if o.FS == nil {
 		o.FS = vfs.Default
@@ -107,6 +113,9 @@ func (o *Options) normalize() error {
 	}
 	if o.IsLagging == nil {
 		o.IsLagging = func() bool { return false }
+	}
+	if o.IsLowOnSpace == nil {
+		o.IsLowOnSpace = func() bool { return false }
 	}
 	if o.IsStarved == nil {
 		o.IsStarved = new(runQueueProbe).isStarved

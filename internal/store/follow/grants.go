@@ -60,6 +60,7 @@ func (s *stream) requestGrants(message *nodepb.FollowRequest) {
 			claim := subscriber.publisher.term.Claim
 			if term := request.GetWitnessTerm(); term != 0 && term <= claim.Term {
 				claim.WitnessID = message.GetWitnessStoreId()
+				claim.WitnessIncarnation, claim.LeaderIncarnation = message.GetWitnessIncarnation(), message.GetLeaderIncarnation()
 			}
 			pending = append(pending, pendingGrant{subscriber, request, arrival, claim})
 		}

@@ -3,6 +3,7 @@ package follow
 import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 // probeResponder answers the probes of one stream.
@@ -10,6 +11,8 @@ type probeResponder struct {
 	hub *Hub
 	// reports has the end of each shard's last reply.
 	reports map[uint32]reportEnd
+	// sentIncarnations are those of the last response that had any.
+	sentIncarnations *multiraft.KnownIncarnations
 }
 
 // reportEnd is the sequence through which the log of a term was reported to a holder that followed that term.
@@ -28,6 +31,9 @@ func (r *probeResponder) answerRequest(request *nodepb.LogProbeRequest) *nodepb.
 		reply := &replies[index]
 		r.answerProbe(probes[index], reply)
 		response.Replies, byteCount = append(response.Replies, reply), byteCount+len(reply.GetChanges())
+	}
+	if known := r.hub.options.GetKnownIncarnations(); known != r.sentIncarnations {
+		r.sentIncarnations, response.KnownIncarnations = known, known.ByStoreID
 	}
 	response.WallTime = r.hub.options.MajorityTime.Read().Earliest
 	return response

@@ -22,6 +22,7 @@ func newProbeVoter() *probeVoter {
 	logTail.Reset(0, &logentry.Position{Sequence: 1})
 	voter.log = multiraft.UnappliedLog{LastTerm: 5, Configuration: multiraft.Configuration{Voters: []uint64{1}}}
 	voter.hub.options.ReadLog = func(uint32) (multiraft.UnappliedLog, *LogTail) { return voter.log, logTail }
+	voter.hub.options.GetKnownIncarnations = func() *multiraft.KnownIncarnations { return new(multiraft.KnownIncarnations) }
 	voter.answer = voter.hub.NewProbeResponder()
 	return voter
 }

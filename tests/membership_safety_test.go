@@ -1,0 +1,109 @@
+package tests
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+)
+
+// waitUntilNoVoter waits until the leader of ledgerAccount's shard has none of the named stores as a voter.
+func (c *restoreCluster) waitUntilNoVoter(names ...string) {
+	c.t.Helper()
+	others := slices.DeleteFunc(c.listGateways(), func(name string) bool { return slices.Contains(names, name) })
+	c.waitUntil(func() error {
+		voters := c.getReplica(c.waitForLeader(ledgerAccount, others...), ledgerAccount).GetVoters()
+		return expectTrue(!slices.ContainsFunc(voters, func(name string) bool { return slices.Contains(names, name) }), "voters=%v, expected none of %v", voters, names)
+	})
+}
+
+func (c *restoreCluster) changeMembership(args ...string) {
+	c.t.Helper()
+	c.liveRunner.runText(exitSuccess, append([]string{"--timeout", "1m", "--yes", "cluster"}, args...)...)
+}
+
+func TestPowerLossAfterTwoDrainsNeedsNoOperator(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{
+		DisableVault: true, ShardCount: 1, NodesPerZone: 2, ConfigOverrides: map[string]any{"raft.snapshot_rate": "256KiB"},
+	})
+	subject := c.createAccountWithToken(ledgerAccount)
+	// The copies last long enough for one change to replace both voters.
+	c.writeDocuments(8)
+	drained := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()[:2]
+	for _, name := range drained {
+		c.changeMembership("drain-node", name, "--detach")
+	}
+	c.waitUntilNoVoter(drained...)
+	c.waitUntil(func() error {
+		return checkLogMatches(c.getNode(drained[0]).LogFile, `removing a replica that has moved.* group=1`)
+	})
+	require.NoError(t, c.KillNodes(c.listGateways()...))
+	c.startNodes(slices.DeleteFunc(c.listGateways(), func(name string) bool { return slices.Contains(drained, name) })...)
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+}
+
+func TestReplacedMachineDoesNotEvictItsReplacement(t *testing.T) {
+	t.Parallel()
+	for name, expectedLog := range map[string]string{"its old disk": "has been replaced", "an empty disk": "stop one of the two processes"} {
+		t.Run(name, func(t *testing.T) {
+			c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+			subject := c.createAccountWithToken(ledgerAccount)
+			require.NoError(t, c.KillNodes("c1"))
+			returning := c.loadNodeConfiguration("c1")
+			if returning.DataDirectory = t.TempDir(); name == "its old disk" {
+				require.NoError(t, os.CopyFS(returning.DataDirectory, os.DirFS(c.getNode("c1").DataDirectory)))
+			}
+			c.replaceDisks("c1")
+			c.waitUntilSafeToStopAZone()
+			expected, err := c.GetNodeStatus(c.ctx, "c1")
+			require.NoError(t, err)
+
+			logPath := c.startOnAnotherHost(returning)
+			c.waitUntil(func() error {
+				actual, err := c.GetNodeStatus(c.ctx, "c1")
+				if err != nil {
+					return err
+				}
+				require.Equal(t, expected.GetTopologyVersion(), actual.GetTopologyVersion())
+				return checkLogMatches(logPath, expectedLog)
+			})
+			require.NoError(t, c.KillNodes("b1"))
+			c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+		})
+	}
+}
+
+func TestStoreWithTheOnlyUnarchivedLogIsNotRemoved(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2})
+	c.waitForArchive(c.createAccountWithToken(ledgerAccount).CommitTime)
+	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
+	unarchived := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	drained := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
+	for _, name := range drained {
+		c.changeMembership("drain-node", name, "--detach")
+	}
+	c.waitUntilNoVoter(drained...)
+	cluster := tessalyv1.NewClusterServiceClient(c.dialGateway(c.waitForLeader(ledgerAccount, c.listGateways()...)))
+	requireRefusal := func(expected string) {
+		c.waitUntil(func() error {
+			_, err := cluster.RemoveNode(c.ctx, &tessalyv1.RemoveNodeRequest{Name: drained[0]})
+			require.Error(t, err)
+			return expectTrue(strings.Contains(err.Error(), expected), "error=%v, expected %q", err, expected)
+		})
+	}
+	requireRefusal("keeps entries of shards=[0]")
+	require.NoError(t, c.KillNodes(drained...))
+	requireRefusal("may have the only entries of shards=[0]")
+
+	c.startNodes(drained...)
+	c.startNodes(c.listVaultNodes()...)
+	c.changeMembership("drain-node", drained[0])
+	c.changeMembership("remove-node", drained[0])
+	c.waitForCompleteHistory(unarchived.CommitTime)
+}
