@@ -95,7 +95,19 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 
 func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, stream nodepb.ShardService_ReadValiditySnapshotServer) error {
 	return s.store.readView(request.GetShard(), func(view *statedb.View) error {
-		return streamChunks(view, logentry.SingletonKey(logentry.FirstNonValidityKind), chunkBuilder{isPacked: request.GetAcceptsPackedRows()}, stream.Send)
+		state, err := view.ReadAppliedState()
+		if err != nil {
+			return err
+		}
+		source := s.store.getReplica(request.GetShard())
+		send := func(chunk *nodepb.SnapshotChunk) error {
+			// The gateway continues from the snapshot's position. The usual retention outlasts a small one.
+			if source != nil && chunk.SizeVT() >= chunkBytes {
+				source.raft.HoldLog(state.GetIndex())
+			}
+			return stream.Send(chunk)
+		}
+		return streamChunks(view, logentry.SingletonKey(logentry.FirstNonValidityKind), chunkBuilder{isPacked: request.GetAcceptsPackedRows()}, send)
 	})
 }
 

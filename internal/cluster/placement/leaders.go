@@ -32,7 +32,7 @@ type transfer struct {
 // planTransfers returns the leaderships that a store should give up now. If shedAll is set these are all
 // that another store accepts. Otherwise it is at most one, to a store that leads at least two fewer shards,
 // so that each transfer makes the counts more even and an even cluster has none. That one is never of a
-// shard whose writes it would stall for a lease, as it would just after a zone has failed.
+// shard whose writes it would stall for a lease, as it would just after a zone has failed, or whose snapshot it would restart.
 func planTransfers(view *clusterView, led []multiraft.Status, shards map[uint32]ShardState, shedAll bool) []transfer {
 	counts := map[uint64]int{}
 	for storeID, store := range view.stores {
@@ -49,7 +49,7 @@ func planTransfers(view *clusterView, led []multiraft.Status, shards map[uint32]
 		case shedAll:
 			counts[targetID]++
 			transfers = append(transfers, transfer{status.Group, targetID})
-		case !shards[status.Group].IsTransferCheap:
+		case !shards[status.Group].IsTransferCheap || slices.ContainsFunc(status.Followers, isCopying):
 		case len(led)-counts[targetID] >= 2 && (transfers == nil || counts[targetID] < counts[transfers[0].targetID]):
 			transfers = []transfer{{status.Group, targetID}}
 		}
@@ -69,6 +69,8 @@ func selectSuccessor(view *clusterView, status multiraft.Status, counts map[uint
 	}
 	return bestID
 }
+
+func isCopying(follower multiraft.FollowerStatus) bool { return follower.HoldsLog }
 
 func canTakeOver(follower multiraft.FollowerStatus) bool {
 	return !follower.IsLearner && follower.CaughtUp && follower.CanLead

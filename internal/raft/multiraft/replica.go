@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -79,6 +80,7 @@ type Replica struct {
 	configurationSignal chan struct{}
 
 	unapplied unappliedEntries
+	holds     logHolds
 
 	verifier         diskVerifier
 	elector          elector
@@ -94,6 +96,7 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 		logger:              h.logger.With("group", log.ID()),
 		configurationSignal: make(chan struct{}),
 		elector:             elector{responseTicks: map[uint64]int64{}},
+		holds:               logHolds{byFollower: map[uint64]*followerHold{}, readerDeadlines: map[uint64]time.Time{}},
 	}
 	r.verifier.replica, r.elector.replica, r.writer.replica, r.applier.replica = r, r, r, r
 	r.snapshotSender.replica, r.snapshotReceiver.replica = r, r

@@ -1,16 +1,15 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
-	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/transport"
 )
 
 // maxConcurrentSnapshots bounds the snapshots that a store sends, and separately those it receives.
@@ -37,7 +36,10 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) err
 }
 
 // snapshotSender sends a leader's state to the followers that its log cannot bring up to date.
-type snapshotSender struct{ replica *Replica }
+type snapshotSender struct {
+	replica *Replica
+	timeout progressTimeout
+}
 
 // startSnapshotTransfer requires the replica's mutex. Raft pauses replication to the follower until the report.
 func (s *snapshotSender) startSnapshotTransfer(followerID, term uint64) {
@@ -61,36 +63,46 @@ func (s *snapshotSender) startSnapshotTransfer(followerID, term uint64) {
 
 func (s *snapshotSender) sendSnapshot(followerID, term uint64) error {
 	r := s.replica
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	defer cancel(nil)
+	transfer := &snapshotTransfer{sender: s, ctx: ctx, cancel: cancel, followerID: followerID, term: term}
+	go transfer.cancelWhenObsolete()
 	select {
 	case r.host.outgoingSnapshots <- struct{}{}:
-		defer func() { <-r.host.outgoingSnapshots }()
-	case <-r.ctx.Done():
-		return ErrStopped
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
-	source, applied, err := s.openSnapshot(term)
-	if err != nil {
-		return err
+	// A read of a stalled disk cannot be interrupted, and must not keep the slot.
+	releaseSlot := sync.OnceFunc(func() { <-r.host.outgoingSnapshots })
+	context.AfterFunc(ctx, releaseSlot)
+	source, applied, err := s.openSnapshot(transfer)
+	if err == nil {
+		err = errors.Join(transfer.sendChunks(applied, source), source.Close())
 	}
-	first := &nodepb.RaftSnapshotChunk{Header: r.host.newHeader(followerID), Group: r.group, Term: term, Applied: applied.toProto()}
-	if err := errors.Join(s.streamSnapshot(first, source), source.Close()); err != nil {
-		return err
+	releaseSlot()
+	if err == nil {
+		err = transfer.waitForInstallation()
 	}
+	if transfer.finishHold(err == nil); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	s.timeout.reset()
 	r.host.metrics.sentSnapshots.Inc()
 	r.logger.Info("sent snapshot", "follower", formatStoreID(followerID), "index", applied.Index)
 	return nil
 }
 
 // openSnapshot runs on the applier, where the state machine's state is exactly r.applied.
-func (s *snapshotSender) openSnapshot(term uint64) (source SnapshotSource, applied AppliedState, err error) {
+func (s *snapshotSender) openSnapshot(transfer *snapshotTransfer) (source SnapshotSource, applied AppliedState, err error) {
 	r := s.replica
 	finished := make(chan bool, 1)
 	r.mutex.Lock()
-	if !r.isLeading(term) {
+	if !r.isLeading(transfer.term) {
 		r.mutex.Unlock()
 		return nil, applied, ErrNotLeader
 	}
 	r.applier.queueTask(applyTask{finished: finished, run: func() error {
-		applied = r.getApplied()
+		applied = transfer.startHold()
 		source, err = r.machine.OpenSnapshot()
 		return nil
 	}})
@@ -100,38 +112,4 @@ func (s *snapshotSender) openSnapshot(term uint64) (source SnapshotSource, appli
 		return nil, applied, ErrStopped
 	}
 	return source, applied, err
-}
-
-// streamSnapshot cancels the call on any error, so the receiver sees a clean end only after all data.
-func (s *snapshotSender) streamSnapshot(first *nodepb.RaftSnapshotChunk, source SnapshotSource) error {
-	r := s.replica
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	client, err := r.host.dialPeer(first.Header.ToStoreId, transport.LaneBulk)
-	if err != nil {
-		return err
-	}
-	stream, err := client.SendSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	if err := stream.Send(first); err != nil {
-		return explainSendError(err, stream.CloseAndRecv)
-	}
-	err = source.Stream(func(chunk []byte) error {
-		if len(chunk) > MaxProposalSize {
-			return fmt.Errorf("snapshot chunk size=%d, expected at most %d", len(chunk), MaxProposalSize)
-		}
-		if err := waitForBytes(ctx, r.host.outgoingSnapshotBytes, len(chunk)); err != nil {
-			return err
-		}
-		if !r.isLeading(first.Term) {
-			return ErrNotLeader
-		}
-		return explainSendError(stream.Send(&nodepb.RaftSnapshotChunk{Data: chunk}), stream.CloseAndRecv)
-	})
-	if err == nil {
-		_, err = stream.CloseAndRecv()
-	}
-	return err
 }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -17,12 +17,16 @@ import (
 type snapshotReceiver struct {
 	replica     *Replica
 	isReceiving bool
+	timeout     progressTimeout
 	// restoredIndex is the index of the latest snapshot that Raft has accepted.
 	restoredIndex uint64
 }
 
 func (s *snapshotReceiver) receiveSnapshot(first *nodepb.RaftSnapshotChunk, receive func() (*nodepb.RaftSnapshotChunk, error)) error {
 	r := s.replica
+	if r.host.health.Load().syncLatency > r.host.options.SnapshotTimeout {
+		return errors.New("the store's disk is stalled")
+	}
 	select {
 	case r.host.incomingSnapshots <- struct{}{}:
 		defer func() { <-r.host.incomingSnapshots }()
@@ -41,7 +45,7 @@ func (s *snapshotReceiver) receiveSnapshot(first *nodepb.RaftSnapshotChunk, rece
 	if err != nil {
 		return err
 	}
-	if err := copyChunks(r.ctx, sink, r.host.incomingSnapshotBytes, receive); err != nil {
+	if err := s.copyChunks(sink, receive); err != nil {
 		sink.Abort()
 		return err
 	}
@@ -92,15 +96,17 @@ func (s *snapshotReceiver) endReceiving() {
 
 // copyChunks receives on a second goroutine, because a replica that stops cannot interrupt receive.
 // That goroutine ends with the call at the latest.
-func copyChunks(ctx context.Context, sink SnapshotSink, limiter *rate.Limiter, receive func() (*nodepb.RaftSnapshotChunk, error)) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (s *snapshotReceiver) copyChunks(sink SnapshotSink, receive func() (*nodepb.RaftSnapshotChunk, error)) error {
+	h := s.replica.host
+	ctx, cancel := context.WithCancelCause(s.replica.ctx)
 	defer cancel(nil)
 	chunks := make(chan []byte)
 	go func() {
 		for ctx.Err() == nil {
+			timer := s.timeout.startTimer(h, func(timeout time.Duration) { cancel(fmt.Errorf("the leader sent no data within timeout=%s", timeout)) })
 			chunk, err := receive()
-			if err == nil {
-				err = waitForBytes(ctx, limiter, len(chunk.Data))
+			if timer.Stop(); err == nil {
+				err = waitForBytes(ctx, h.incomingSnapshotBytes, len(chunk.Data))
 			}
 			if err != nil {
 				cancel(err)
@@ -122,6 +128,7 @@ func copyChunks(ctx context.Context, sink SnapshotSink, limiter *rate.Limiter, r
 			if cause := context.Cause(ctx); !errors.Is(cause, io.EOF) {
 				return cause
 			}
+			s.timeout.reset()
 			return nil
 		}
 	}

@@ -54,6 +54,10 @@ type FollowerStatus struct {
 	// hook objects.
 	CanLead           bool
 	ReceivingSnapshot bool
+	// HoldsLog means that the follower is catching up from a snapshot, with log that only this leader keeps.
+	HoldsLog bool
+	// IsLagging means that the follower's state machines are behind their logs, or have recently blocked a leader.
+	IsLagging bool
 	// SinceResponse is the time since the last response. Without one in this term, it is the time
 	// since the last change of leader or configuration.
 	SinceResponse time.Duration
@@ -134,6 +138,8 @@ func (r *Replica) listFollowers() []FollowerStatus {
 			CaughtUp:          isActive && progress.State == tracker.StateReplicate && progress.Match+MaxCaughtUpLag >= r.hardState.Commit,
 			CanLead:           health == nil || health.canLead && !health.isSlowerThan(r.host.health.Load()),
 			ReceivingSnapshot: progress.State == tracker.StateSnapshot,
+			HoldsLog:          r.holds.byFollower[storeID] != nil,
+			IsLagging:         health != nil && health.isLagging,
 			SinceResponse:     time.Duration(silentTicks) * r.host.tickInterval,
 		})
 	})

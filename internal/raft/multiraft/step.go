@@ -153,6 +153,7 @@ func (r *Replica) changeLeadership(next Leadership) {
 	r.leadership, r.changeIndex, r.applier.publication = next, r.lastIndex, publicationState{}
 	r.publishView()
 	r.elector.observeLeadership(next)
+	clear(r.holds.byFollower)
 	r.signalConfigurationWaiters()
 	if next.LeaderID != 0 {
 		r.host.metrics.leaderChanges.Inc()

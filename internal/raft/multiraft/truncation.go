@@ -10,7 +10,7 @@ import (
 )
 
 // catchUpRetentionFactor times Options.RetainedLogBytes is the log that a leader keeps for a follower
-// that is catching up or receiving a snapshot.
+// that is catching up. See logHolds for one that has needed a snapshot.
 const catchUpRetentionFactor = 8
 
 func (h *Host) runMaintenance() {
@@ -44,13 +44,20 @@ func (h *Host) truncateLogs() error {
 func (r *Replica) chooseTruncationIndex() uint64 {
 	retainedBytes := r.host.options.RetainedLogBytes
 	index := r.log.FindRetentionIndex(retainedBytes)
-	if index == 0 {
-		return 0
-	}
+	isLowOnSpace := r.host.options.IsLowOnSpace()
 	catchUpLimit := r.log.FindRetentionIndex(catchUpRetentionFactor * min(retainedBytes, math.MaxInt64/catchUpRetentionFactor))
 
 	r.mutex.Lock()
 	if r.node == nil {
+		r.mutex.Unlock()
+		return 0
+	}
+	if heldIndex := r.findHeldIndex(index); isLowOnSpace {
+		index = min(index, max(heldIndex, catchUpLimit))
+	} else {
+		index = min(index, heldIndex)
+	}
+	if index == 0 {
 		r.mutex.Unlock()
 		return 0
 	}

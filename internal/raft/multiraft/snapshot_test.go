@@ -1,0 +1,149 @@
+package multiraft
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// snapshotGate blocks the snapshots of the stores that it has been given, until it opens.
+type snapshotGate struct {
+	sourceID, sinkID          uint64
+	blockedCount, commitCount atomic.Int32
+	opened                    chan struct{}
+	open                      func()
+}
+
+type gatedMachine struct {
+	StateMachine
+	gate    *snapshotGate
+	storeID uint64
+}
+
+type gatedSource struct {
+	SnapshotSource
+	machine gatedMachine
+}
+
+type gatedSink struct {
+	SnapshotSink
+	machine gatedMachine
+}
+
+func (m gatedMachine) waitIfStore(storeID uint64) {
+	if m.storeID == storeID {
+		m.gate.blockedCount.Add(1)
+		<-m.gate.opened
+	}
+}
+
+func (m gatedMachine) OpenSnapshot() (SnapshotSource, error) {
+	source, err := m.StateMachine.OpenSnapshot()
+	return gatedSource{source, m}, err
+}
+
+func (m gatedMachine) CreateSnapshotSink(applied AppliedState) (SnapshotSink, error) {
+	sink, err := m.StateMachine.CreateSnapshotSink(applied)
+	return gatedSink{sink, m}, err
+}
+
+// Stream blocks after the first chunk.
+func (s gatedSource) Stream(send func([]byte) error) error {
+	return s.SnapshotSource.Stream(func(chunk []byte) error {
+		err := send(chunk)
+		if err == nil {
+			s.machine.waitIfStore(s.machine.gate.sourceID)
+		}
+		return err
+	})
+}
+
+func (s gatedSink) Write(chunk []byte) error {
+	s.machine.waitIfStore(s.machine.gate.sinkID)
+	return s.SnapshotSink.Write(chunk)
+}
+
+func (s gatedSink) Commit() error {
+	s.machine.gate.commitCount.Add(1)
+	return s.SnapshotSink.Commit()
+}
+
+func startGatedGroup(t *testing.T, storeCount int, gate *snapshotGate, configure func(*Options)) *testCluster {
+	gate.opened = make(chan struct{})
+	gate.open = sync.OnceFunc(func() { close(gate.opened) })
+	c := startGroup(t, storeCount, func(options *Options) {
+		configure(options)
+		openMachine := options.OpenStateMachine
+		options.OpenStateMachine = func(replica *Replica) (StateMachine, error) {
+			machine, err := openMachine(replica)
+			return gatedMachine{machine, gate, options.StoreID}, err
+		}
+	})
+	t.Cleanup(gate.open)
+	c.commit(testGroup, "first")
+	return c
+}
+
+// keepLeader makes store 1 the leader, and stops every election timeout.
+func (c *testCluster) keepLeader() {
+	waitUntil(c.t, "store 1 leads with the timeouts stopped", func() bool {
+		c.setStarved(false)
+		term := c.moveLeader(testGroup, 1)
+		c.setStarved(true)
+		return c.stores[1].tryCommit(testGroup, term, time.Now().String())
+	})
+}
+
+func TestLogIsHeldForASlowSnapshotUnlessSpaceIsLow(t *testing.T) {
+	t.Parallel()
+	for _, isLowOnSpace := range []bool{false, true} {
+		gate := &snapshotGate{sinkID: 4}
+		c := startGatedGroup(t, 4, gate, func(options *Options) {
+			retainLittle(options)
+			options.SnapshotTimeout, options.IsLowOnSpace = testTimeout, func() bool { return isLowOnSpace }
+		})
+		c.keepLeader()
+		c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
+		waitUntil(t, "the snapshot has started", func() bool { return gate.blockedCount.Load() > 0 })
+		leader := c.stores[1].getReplica()
+		lastIndex := leader.Status().LastIndex
+		c.commitMany(testGroup, "v", 40)
+		require.NoError(t, c.stores[1].host.truncateLogs())
+		require.Equal(t, isLowOnSpace, leader.FirstIndex() > lastIndex+1)
+		gate.open()
+		c.waitForConvergence(testGroup, 1, 2, 3, 4)
+		require.Equal(t, isLowOnSpace, gate.commitCount.Load() > 1)
+		waitUntil(t, "the hold has ended", func() bool { return leader.FirstIndex() > lastIndex+10 })
+	}
+}
+
+func shortenSnapshotTimeout(options *Options) { options.SnapshotTimeout = 200 * time.Millisecond }
+
+func TestStalledReceiversDoNotBlockOtherSnapshots(t *testing.T) {
+	t.Parallel()
+	gate, voters := &snapshotGate{sinkID: 4}, []uint64{1, 2, 3}
+	c := startGatedGroup(t, 5, gate, shortenSnapshotTimeout)
+	for group := range uint32(maxConcurrentSnapshots) {
+		c.bootstrap(group, voters...)
+		c.commit(group, "first")
+		waitUntil(t, "store 4 is a learner", func() bool {
+			c.moveLeader(group, 1)
+			return c.stores[1].host.Replica(group).ChangeConfiguration(t.Context(), voters, []uint64{4}) == nil
+		})
+	}
+	waitUntil(t, "both snapshots have stalled", func() bool { return gate.blockedCount.Load() == maxConcurrentSnapshots })
+	c.keepLeader()
+	c.changeConfiguration(voters, []uint64{5})
+	c.waitForConvergence(testGroup, 1, 2, 3, 5)
+}
+
+func TestAnotherVoterSendsTheSnapshotOfAStalledLeader(t *testing.T) {
+	t.Parallel()
+	c := startGatedGroup(t, 4, &snapshotGate{sourceID: 1}, shortenSnapshotTimeout)
+	c.moveLeader(testGroup, 1)
+	c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
+	c.waitForConvergence(testGroup, 1, 2, 3, 4)
+}
