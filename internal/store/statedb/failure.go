@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,9 +13,12 @@ import (
 // ErrCorrupt reports that a file of the database is damaged or missing.
 var ErrCorrupt = errors.New("state database is corrupt")
 
-// diskErrors do not end without an operator. Pebble would repeat the flush or compaction forever, and block
-// every write once its memtables are full.
-var diskErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EROFS}
+// isDiskError reports whether err does not end without an operator, unlike a shortage of descriptors or memory. Pebble would
+// repeat a flush or compaction forever, and block every write once its memtables are full.
+func isDiskError(err error) bool {
+	number, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !number.Temporary() && number != syscall.ENOMEM
+}
 
 // Failed returns a channel that is closed once the database has found corruption or cannot write its disk.
 func (db *DB) Failed() <-chan struct{} { return db.usable.Done() }
@@ -44,7 +46,7 @@ func (db *DB) watchFailures() {
 }
 
 func (db *DB) failIfUnwritable(err error) {
-	if slices.ContainsFunc(diskErrors, func(target error) bool { return errors.Is(err, target) }) {
+	if isDiskError(err) {
 		db.fail(fmt.Errorf("write state database: %w", err))
 	}
 }
@@ -52,7 +54,7 @@ func (db *DB) failIfUnwritable(err error) {
 // failIfCorrupt closes Failed if err reports damage. Pebble calls the DataCorruption listener for table files, but
 // not for the values that a read or a compaction fetches from a blob file.
 func (db *DB) failIfCorrupt(err error) {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		db.fail(fmt.Errorf("%w: %w", ErrCorrupt, err))
 	}
 }
@@ -67,12 +69,14 @@ func (db *DB) failIfDamaged(path string, err error) error {
 	return err
 }
 
-// readValue is iterator.ValueAndErr, but a damaged block of a blob file closes Failed.
-func (db *DB) readValue(iterator *pebble.Iterator) (value []byte, err error) {
-	if value, err = iterator.ValueAndErr(); err != nil {
-		db.failIfCorrupt(err)
+// failIfUnreadable closes Failed if a read would fail again, so that another replica serves it. It returns err.
+func (db *DB) failIfUnreadable(err error) error {
+	if isDamage(err) {
+		db.fail(fmt.Errorf("%w: %w", ErrCorrupt, err))
+	} else if isDiskError(err) {
+		db.fail(err)
 	}
-	return value, err
+	return err
 }
 
 // markCorruption adds ErrCorrupt to an error of pebble.Open that no restart can repair.

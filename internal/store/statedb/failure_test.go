@@ -33,7 +33,10 @@ func findNewestFile(t *testing.T, options Options, suffix string) string {
 // openDamagedDB returns an open database with the rows of index 1, after damage has changed its only blob file.
 func openDamagedDB(t *testing.T, damage func(path string) error) *DB {
 	options := createDB(t)
-	// With this depth, a compaction of two flushes copies their values.
+	disk := &adjustableDisk{FS: options.FS}
+	disk.freeBytes.Store(1 << 40)
+	options.FS = disk
+	// With this depth and free space, a compaction of two flushes copies their values.
 	pebbleOptions := buildPebbleOptions(options)
 	policy := pebbleOptions.Experimental.ValueSeparationPolicy()
 	policy.MaxBlobReferenceDepth = 1

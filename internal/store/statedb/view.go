@@ -65,12 +65,12 @@ func (v *View) Get(key []byte) (value []byte, found bool, err error) {
 	v.key = appendKey(v.key[:0], v.shard, key)
 	// With Pebble's default comparer a prefix is a whole key, so this matches only the key itself.
 	if found = v.iterator.SeekPrefixGE(v.key); found {
-		value, err = v.db.readValue(v.iterator)
+		value, err = v.iterator.ValueAndErr()
 	} else {
 		err = v.iterator.Error()
 	}
 	if err != nil {
-		return nil, false, fmt.Errorf("read row: shard=%d: %w", v.shard, err)
+		return nil, false, v.db.failIfUnreadable(fmt.Errorf("read row: shard=%d: %w", v.shard, err))
 	}
 	return bytes.Clone(value), found, nil
 }
@@ -94,12 +94,12 @@ func (v *View) Scan(start, end []byte, visit func(key, value []byte) (more bool)
 	}
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		var value []byte
-		if value, err = v.db.readValue(iterator); err != nil || !visit(iterator.Key()[shardPrefixSize:], value) {
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[shardPrefixSize:], value) {
 			break
 		}
 	}
 	if err := errors.Join(err, iterator.Close()); err != nil {
-		return fmt.Errorf("scan rows: shard=%d: %w", v.shard, err)
+		return v.db.failIfUnreadable(fmt.Errorf("scan rows: shard=%d: %w", v.shard, err))
 	}
 	return nil
 }
