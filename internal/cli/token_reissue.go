@@ -7,32 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
-// maxConcurrentAccounts bounds the accounts that a reissue reads or recreates at once.
+// maxConcurrentAccounts bounds the records that a reissue reads or recreates at once.
 const maxConcurrentAccounts = 32
-
-// secretLine is one line of the file of new secrets.
-type secretLine struct {
-	Account    string `json:"account"`
-	OldTokenID string `json:"old_token_id"`
-	TokenID    string `json:"token_id"`
-	Token      string `json:"token"`
-}
 
 // reissueOutput is the JSON result of a reissue. The counts include what an earlier run with the same files did.
 type reissueOutput struct {
@@ -50,7 +37,7 @@ func newTokenReissueCommand(app *application) *cobra.Command {
 		Short: "Replace the accounts and tokens of a list of revocations",
 		Long: `Issue a new token for each one in LIST, the result of 'tessaly vault revocations', with the same account, scopes,
 audiences, document and expiry. A revoked account is deleted and created again under a new UID. Lines with a
-skip_reason, and tokens that have expired since, are skipped. The revoked secrets stay invalid.
+skip_reason, and tokens that have expired or were deleted since, are skipped. The revoked secrets stay invalid.
 
 The new secrets go to FILE as JSON Lines, before they are issued. Only its owner can read it. To continue after
 an interruption or a failed line, repeat the command with the same FILE: no token is replaced twice.`,
@@ -71,8 +58,11 @@ an interruption or a failed line, repeat the command with the same FILE: no toke
 			defer func() { _ = reissuer.secrets.file.Close() }() // Each batch is synced.
 			return app.runWithClient(func(registryClient *client.Client) error {
 				reissuer.client = registryClient
-				err := reissuer.reissueLines(command.Context(), newLineReader(input))
+				err := errors.Join(reissuer.reissueLines(command.Context(), newLineReader(input)), reissuer.secrets.removeRejected())
 				output := &reissuer.output
+				if err != nil {
+					output.Error = newErrorOutput(err)
+				}
 				return errors.Join(err, output.firstErr, app.printResult(output, func(text io.Writer) {
 					output.printProblems(text)
 					_, _ = fmt.Fprintf(text, "Recreated %d accounts and reissued %d tokens; skipped %d, failed %d\n",
@@ -85,67 +75,6 @@ an interruption or a failed line, repeat the command with the same FILE: no toke
 	command.Flags().DurationVar(&reissuer.maxTTL, "max-ttl", registry.DefaultLimits().MaxTokenLifetime, "the longest lifetime of a new token")
 	command.MarkFlagsOneRequired("output")
 	return command
-}
-
-// secretFile holds each new secret durably before its token is issued, so that none is lost or issued twice.
-type secretFile struct {
-	file *os.File
-	// newIDs maps the ID of a revoked token to that of its replacement.
-	newIDs   map[string]string
-	unsynced bytes.Buffer
-}
-
-func openSecretFile(path string) (*secretFile, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	secrets := &secretFile{file: file, newIDs: map[string]string{}}
-	if err := errors.Join(secrets.load(), durable.SyncDirectory(vfs.Default, filepath.Dir(path))); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return secrets, nil
-}
-
-// load reads the lines of earlier runs, and drops a last one that a crash has cut short.
-func (s *secretFile) load() error {
-	if info, err := s.file.Stat(); err != nil {
-		return err
-	} else if !info.Mode().IsRegular() || info.Mode().Perm()&0o077 != 0 {
-		return fmt.Errorf("%s has mode=%s, expected a regular file that only its owner can access", s.file.Name(), info.Mode())
-	}
-	lines, size := newLineReader(s.file), 0
-	for lines.scan() {
-		var line secretLine
-		text := lines.getLine()
-		err := json.Unmarshal(text, &line)
-		if start := []byte(`{"account":`); !bytes.HasSuffix(text, []byte("\n")) && err != nil && (bytes.HasPrefix(text, start) || bytes.HasPrefix(start, text)) {
-			return s.file.Truncate(int64(size))
-		}
-		if id, idErr := client.ComputeTokenID(line.Token); err != nil || idErr != nil || id != line.TokenID {
-			return fmt.Errorf("%s: line %d is not from an earlier reissue", s.file.Name(), lines.number)
-		}
-		if s.newIDs[line.OldTokenID], size = line.TokenID, size+len(text); !bytes.HasSuffix(text, []byte("\n")) {
-			s.unsynced.WriteByte('\n')
-		}
-	}
-	return lines.getError()
-}
-
-// findOrGenerate returns the ID of a token's replacement. It may be issued only after the next sync.
-func (s *secretFile) findOrGenerate(account, oldID string, expireTime time.Time) string {
-	if s.newIDs[oldID] == "" {
-		line := secretLine{Account: account, OldTokenID: oldID}
-		line.Token, line.TokenID = client.GenerateToken(account, expireTime)
-		_ = json.NewEncoder(&s.unsynced).Encode(line) // Strings always have an encoding.
-		s.newIDs[oldID] = line.TokenID
-	}
-	return s.newIDs[oldID]
-}
-
-func (s *secretFile) sync() error {
-	_, err := s.unsynced.WriteTo(s.file)
-	return errors.Join(err, s.file.Sync())
 }
 
 // tokenReissuer works through a list in batches.
@@ -172,6 +101,8 @@ type reissueLine struct {
 	number   int
 	document []byte
 	id       token.ID
+	// isDeleted means that the token was deleted after the list was made.
+	isDeleted bool
 }
 
 func (r *tokenReissuer) reissueLines(ctx context.Context, lines *lineReader) error {
@@ -221,6 +152,9 @@ func parseReissueLine(text []byte, number int) (line *reissueLine, err error) {
 
 // reissueBatch returns an error only if no further line can succeed.
 func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) error {
+	if err := r.markDeletedTokens(ctx, batch); err != nil {
+		return err
+	}
 	if err := r.prepareAccounts(ctx, batch); err != nil {
 		return err
 	}
@@ -238,6 +172,8 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 			err = newRejection("account=%q has none of the token's scopes", line.Account)
 		}
 		switch {
+		case line.isDeleted:
+			r.output.SkippedCount++
 		case err != nil:
 			r.output.addProblem(line.number, err)
 		case line.TokenID == "":
@@ -258,10 +194,40 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 			return fmt.Errorf("line %d: %w", numbers[index], result.Err)
 		default:
 			r.output.addProblem(numbers[index], result.Err)
+			if id := operations[index].(client.IssueToken).TokenID; reason == client.ReasonInvalidArgument && r.isUnissued(ctx, id) {
+				r.secrets.rejectedIDs[id] = true
+			}
 		}
 	}
 	r.progress.reportCount(r.output.TokenCount)
 	return nil
+}
+
+// isUnissued reports whether the cluster lacks a replacement that the sweep cannot have removed.
+func (r *tokenReissuer) isUnissued(ctx context.Context, idText string) bool {
+	if id, err := token.ParseID(idText); err != nil || !id.Expiry().Time().After(time.Now()) {
+		return false
+	}
+	_, err := r.client.GetToken(ctx, idText)
+	return client.ReasonOf(err) == client.ReasonNotFound
+}
+
+func (r *tokenReissuer) markDeletedTokens(ctx context.Context, batch []*reissueLine) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentAccounts)
+	for _, line := range batch {
+		if line.TokenID == "" || line.Revision == 0 {
+			continue
+		}
+		group.Go(func() error {
+			_, err := r.client.GetToken(ctx, line.TokenID)
+			if line.isDeleted = client.ReasonOf(err) == client.ReasonNotFound; err != nil && !line.isDeleted {
+				return fmt.Errorf("line %d: %w", line.number, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func (r *tokenReissuer) buildIssuance(line *reissueLine, scopes []string) client.IssueToken {
@@ -308,11 +274,17 @@ func (r *tokenReissuer) prepareAccounts(ctx context.Context, batch []*reissueLin
 // recreateAccount replaces live, which is zero if the name is free, unless an earlier run has done that.
 func (r *tokenReissuer) recreateAccount(ctx context.Context, line *reissueLine, live client.Account) (client.Account, error) {
 	var operations []client.Operation
+	matchesLine := slices.Equal(live.Scopes, line.Scopes) && bytes.Equal(live.Document, line.document)
 	switch {
+	case live.UID == 0 && line.Revision != 0:
+		return live, newRejection("account=%q was deleted after the list was made; to recreate it anyway, remove the revision from its line", line.Account)
 	case live.UID == 0:
 	case live.State == client.StateRevoked && formatUID(live.UID) == line.AccountUID:
+		if live.Revision != line.Revision && (!matchesLine || live.Disabled != line.Disabled) {
+			return live, newRejection("account=%q was changed after the list was made; run 'tessaly vault revocations' again", live.Name)
+		}
 		operations = append(operations, client.DeleteAccount{Name: live.Name, ExpectedRevision: live.Revision})
-	case live.State != client.StateRevoked && slices.Equal(live.Scopes, line.Scopes) && bytes.Equal(live.Document, line.document):
+	case live.State != client.StateRevoked && matchesLine:
 		return live, nil
 	default:
 		return live, newRejection("account=%q is now another account, with uid=%s; delete it to recreate the listed one", live.Name, formatUID(live.UID))

@@ -25,6 +25,7 @@ type revokedLine struct {
 	Account              string   `json:"account,omitempty"`
 	AccountUID           string   `json:"account_uid,omitempty"`
 	TokenID              string   `json:"token_id,omitempty"`
+	Revision             uint64   `json:"revision,omitempty,string"`
 	SkipReason           string   `json:"skip_reason,omitempty"`
 	Scopes               []string `json:"scopes,omitempty"`
 	Audiences            []string `json:"audiences,omitempty"`
@@ -141,7 +142,7 @@ func (r *revocationListOutput) countRecord(record *vaultv1.RevokedRecord) revoke
 		RevokeTime: convertTimestamp(record.GetRevokeTime()).String(), Operation: record.GetOperation(), Account: record.GetAccount(),
 		AccountUID: formatUID(record.GetAccountUid()), TokenID: record.GetTokenId(), SkipReason: record.GetSkipReason(),
 		Scopes: record.GetScopes(), Audiences: record.GetAudiences(), Disabled: record.GetDisabled(), documentFields: encodeDocument(record.GetDocument()),
-		RevocationsPerMinute: record.GetRevocationsPerMinute(), WriteBytesPerMinute: record.GetWriteBytesPerMinute(),
+		RevocationsPerMinute: record.GetRevocationsPerMinute(), WriteBytesPerMinute: record.GetWriteBytesPerMinute(), Revision: record.GetRevision(),
 	}
 }
 

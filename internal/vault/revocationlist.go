@@ -69,6 +69,9 @@ type revocationLister struct {
 	byKey map[string][]revocationVersion
 	// ranges holds the names that the listed ones among them cover.
 	ranges []registry.NameRange
+	// replayedAccounts is the result of replayAccounts for replayedName.
+	replayedName     string
+	replayedAccounts []*trustedAccount
 
 	page                *vaultv1.RevocationPage
 	byteCount, rowCount int
@@ -228,16 +231,6 @@ func findValue(versions []*history.Version) *history.Version {
 	return nil
 }
 
-// findTrusted returns the newest version up to a revocation that the principal did not write in the interval, or nil.
-func (l *revocationLister) findTrusted(versions []*history.Version, revocation *history.Version) *history.Version {
-	for _, version := range versions {
-		if version.Sequence <= revocation.Sequence && !l.isSuspect(version) {
-			return version
-		}
-	}
-	return nil
-}
-
 // listCovering returns the revocations of a name, and of its prefixes, that cover a token.
 func (l *revocationLister) listCovering(name string, createdSequence uint64) (covering []*history.Version) {
 	for _, key := range listAccountKeys(name) {
@@ -272,20 +265,14 @@ func (l *revocationLister) addAccount(ctx context.Context, versions []*history.V
 	if index < 0 {
 		return nil
 	}
-	revocation, record := revocations[index].Version, &vaultv1.RevokedRecord{Account: name}
-	version := l.findTrusted(versions, revocation)
-	if version == nil || version.Deleted {
-		record.SkipReason = skipCreatedInInterval
-		if !slices.ContainsFunc(versions, l.isSuspect) {
-			record.SkipReason = skipDeleted
-		}
-		if version = findValue(versions); version == nil {
-			return nil
-		}
+	revocation := revocations[index].Version
+	account, err := l.findRevokedAccount(ctx, versions, revocation)
+	if account == nil {
+		return err
 	}
-	var row logentry.AccountRow
-	if err := row.UnmarshalVT(version.Value); err != nil {
-		return fmt.Errorf("decode account=%q: %w", name, err)
+	row, record := account.row, &vaultv1.RevokedRecord{Account: name, SkipReason: account.skipReason}
+	if account.isStored {
+		record.Revision = account.lastRow.GetRevision()
 	}
 	if slices.ContainsFunc(revocations, func(other revocationVersion) bool {
 		return !l.isSuspect(other.Version) && row.GetCreatedSequence() <= other.coveredSequence
@@ -293,7 +280,22 @@ func (l *revocationLister) addAccount(ctx context.Context, versions []*history.V
 		record.SkipReason = skipRevokedByOthers
 	}
 	record.AccountUid, record.Scopes, record.Disabled, record.CreateTime = row.GetUid(), row.GetScopes(), row.GetDisabled(), convertTime(row.GetCreateTime())
-	return l.addRecord(ctx, record, revocation, version, logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()))
+	return l.addRecord(ctx, record, revocation, &account.trustedRecord, logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()))
+}
+
+// findRevokedAccount returns the result of selectRevokedAccount, with its trusted fields.
+func (l *revocationLister) findRevokedAccount(ctx context.Context, versions []*history.Version, revocation *history.Version) (*trustedAccount, error) {
+	accounts, err := replayAccounts(versions, l.isSuspect)
+	account := selectRevokedAccount(accounts, revocation)
+	if account == nil {
+		return nil, err
+	}
+	documents, err := l.readHistory(ctx, logentry.OwnerKey(logentry.KindAccountDocument, string(versions[0].Name), account.row.GetUid()))
+	if err != nil {
+		return nil, err
+	}
+	account.applyUpdates(documents)
+	return account, nil
 }
 
 // addToken lists a token if it belongs to the phase: to phaseNames exactly if a listed revocation of a name covers it.
@@ -325,8 +327,14 @@ func (l *revocationLister) addToken(ctx context.Context, versions []*history.Ver
 		Account: name, AccountUid: key.UID, TokenId: key.TokenID.String(), Scopes: row.GetScopes(), Audiences: row.GetAudiences(),
 		CreateTime: convertTime(row.GetCreateTime()), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
 	}
-	trusted := l.findTrusted(versions, revocation)
-	hasAccount, err := l.hasAccount(ctx, key, revocation)
+	var trusted trustedRecord
+	for _, version := range slices.Backward(versions) {
+		trusted.applyVersion(version, !version.Deleted, l.isSuspect(version))
+	}
+	if trusted.isStored {
+		record.Revision = row.GetRevision()
+	}
+	accountSkipReason, err := l.findAccountSkipReason(ctx, key)
 	switch {
 	case err != nil:
 		return err
@@ -334,41 +342,40 @@ func (l *revocationLister) addToken(ctx context.Context, versions []*history.Ver
 		record.SkipReason = skipExpired
 	case hasOther:
 		record.SkipReason = skipRevokedByOthers
-	case trusted == nil && l.isSuspect(versions[len(versions)-1]):
-		record.SkipReason = skipCreatedInInterval
-	case trusted != nil && trusted.Deleted || !hasAccount:
-		record.SkipReason = skipDeleted
+	default:
+		record.SkipReason = cmp.Or(trusted.skipReason, accountSkipReason)
 	}
-	// A token that was imported after the revocation has no earlier version.
-	if trusted == nil || trusted.Deleted {
-		trusted = newest
-	}
-	return l.addRecord(ctx, record, revocation, trusted, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
+	return l.addRecord(ctx, record, revocation, &trusted, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
 }
 
-// hasAccount reports whether a token's account existed at a revocation, apart from the principal's own writes.
-func (l *revocationLister) hasAccount(ctx context.Context, tokenKey logentry.Key, revocation *history.Version) (bool, error) {
-	for version, err := range l.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccount, string(tokenKey.Name))) {
+// findAccountSkipReason returns the skipReason of a token's account. Consecutive tokens of one name share a replay.
+func (l *revocationLister) findAccountSkipReason(ctx context.Context, tokenKey logentry.Key) (string, error) {
+	if name := string(tokenKey.Name); name != l.replayedName {
+		versions, err := l.readHistory(ctx, logentry.NameKey(logentry.KindAccount, name))
+		if err == nil {
+			l.replayedName = name
+			l.replayedAccounts, err = replayAccounts(versions, l.isSuspect)
+		}
 		if err != nil {
-			return false, err
-		} else if l.findTrusted([]*history.Version{version}, revocation) != nil {
-			var row logentry.AccountRow
-			err := row.UnmarshalVT(version.Value)
-			return !version.Deleted && row.GetUid() == tokenKey.UID, err
+			return "", err
 		}
 	}
-	return false, nil
+	for _, account := range l.replayedAccounts {
+		if account.row.GetUid() == tokenKey.UID {
+			return account.skipReason, nil
+		}
+	}
+	return skipDeleted, nil
 }
 
-// addRecord completes a record with the document that it had at version, unless that is nil.
-func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation, version *history.Version, documentKey []byte) error {
+// addRecord completes a record with the document of trusted, unless that is nil.
+func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation *history.Version, trusted *trustedRecord, documentKey []byte) error {
 	record.RevokeTime, record.Operation = convertTime(revocation.CommitTime), formatOperation(revocation.Operation)
-	if version != nil {
+	if trusted != nil {
 		documents, err := l.readHistory(ctx, documentKey)
-		index := slices.IndexFunc(documents, func(document *history.Version) bool { return document.Sequence <= version.Sequence })
-		if err == nil && index >= 0 && !documents[index].Deleted {
-			if err = l.shard.LoadValues(ctx, documents[index:index+1]); err == nil {
-				record.Document, err = registry.DecompressDocument(documents[index].Value)
+		if document := trusted.findDocument(documents); document != nil && !document.Deleted {
+			if err = l.shard.LoadValues(ctx, []*history.Version{document}); err == nil {
+				record.Document, err = registry.DecompressDocument(document.Value)
 			}
 		}
 		if err != nil {

@@ -111,7 +111,7 @@ func (r *recordReader) hasSpaceAfterRow(key, value []byte) bool {
 
 func (r *recordReader) appendAccount(name string, row *logentry.AccountRow) *tessalyv1.Account {
 	account := &tessalyv1.Account{
-		Name: name, Uid: row.GetUid(), Scopes: row.GetScopes(), Revision: row.GetRevision(),
+		Name: name, Uid: row.GetUid(), Scopes: row.GetScopes(), Disabled: row.GetDisabled(), Revision: row.GetRevision(),
 		CreateTime: convertTime(row.GetCreateTime()), UpdateTime: convertTime(row.GetUpdateTime()),
 	}
 	r.response.Accounts = append(r.response.Accounts, account)
