@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -71,10 +72,11 @@ func classifyRestoreDiskUse(request *nodepb.ApplyRestoreStepsRequest) DiskUse {
 // which the shards refuse.
 func (s *Store) runReclamation() {
 	for s.waitForInterval(maintenanceInterval) {
-		if !s.IsLowOnSpace() {
-			continue
+		err := s.db.ResumeBlobRewrites(s.running)
+		if s.IsLowOnSpace() {
+			err = errors.Join(err, s.db.ReclaimDocuments(s.running))
 		}
-		if err := s.db.ReclaimDocuments(s.running); err != nil && s.running.Err() == nil {
+		if err != nil && s.running.Err() == nil {
 			s.options.Logger.Error("space of deleted documents was not reclaimed", "error", err)
 		}
 	}

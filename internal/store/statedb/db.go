@@ -57,6 +57,7 @@ type DB struct {
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
 	largeWrites      cpushare.Share
+	space            *spaceGuard
 	// isReclaimed means that no document has changed since ReclaimDocuments began.
 	isReclaimed atomic.Bool
 	// usable ends when fail is called.
@@ -71,7 +72,7 @@ func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
 	db := &DB{pebbleOptions: pebbleOptions, fs: options.FS, directory: options.Directory, stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
 	db.watchFailures()
 	db.installBlobGuard()
-	installSpaceGuard(options, pebbleOptions)
+	db.space = installSpaceGuard(options, pebbleOptions)
 	err := db.checkFilesExist()
 	if err == nil {
 		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)

@@ -23,6 +23,8 @@ const (
 	lowSpaceGarbageRatio = 0.001
 	// compactionRetryDelay precedes a refusal, because Pebble repeats a failed compaction at once.
 	compactionRetryDelay = time.Second
+	// rewritePauseDuration follows a blob rewrite that removed nothing, which Pebble would also repeat at once.
+	rewritePauseDuration = 5 * time.Minute
 )
 
 var errCompactionDeferred = errors.New("compaction waits for disk space")
@@ -43,9 +45,10 @@ type spaceGuard struct {
 	wasDeferred bool
 	// freeBytesAtRewrite is the free space before the last blob rewrite if that used the lower half of the reserve, or 0.
 	freeBytesAtRewrite int64
+	rewriteResumeTime  time.Time
 }
 
-func installSpaceGuard(options Options, pebbleOptions *pebble.Options) {
+func installSpaceGuard(options Options, pebbleOptions *pebble.Options) *spaceGuard {
 	guard := &spaceGuard{FS: pebbleOptions.FS, directory: options.Directory, reserveBytes: options.ReserveBytes, outputBytes: map[int]int64{}}
 	pebbleOptions.FS = guard
 	policy := pebbleOptions.Experimental.ValueSeparationPolicy()
@@ -58,8 +61,13 @@ func installSpaceGuard(options Options, pebbleOptions *pebble.Options) {
 		CompactionBegin:      func(info pebble.CompactionInfo) { guard.beginJob(info.JobID, guard.estimateOutputBytes(info)) },
 		CompactionEnd:        func(info pebble.CompactionInfo) { guard.endJob(info.JobID, info.Err) },
 		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) { guard.beginJob(info.JobID, int64(info.Input.Size)) },
-		BlobFileRewriteEnd:   func(info pebble.BlobFileRewriteInfo) { guard.endJob(info.JobID, info.Err) },
+		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+			if guard.endJob(info.JobID, info.Err); info.Err == nil && info.Output.ValueSize >= info.Input.ValueSize {
+				guard.pauseRewrites(rewritePauseDuration)
+			}
+		},
 	})
+	return guard
 }
 
 func (g *spaceGuard) Unwrap() vfs.FS { return g.FS }
@@ -91,7 +99,22 @@ func (g *spaceGuard) adjustPolicy(policy pebble.ValueSeparationPolicy) pebble.Va
 	if g.isReclaiming = freeBytes < g.reserveBytes || g.isReclaiming && freeBytes/2 < g.reserveBytes; g.isReclaiming {
 		policy.TargetGarbageRatio = lowSpaceGarbageRatio
 	}
+	if time.Now().Before(g.rewriteResumeTime) {
+		policy.TargetGarbageRatio = 1
+	}
 	return policy
+}
+
+func (g *spaceGuard) pauseRewrites(duration time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.rewriteResumeTime = time.Now().Add(duration)
+}
+
+func (g *spaceGuard) areRewritesPaused() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return time.Now().Before(g.rewriteResumeTime)
 }
 
 func (g *spaceGuard) estimateOutputBytes(info pebble.CompactionInfo) (byteCount int64) {

@@ -3,6 +3,7 @@ package statedb
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,21 @@ func TestRewritesThatFreeNothingStopInTheReserve(t *testing.T) {
 	require.True(t, guard.admitOutput(blobRewriteCategory, 400<<20))
 	require.False(t, guard.admitOutput(blobRewriteCategory, 350<<20))
 	require.True(t, guard.admitOutput(blobRewriteCategory, 410<<20))
+}
+
+// The two shards share one table and one blob file, so removing one leaves a virtual table.
+func TestRemovedShardCausesNoRewriteLoop(t *testing.T) {
+	db := openDB(t, vfs.NewMem())
+	for index := uint64(1); index <= 10; index++ {
+		writeIndex(t, db, 1, index)
+		writeIndex(t, db, 2, index)
+	}
+	require.NoError(t, compactShard(t, db, 1))
+	originalBytes := db.pebble.Metrics().BlobFiles.ValueSize
+	require.NoError(t, db.RemoveShard(2))
+	require.Eventually(t, func() bool {
+		return db.ResumeBlobRewrites(t.Context()) == nil && db.pebble.Metrics().BlobFiles.ValueSize == originalBytes/2
+	}, time.Minute, 50*time.Millisecond)
+	require.LessOrEqual(t, db.pebble.Metrics().Compact.BlobFileRewriteCount, int64(2))
+	require.EqualValues(t, 10, readConsistentIndex(t, openView(t, db, 1)))
 }
