@@ -2,9 +2,11 @@ package adapter
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 
 	"github.com/go-faster/jx"
@@ -44,13 +46,28 @@ func (strictMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 		}
 		message := target.(proto.Message)
 		if err := protojson.Unmarshal(encoded, message); err != nil {
-			return err
+			return removeQuotedInput(err)
 		}
 		if err := matchPathParameters(message.ProtoReflect(), body.(*meteredBody).pathParameters); err != nil {
 			return err
 		}
 		return refuseExplicitZeros(jx.DecodeBytes(encoded), message.ProtoReflect())
 	})
+}
+
+// decodingErrorPattern matches the position in an error of protojson, and its description up to the first input that it
+// quotes, other than a field's name.
+var decodingErrorPattern = regexp.MustCompile(`\((line \d+:\d+)\): (` +
+	`(?:unknown field|duplicate field|error parsing) "[A-Za-z_]{1,31}"(?:, oneof [\w.]+ is already set)?|unknown field|duplicate map key|` +
+	`invalid value for \w+ field \w+|invalid [\w.]+ value|[\w.]+ value out of range|invalid (?:value|UTF-8|character|escape code)|unexpected (?:token|character)` +
+	`)`)
+
+// removeQuotedInput rewrites an error of protojson. Any value of a body may be a secret, and an imported one has no known form.
+func removeQuotedInput(err error) error {
+	if match := decodingErrorPattern.FindStringSubmatch(err.Error()); match != nil {
+		return fmt.Errorf("decode the JSON body: %s: %s", match[1], match[2])
+	}
+	return errors.New("decode the JSON body: it is incomplete or malformed")
 }
 
 func recordPathParameters(next runtime.HandlerFunc) runtime.HandlerFunc {

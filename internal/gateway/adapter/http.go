@@ -20,6 +20,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 const (
@@ -136,6 +137,10 @@ func writeJSON(response http.ResponseWriter, statusCode int, document any) {
 }
 
 func writeEncodedJSON(response http.ResponseWriter, statusCode int, encoded []byte) {
+	if statusCode >= http.StatusBadRequest {
+		// The parsers of paths and queries quote their input.
+		encoded = registry.RedactSecrets(encoded)
+	}
 	response.Header()["Content-Type"] = jsonContentTypeValue
 	writeHeader(response, statusCode)
 	_, _ = response.Write(encoded) // It fails only if the caller has left.
