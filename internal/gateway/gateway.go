@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -75,7 +74,7 @@ type Gateway struct {
 	prober      prober
 
 	metrics      *metrics
-	health       *health.Server
+	health       *healthPublisher
 	writeWorkers workerPool
 	accessCache  accessCache
 }
@@ -85,7 +84,7 @@ func New(options Options) *Gateway {
 	gateway := &Gateway{
 		router:     router{options: options, stopped: make(chan struct{})},
 		writeClock: writeClock{majorityTime: options.MajorityTime},
-		health:     health.NewServer(),
+		health:     newHealthPublisher(),
 		prober:     prober{signal: make(chan struct{}, 1)},
 		admission:  newAdmission(),
 	}
@@ -219,11 +218,10 @@ func (g *Gateway) tick() {
 }
 
 func (g *Gateway) publishHealth(isReady bool) {
-	statuses := map[bool]healthpb.HealthCheckResponse_ServingStatus{false: healthpb.HealthCheckResponse_NOT_SERVING, true: healthpb.HealthCheckResponse_SERVING}
 	for _, service := range []string{"", tessalyv1.CheckService_ServiceDesc.ServiceName, tessalyv1.RegistryService_ServiceDesc.ServiceName} {
-		g.health.SetServingStatus(service, statuses[isReady])
+		g.health.publishStatus(service, isReady)
 	}
-	g.health.SetServingStatus(tessalyv1.PreferenceHealthService, statuses[g.isPreferred()])
+	g.health.publishStatus(tessalyv1.PreferenceHealthService, g.isPreferred())
 }
 
 // correctTime returns the bounds of the time at a reading of the clocks, and whether its wall time is right.

@@ -25,7 +25,9 @@ const (
 )
 
 func (n *node) newAdapterServices() *adapter.Services {
-	services := &adapter.Services{Cluster: &clusterService{node: n}, Recovery: n.recovery.GetOperatorService(), RecognizeCaller: n.recognizeCaller}
+	services := &adapter.Services{
+		Cluster: &clusterService{node: n}, Recovery: n.recovery.GetOperatorService(), RecognizeCaller: n.recognizeCaller, AdmitCaller: n.authenticateCaller,
+	}
 	if n.gateway != nil {
 		services.Check, services.Registry, services.Restore = n.gateway.GetServices()
 		services.NewConnectionChecker = func(ctx context.Context) adapter.ConnectionChecker { return n.gateway.NewConnectionChecker(ctx) }

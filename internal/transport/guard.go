@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -31,6 +32,12 @@ const (
 	// maxUnguardedRequestBytes is the largest check that is decoded for any caller if all of it has arrived.
 	// That costs about as much as recognizing the caller.
 	maxUnguardedRequestBytes = 4 << 10
+
+	reflectionServicePrefix = "grpc.reflection."
+	// All unrecognized callers of one version of reflection share this limit, because a request of a few bytes can
+	// cost a millisecond.
+	anonymousReflectionsPerSecond = 50
+	anonymousReflectionBurst      = 100
 )
 
 // maxRequestBytesByMethod lists the methods whose limit is not registry.MaxRequestSize.
@@ -78,6 +85,10 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 			return method.Handler(service, ctx, receive, interceptor)
 		}
 	}
+	var anonymousRequests *rate.Limiter
+	if strings.HasPrefix(guarded.ServiceName, reflectionServicePrefix) {
+		anonymousRequests = rate.NewLimiter(anonymousReflectionsPerSecond, anonymousReflectionBurst)
+	}
 	for index, method := range description.Streams {
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
 		guarded.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
@@ -85,6 +96,9 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize, nil), maxAnonymousUnreadBytes)
 			if err != nil {
 				return err
+			}
+			if anonymousRequests != nil && !g.RecognizeCaller(stream.Context()) {
+				receive = limitRate(receive, anonymousRequests)
 			}
 			return method.Handler(service, guardedStream{stream, receive})
 		}
@@ -150,6 +164,16 @@ func limitWait(receive receiveFunc) receiveFunc {
 		case <-time.After(anonymousReceiveTimeout):
 			return status.Errorf(codes.DeadlineExceeded, "a caller without a credential must send each request within %s", anonymousReceiveTimeout)
 		}
+	}
+}
+
+func limitRate(receive receiveFunc, limiter *rate.Limiter) receiveFunc {
+	return func(message any) error {
+		if err := receive(message); err != nil || limiter.Allow() {
+			return err
+		}
+		return status.Errorf(codes.ResourceExhausted,
+			"callers without a credential have exceeded requests_per_second=%g for this service: present a credential or retry later", float64(limiter.Limit()))
 	}
 }
 

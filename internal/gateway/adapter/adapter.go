@@ -33,6 +33,8 @@ type Services struct {
 	Authenticate func(context.Context) (*nodepb.Principal, error)
 	// RecognizeCaller is as in transport.Guard. It is required on a connlimit.Listener.
 	RecognizeCaller func(context.Context) bool
+	// AdmitCaller is transport.Guard.Authenticate. It requires RecognizeCaller. Nil admits every caller.
+	AdmitCaller func(context.Context) error
 	// NewConnectionChecker is called once per HTTP connection, with a context that has its peer.
 	NewConnectionChecker func(context.Context) ConnectionChecker
 }
@@ -53,15 +55,16 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	}
 	// A browser attaches an installed client certificate to the requests of any site.
 	crossOrigin := http.NewCrossOriginProtection()
-	jsonAPI = refuseIgnoredInput(jsonAPI)
+	jsonAPI = s.requireCredential(refuseIgnoredInput(jsonAPI))
 	mux.Handle("/v1/", crossOrigin.Handler(jsonAPI))
 	if s.Check == nil {
 		return nil
 	}
 	mux.Handle("POST /v1/check", crossOrigin.Handler(newCheckHandler(jsonAPI)))
 	mux.HandleFunc(subrequestPath, handleSubrequest)
-	mux.HandleFunc("POST "+tokenReviewPath, handleTokenReview)
-	mux.HandleFunc("POST "+tokenReviewPath+"/", handleTokenReview)
+	tokenReviews := s.requireCredentialForLongBody(http.HandlerFunc(handleTokenReview))
+	mux.Handle("POST "+tokenReviewPath, tokenReviews)
+	mux.Handle("POST "+tokenReviewPath+"/", tokenReviews)
 	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
 	if s.Registry != nil {
 		mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))

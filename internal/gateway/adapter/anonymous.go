@@ -8,6 +8,38 @@ import (
 	"github.com/tessaly/registry/internal/admission/connlimit"
 )
 
+// maxUnguardedBodyBytes is the longest body of a check that is decoded for any caller.
+const maxUnguardedBodyBytes = 4 << 10
+
+// requireCredential authenticates an unrecognized caller before next decodes its request, which can cost a hundred times
+// as much as receiving it. It grants nothing: the services still authenticate every request.
+func (s *Services) requireCredential(next http.Handler) http.Handler {
+	if s.AdmitCaller == nil {
+		return next
+	}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if ctx := buildCallerContext(request, request.Header["Authorization"]); !s.RecognizeCaller(ctx) {
+			if err := s.AdmitCaller(ctx); err != nil {
+				writeStatus(response, err)
+				return
+			}
+		}
+		next.ServeHTTP(response, request)
+	})
+}
+
+// requireCredentialForLongBody is requireCredential that spares a usual check the recognition of its caller.
+func (s *Services) requireCredentialForLongBody(next http.Handler) http.Handler {
+	guarded := s.requireCredential(next)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.ContentLength < 0 || request.ContentLength > maxUnguardedBodyBytes {
+			guarded.ServeHTTP(response, request)
+		} else {
+			next.ServeHTTP(response, request)
+		}
+	})
+}
+
 // chargeRequests charges a connection for its running requests until one has a credential, and
 // its principal from then on.
 func (s *Services) chargeRequests(next http.Handler) http.Handler {

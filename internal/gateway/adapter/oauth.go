@@ -107,6 +107,9 @@ func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, re
 		return nil, "", newArgumentError("Content-Type must be %s", formContentType)
 	}
 	body, err := buffers.readSmallBody(response, request)
+	if err == nil {
+		err = validateParameterCount(shareAsString(body))
+	}
 	if err != nil {
 		return nil, "", err
 	}

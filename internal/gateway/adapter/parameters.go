@@ -16,6 +16,8 @@ const (
 	// trustSendTimeParameter is the caller's statement that it sets sendTimeHeader itself. Proxies forward an
 	// end user's headers by default, but the URL that they call comes from their configuration.
 	trustSendTimeParameter = "trust_send_time"
+	// maxParameterCount bounds a query or a form, which is parsed before its sender is authenticated.
+	maxParameterCount = 128
 )
 
 // checkParameters collects the options of one HTTP check from its query, form and headers. Its strings share
@@ -39,6 +41,9 @@ func (p *checkParameters) getRequirement() registry.Requirement {
 
 // addQuery refuses an unknown parameter other than ignoredName, because a misspelled scope would admit every token.
 func (p *checkParameters) addQuery(query, ignoredName string) error {
+	if err := validateParameterCount(query); err != nil {
+		return err
+	}
 	for parameter := range strings.SplitSeq(query, "&") {
 		name, value, err := p.decodeParameter(parameter)
 		switch {
@@ -57,6 +62,13 @@ func (p *checkParameters) addQuery(query, ignoredName string) error {
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func validateParameterCount(encoded string) error {
+	if count := strings.Count(encoded, "&") + 1; count > maxParameterCount {
+		return newArgumentError("parameter_count=%d, expected at most %d", count, maxParameterCount)
 	}
 	return nil
 }
