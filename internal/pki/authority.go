@@ -82,7 +82,11 @@ func NewAuthority(clusterID string, domain Domain) (*Authority, error) {
 
 // LoadAuthority reads a CA that KeyPair.WriteFiles wrote.
 func LoadAuthority(certificateFile, keyFile string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	contents, err := Files{CertificateFile: certificateFile, KeyFile: keyFile}.read()
+	var pair tls.Certificate
+	if err == nil {
+		pair, err = tls.X509KeyPair(normalizePEM(contents.certificate), normalizePEM(contents.key))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load CA %s: %w", certificateFile, err)
 	}

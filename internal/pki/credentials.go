@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +68,7 @@ func (t *trust) verifyOwnCertificate() error {
 }
 
 // Reload reads the files and reports whether they changed. After an error the previous version of
-// every file stays in effect.
+// every file stays in effect, except that the new entries of the deny list are added.
 func (c *Credentials) Reload() (changed bool, err error) {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
@@ -75,8 +76,32 @@ func (c *Credentials) Reload() (changed bool, err error) {
 
 	contents, err := c.files.read()
 	if err != nil {
-		return false, fmt.Errorf("load TLS files: %w", err)
+		err = fmt.Errorf("load TLS files: %w", err)
+	} else if changed, err = c.adoptContents(contents); err == nil {
+		return changed, nil
 	}
+	if previous := c.current.Load(); previous != nil {
+		changed, _ = c.adoptContents(previous.addDenyEntries(contents.denyList)) // All of that has been parsed before.
+	}
+	return changed, err
+}
+
+// addDenyEntries returns the contents of t, with the valid entries of denyList that it lacks.
+func (t *trust) addDenyEntries(denyList string) fileContents {
+	entries, _ := parseDenyList([]byte(denyList)) // Reload reports an invalid line.
+	lines := []string{t.contents.denyList}
+	for entry := range entries {
+		if !t.denied[entry] {
+			lines = append(lines, entry)
+		}
+	}
+	contents := t.contents
+	contents.denyList = strings.Join(lines, "\n")
+	return contents
+}
+
+// adoptContents requires c.reloadMutex.
+func (c *Credentials) adoptContents(contents fileContents) (changed bool, err error) {
 	previous := c.current.Load()
 	if previous != nil && previous.contents == contents {
 		return false, nil
@@ -85,25 +110,28 @@ func (c *Credentials) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("load TLS files: %w", err)
 	}
-	if previous != nil && previous.contents.certificate != contents.certificate {
-		if err := checkReplacement(previous, next); err != nil {
-			return false, fmt.Errorf("load %s: %w", c.files.CertificateFile, err)
-		}
-	}
 	if previous != nil {
+		if err := checkReplacement(previous, next); err != nil {
+			return false, fmt.Errorf("load TLS files: certificate_file=%s: %w", c.files.CertificateFile, err)
+		}
 		next.version = previous.version + 1
 	}
 	c.current.Store(next)
 	return true, nil
 }
 
-// checkReplacement keeps a running process from adopting a certificate that would disconnect it.
+// checkReplacement keeps a running process from adopting a certificate, or a server from adopting CAs, that would disconnect it.
 func checkReplacement(previous, next *trust) error {
 	before, after := previous.identity, next.identity
 	if before.ClusterID != after.ClusterID || before.Role != after.Role || before.Name != after.Name {
 		return fmt.Errorf("identity=%s cluster_id=%q, expected %s and %q", after, after.ClusterID, before, before.ClusterID)
 	}
-	return next.verifyOwnCertificate()
+	isServer := after.Role == RoleNode || after.Role == RoleVaultNode
+	hasOtherAuthorities := previous.contents.liveCA != next.contents.liveCA || previous.contents.vaultCA != next.contents.vaultCA
+	if previous.contents.certificate != next.contents.certificate || isServer && hasOtherAuthorities && previous.verifyOwnCertificate() == nil {
+		return next.verifyOwnCertificate()
+	}
+	return nil
 }
 
 // Watch reloads the files every second until ctx ends. It also closes each gRPC connection whose

@@ -18,21 +18,21 @@ const (
 type denyList map[string]bool
 
 // parseDenyList reads one "serial:HEX" or "key-sha256:HEX" per line. Case and colons between the digits
-// are ignored, so the output of openssl can be pasted. '#' starts a comment.
-func parseDenyList(data []byte) (denyList, error) {
-	list := denyList{}
-	for index, line := range strings.Split(strings.TrimPrefix(string(data), "\uFEFF"), "\n") {
+// are ignored, so the output of openssl can be pasted. '#' starts a comment. With an error, it still returns the valid entries.
+func parseDenyList(data []byte) (list denyList, err error) {
+	list = denyList{}
+	for index, line := range strings.Split(strings.ReplaceAll(string(data), "\uFEFF", ""), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.ToLower(strings.TrimSpace(line)); line == "" {
 			continue
 		}
-		entry, ok := normalizeDenyEntry(line)
-		if !ok {
-			return nil, fmt.Errorf("line %d: expected %sHEX or %sHEX", index+1, serialPrefix, fingerprintPrefix)
+		if entry, ok := normalizeDenyEntry(line); ok {
+			list[entry] = true
+		} else if err == nil {
+			err = fmt.Errorf("line %d: expected %sHEX or %sHEX", index+1, serialPrefix, fingerprintPrefix)
 		}
-		list[entry] = true
 	}
-	return list, nil
+	return list, err
 }
 
 func normalizeDenyEntry(line string) (entry string, ok bool) {

@@ -218,7 +218,7 @@ func TestReloadAdoptsOnlyValidFiles(t *testing.T) {
 
 func TestCARotation(t *testing.T) {
 	cluster := pkitest.NewCluster(t)
-	files := cluster.IssueFiles(t, nodeIdentity)
+	files := cluster.IssueFiles(t, operatorIdentity)
 	verifier := loadCredentials(t, files)
 	next, err := pki.NewAuthority(cluster.ID, pki.DomainLive)
 	require.NoError(t, err)

@@ -1,10 +1,8 @@
 package pki
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -89,33 +87,13 @@ func parseTrust(files Files, contents fileContents) (*trust, error) {
 	if files.CertificateFile == "" && files.KeyFile == "" {
 		return t, nil
 	}
-	if t.certificate, err = tls.X509KeyPair([]byte(contents.certificate), []byte(contents.key)); err != nil {
+	if t.certificate, err = tls.X509KeyPair(normalizePEM(contents.certificate), normalizePEM(contents.key)); err != nil {
 		return nil, fmt.Errorf("parse certificate_file=%q and key_file=%q: %w", files.CertificateFile, files.KeyFile, err)
 	}
 	if t.identity, err = parseIdentity(t.certificate.Leaf); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", files.CertificateFile, err)
 	}
 	return t, nil
-}
-
-// parseAuthorities rejects trailing data, so that a partly written bundle drops no CA.
-func parseAuthorities(path, content string) ([]*x509.Certificate, error) {
-	if path == "" {
-		return nil, nil
-	}
-	var authorities []*x509.Certificate
-	block, rest := pem.Decode([]byte(content))
-	for ; block != nil; block, rest = pem.Decode(rest) {
-		authority, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("parse %s: certificate %d: %w", path, len(authorities)+1, err)
-		}
-		authorities = append(authorities, authority)
-	}
-	if len(authorities) == 0 || len(bytes.TrimSpace(rest)) > 0 {
-		return nil, fmt.Errorf("parse %s: certificate_count=%d with %d unparsed bytes, expected only PEM certificates", path, len(authorities), len(rest))
-	}
-	return authorities, nil
 }
 
 // identify verifies a peer's chain, leaf first. It allocates nothing for a leaf that it has accepted.

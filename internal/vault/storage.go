@@ -3,12 +3,10 @@ package vault
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"path"
 	"path/filepath"
 	"strings"
@@ -18,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
 
@@ -104,9 +103,8 @@ func (s *S3Storage) createClient() (*minio.Client, error) {
 	// The default would send requests to the host in HTTPS_PROXY.
 	transport.Proxy, transport.MaxIdleConnsPerHost = nil, maxIdleS3Connections
 	if s.CAFile != "" && isSecure {
-		certificates, err := os.ReadFile(s.CAFile)
-		if transport.TLSClientConfig.RootCAs = x509.NewCertPool(); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("ca_file=%s: %w", s.CAFile, cmp.Or(err, errors.New("no PEM certificate")))
+		if transport.TLSClientConfig.RootCAs, err = pki.LoadCertificatePool(s.CAFile); err != nil {
+			return nil, fmt.Errorf("ca_file=%s: %w", s.CAFile, err)
 		}
 	}
 	return s.createClientWithTransport(&s3Transport{base: transport, readTimeout: transport.ResponseHeaderTimeout})
