@@ -27,6 +27,7 @@ func Main() int {
 // Run executes one command line, without the program name, and returns its exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	app := &application{stdin: stdin, stdout: stdout, stderr: stderr, commandLine: args}
+	defer app.flushServerOutput()
 	root := newRootCommand(app)
 	root.SetArgs(append([]string{}, args...)) // With nil, cobra would read os.Args.
 	command, err := root.ExecuteContextC(ctx)

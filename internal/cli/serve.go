@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/internal/base/memory"
@@ -45,17 +43,4 @@ leases and exits with code 0.`,
 	}
 	command.Flags().StringVar(&level, "log-level", "info", "lowest `level` to log: debug, info, warn or error")
 	return command
-}
-
-// newServerLogger returns a logger that writes to stderr, as JSON lines with --json.
-func (app *application) newServerLogger(levelName string) (*slog.Logger, error) {
-	var level slog.Level
-	if level.UnmarshalText([]byte(levelName)) != nil {
-		return nil, newUsageError("--log-level=%q, expected debug, info, warn or error", levelName)
-	}
-	options := &slog.HandlerOptions{Level: level}
-	if app.jsonOutput {
-		return slog.New(slog.NewJSONHandler(app.stderr, options)), nil
-	}
-	return slog.New(slog.NewTextHandler(app.stderr, options)), nil
 }
