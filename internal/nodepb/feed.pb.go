@@ -394,7 +394,9 @@ type AcknowledgeArchiveRequest struct {
 	// The archived sequence by shard. The caller's certificate names the copy.
 	Sequences map[uint32]uint64 `protobuf:"bytes,1,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The newest archived position by shard, also after an open gap and during a fork. It releases no entry.
-	Heads         map[uint32]*logentry.Position `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Heads map[uint32]*logentry.Position `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Absent if the node cannot measure its disks, or is of an earlier release.
+	Space         *ArchiveSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,68 @@ func (x *AcknowledgeArchiveRequest) GetHeads() map[uint32]*logentry.Position {
 	return nil
 }
 
+func (x *AcknowledgeArchiveRequest) GetSpace() *ArchiveSpace {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
+// ArchiveSpace is a vault node's storage, in bytes of entries.
+type ArchiveSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What it can still archive before ingest stops.
+	UsableBytes uint64 `protobuf:"varint,1,opt,name=usable_bytes,json=usableBytes,proto3" json:"usable_bytes,omitempty"`
+	// What its disks hold when they are empty.
+	TotalBytes    uint64 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveSpace) Reset() {
+	*x = ArchiveSpace{}
+	mi := &file_internal_nodepb_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveSpace) ProtoMessage() {}
+
+func (x *ArchiveSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveSpace.ProtoReflect.Descriptor instead.
+func (*ArchiveSpace) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ArchiveSpace) GetUsableBytes() uint64 {
+	if x != nil {
+		return x.UsableBytes
+	}
+	return 0
+}
+
+func (x *ArchiveSpace) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
 type AcknowledgeArchiveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -451,7 +515,7 @@ type AcknowledgeArchiveResponse struct {
 
 func (x *AcknowledgeArchiveResponse) Reset() {
 	*x = AcknowledgeArchiveResponse{}
-	mi := &file_internal_nodepb_feed_proto_msgTypes[7]
+	mi := &file_internal_nodepb_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +527,7 @@ func (x *AcknowledgeArchiveResponse) String() string {
 func (*AcknowledgeArchiveResponse) ProtoMessage() {}
 
 func (x *AcknowledgeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_feed_proto_msgTypes[7]
+	mi := &file_internal_nodepb_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +540,7 @@ func (x *AcknowledgeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_feed_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_feed_proto_rawDescGZIP(), []int{8}
 }
 
 type ReadRecoveryRequest struct {
@@ -488,7 +552,7 @@ type ReadRecoveryRequest struct {
 
 func (x *ReadRecoveryRequest) Reset() {
 	*x = ReadRecoveryRequest{}
-	mi := &file_internal_nodepb_feed_proto_msgTypes[8]
+	mi := &file_internal_nodepb_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +564,7 @@ func (x *ReadRecoveryRequest) String() string {
 func (*ReadRecoveryRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_feed_proto_msgTypes[8]
+	mi := &file_internal_nodepb_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +577,7 @@ func (x *ReadRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_feed_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRecoveryRequest) GetShard() uint32 {
@@ -554,17 +618,22 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"&\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xd8\x02\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\x8d\x03\n" +
 	"\x19AcknowledgeArchiveRequest\x12W\n" +
 	"\tsequences\x18\x01 \x03(\v29.tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntryR\tsequences\x12K\n" +
-	"\x05heads\x18\x02 \x03(\v25.tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntryR\x05heads\x1a<\n" +
+	"\x05heads\x18\x02 \x03(\v25.tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntryR\x05heads\x123\n" +
+	"\x05space\x18\x03 \x01(\v2\x1d.tessaly.node.v1.ArchiveSpaceR\x05space\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aW\n" +
 	"\n" +
 	"HeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"\x1c\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"R\n" +
+	"\fArchiveSpace\x12!\n" +
+	"\fusable_bytes\x18\x01 \x01(\x04R\vusableBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
+	"totalBytes\"\x1c\n" +
 	"\x1aAcknowledgeArchiveResponse\"+\n" +
 	"\x13ReadRecoveryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard2\xd5\x03\n" +
@@ -587,7 +656,7 @@ func file_internal_nodepb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_feed_proto_rawDescData
 }
 
-var file_internal_nodepb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_nodepb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_nodepb_feed_proto_goTypes = []any{
 	(*DescribeFeedRequest)(nil),        // 0: tessaly.node.v1.DescribeFeedRequest
 	(*DescribeFeedResponse)(nil),       // 1: tessaly.node.v1.DescribeFeedResponse
@@ -596,37 +665,39 @@ var file_internal_nodepb_feed_proto_goTypes = []any{
 	(*PullEntriesRequest)(nil),         // 4: tessaly.node.v1.PullEntriesRequest
 	(*EntryBatch)(nil),                 // 5: tessaly.node.v1.EntryBatch
 	(*AcknowledgeArchiveRequest)(nil),  // 6: tessaly.node.v1.AcknowledgeArchiveRequest
-	(*AcknowledgeArchiveResponse)(nil), // 7: tessaly.node.v1.AcknowledgeArchiveResponse
-	(*ReadRecoveryRequest)(nil),        // 8: tessaly.node.v1.ReadRecoveryRequest
-	nil,                                // 9: tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
-	nil,                                // 10: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
-	(*logentry.Position)(nil),          // 11: tessaly.logentry.v1.Position
-	(*SnapshotRequest)(nil),            // 12: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),              // 13: tessaly.node.v1.SnapshotChunk
-	(*logentry.RecoveryRow)(nil),       // 14: tessaly.logentry.v1.RecoveryRow
+	(*ArchiveSpace)(nil),               // 7: tessaly.node.v1.ArchiveSpace
+	(*AcknowledgeArchiveResponse)(nil), // 8: tessaly.node.v1.AcknowledgeArchiveResponse
+	(*ReadRecoveryRequest)(nil),        // 9: tessaly.node.v1.ReadRecoveryRequest
+	nil,                                // 10: tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
+	nil,                                // 11: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
+	(*logentry.Position)(nil),          // 12: tessaly.logentry.v1.Position
+	(*SnapshotRequest)(nil),            // 13: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),              // 14: tessaly.node.v1.SnapshotChunk
+	(*logentry.RecoveryRow)(nil),       // 15: tessaly.logentry.v1.RecoveryRow
 }
 var file_internal_nodepb_feed_proto_depIdxs = []int32{
 	2,  // 0: tessaly.node.v1.DescribeFeedResponse.stores:type_name -> tessaly.node.v1.FeedStore
 	3,  // 1: tessaly.node.v1.DescribeFeedResponse.replicas:type_name -> tessaly.node.v1.FeedReplica
-	11, // 2: tessaly.node.v1.FeedReplica.applied:type_name -> tessaly.logentry.v1.Position
-	9,  // 3: tessaly.node.v1.AcknowledgeArchiveRequest.sequences:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
-	10, // 4: tessaly.node.v1.AcknowledgeArchiveRequest.heads:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
-	11, // 5: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 6: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
-	4,  // 7: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	12, // 8: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
-	6,  // 9: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
-	8,  // 10: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
-	1,  // 11: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
-	5,  // 12: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	13, // 13: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	7,  // 14: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
-	14, // 15: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 2: tessaly.node.v1.FeedReplica.applied:type_name -> tessaly.logentry.v1.Position
+	10, // 3: tessaly.node.v1.AcknowledgeArchiveRequest.sequences:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
+	11, // 4: tessaly.node.v1.AcknowledgeArchiveRequest.heads:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
+	7,  // 5: tessaly.node.v1.AcknowledgeArchiveRequest.space:type_name -> tessaly.node.v1.ArchiveSpace
+	12, // 6: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 7: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
+	4,  // 8: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	13, // 9: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
+	6,  // 10: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
+	9,  // 11: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
+	1,  // 12: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
+	5,  // 13: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	14, // 14: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	8,  // 15: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
+	15, // 16: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_feed_proto_init() }
@@ -641,7 +712,7 @@ func file_internal_nodepb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_feed_proto_rawDesc), len(file_internal_nodepb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

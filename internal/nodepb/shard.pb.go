@@ -1158,6 +1158,176 @@ func (x *ChargeRevocationsResponse) GetError() *v1.Error {
 	return nil
 }
 
+// A debt is the time, in seconds, after which a principal's limit is whole again. The maps are keyed by principal.
+type ReportDebtsRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RevocationDebts map[string]float64     `protobuf:"bytes,1,rep,name=revocation_debts,json=revocationDebts,proto3" json:"revocation_debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	ByteDebts       map[string]float64     `protobuf:"bytes,2,rep,name=byte_debts,json=byteDebts,proto3" json:"byte_debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReportDebtsRequest) Reset() {
+	*x = ReportDebtsRequest{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDebtsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDebtsRequest) ProtoMessage() {}
+
+func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDebtsRequest.ProtoReflect.Descriptor instead.
+func (*ReportDebtsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReportDebtsRequest) GetRevocationDebts() map[string]float64 {
+	if x != nil {
+		return x.RevocationDebts
+	}
+	return nil
+}
+
+func (x *ReportDebtsRequest) GetByteDebts() map[string]float64 {
+	if x != nil {
+		return x.ByteDebts
+	}
+	return nil
+}
+
+type ReportDebtsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDebtsResponse) Reset() {
+	*x = ReportDebtsResponse{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDebtsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDebtsResponse) ProtoMessage() {}
+
+func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDebtsResponse.ProtoReflect.Descriptor instead.
+func (*ReportDebtsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+}
+
+type ReportIndexUsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keyed by shard.
+	Usages        map[uint32]*IndexUsage `protobuf:"bytes,1,rep,name=usages,proto3" json:"usages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportIndexUsageRequest) Reset() {
+	*x = ReportIndexUsageRequest{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportIndexUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportIndexUsageRequest) ProtoMessage() {}
+
+func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportIndexUsageRequest.ProtoReflect.Descriptor instead.
+func (*ReportIndexUsageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReportIndexUsageRequest) GetUsages() map[uint32]*IndexUsage {
+	if x != nil {
+		return x.Usages
+	}
+	return nil
+}
+
+type ReportIndexUsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportIndexUsageResponse) Reset() {
+	*x = ReportIndexUsageResponse{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportIndexUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportIndexUsageResponse) ProtoMessage() {}
+
+func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportIndexUsageResponse.ProtoReflect.Descriptor instead.
+func (*ReportIndexUsageResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+}
+
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1169,7 +1339,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1351,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1364,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -1224,7 +1394,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1406,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1419,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -1299,7 +1469,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1481,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1494,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -1413,7 +1583,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1595,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1608,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogProbe) GetShard() uint32 {
@@ -1499,7 +1669,7 @@ type LogProbeRequest struct {
 
 func (x *LogProbeRequest) Reset() {
 	*x = LogProbeRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1681,7 @@ func (x *LogProbeRequest) String() string {
 func (*LogProbeRequest) ProtoMessage() {}
 
 func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1694,7 @@ func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
 func (*LogProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogProbeRequest) GetProbes() []*LogProbe {
@@ -1549,7 +1719,7 @@ type LogProbeResponse struct {
 
 func (x *LogProbeResponse) Reset() {
 	*x = LogProbeResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1731,7 @@ func (x *LogProbeResponse) String() string {
 func (*LogProbeResponse) ProtoMessage() {}
 
 func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1744,7 @@ func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
 func (*LogProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogProbeResponse) GetReplies() []*ProbeReply {
@@ -1619,7 +1789,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1801,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1814,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -1735,7 +1905,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1917,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1930,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -1809,7 +1979,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1991,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2004,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -1872,7 +2042,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2054,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2067,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -1946,7 +2116,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2128,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2141,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -2008,7 +2178,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2190,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2203,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -2098,7 +2268,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2280,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2293,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -2174,7 +2344,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2356,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2369,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -2282,7 +2452,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2464,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2477,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -2327,7 +2497,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2509,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2522,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -2385,7 +2555,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2567,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2580,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -2549,7 +2719,24 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\"D\n" +
 	"\x19ChargeRevocationsResponse\x12'\n" +
-	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"W\n" +
+	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"\xce\x02\n" +
+	"\x12ReportDebtsRequest\x12c\n" +
+	"\x10revocation_debts\x18\x01 \x03(\v28.tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntryR\x0frevocationDebts\x12Q\n" +
+	"\n" +
+	"byte_debts\x18\x02 \x03(\v22.tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntryR\tbyteDebts\x1aB\n" +
+	"\x14RevocationDebtsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
+	"\x0eByteDebtsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x15\n" +
+	"\x13ReportDebtsResponse\"\xbf\x01\n" +
+	"\x17ReportIndexUsageRequest\x12L\n" +
+	"\x06usages\x18\x01 \x03(\v24.tessaly.node.v1.ReportIndexUsageRequest.UsagesEntryR\x06usages\x1aV\n" +
+	"\vUsagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\x05value:\x028\x01\"\x1a\n" +
+	"\x18ReportIndexUsageResponse\"W\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\x99\x01\n" +
@@ -2658,13 +2845,15 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12%\n" +
 	"\x0elease_duration\x18\x05 \x01(\x03R\rleaseDuration\x12\x1f\n" +
 	"\vleader_time\x18\x06 \x01(\x03R\n" +
-	"leaderTime2\xb7\x05\n" +
+	"leaderTime2\xfa\x06\n" +
 	"\fShardService\x12F\n" +
 	"\x05Write\x12\x1d.tessaly.node.v1.WriteRequest\x1a\x1e.tessaly.node.v1.WriteResponse\x12M\n" +
 	"\vWriteStream\x12\x1b.tessaly.node.v1.WriteCalls\x1a\x1d.tessaly.node.v1.WriteReplies(\x010\x01\x12C\n" +
 	"\x04Read\x12\x1c.tessaly.node.v1.ReadRequest\x1a\x1d.tessaly.node.v1.ReadResponse\x12^\n" +
 	"\rFindRequestID\x12%.tessaly.node.v1.FindRequestIDRequest\x1a&.tessaly.node.v1.FindRequestIDResponse\x12j\n" +
-	"\x11ChargeRevocations\x12).tessaly.node.v1.ChargeRevocationsRequest\x1a*.tessaly.node.v1.ChargeRevocationsResponse\x12Z\n" +
+	"\x11ChargeRevocations\x12).tessaly.node.v1.ChargeRevocationsRequest\x1a*.tessaly.node.v1.ChargeRevocationsResponse\x12X\n" +
+	"\vReportDebts\x12#.tessaly.node.v1.ReportDebtsRequest\x1a$.tessaly.node.v1.ReportDebtsResponse\x12g\n" +
+	"\x10ReportIndexUsage\x12(.tessaly.node.v1.ReportIndexUsageRequest\x1a).tessaly.node.v1.ReportIndexUsageResponse\x12Z\n" +
 	"\x14ReadValiditySnapshot\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12M\n" +
 	"\x06Follow\x12\x1e.tessaly.node.v1.FollowRequest\x1a\x1f.tessaly.node.v1.FollowResponse(\x010\x01\x12T\n" +
 	"\tProbeLogs\x12 .tessaly.node.v1.LogProbeRequest\x1a!.tessaly.node.v1.LogProbeResponse(\x010\x01B-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
@@ -2681,7 +2870,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
@@ -2699,85 +2888,100 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*FindRequestIDResponse)(nil),     // 13: tessaly.node.v1.FindRequestIDResponse
 	(*ChargeRevocationsRequest)(nil),  // 14: tessaly.node.v1.ChargeRevocationsRequest
 	(*ChargeRevocationsResponse)(nil), // 15: tessaly.node.v1.ChargeRevocationsResponse
-	(*SnapshotRequest)(nil),           // 16: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),             // 17: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),             // 18: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                  // 19: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),           // 20: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),          // 21: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                // 22: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),              // 23: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),           // 24: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),              // 25: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),               // 26: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),            // 27: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                // 28: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),               // 29: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),           // 30: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),            // 31: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 32: tessaly.node.v1.Grant
-	nil,                               // 33: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),              // 34: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 35: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 36: tessaly.v1.Error
-	(*v1.Account)(nil),                // 37: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 38: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 39: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 40: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 41: tessaly.logentry.v1.Mutation
+	(*ReportDebtsRequest)(nil),        // 16: tessaly.node.v1.ReportDebtsRequest
+	(*ReportDebtsResponse)(nil),       // 17: tessaly.node.v1.ReportDebtsResponse
+	(*ReportIndexUsageRequest)(nil),   // 18: tessaly.node.v1.ReportIndexUsageRequest
+	(*ReportIndexUsageResponse)(nil),  // 19: tessaly.node.v1.ReportIndexUsageResponse
+	(*SnapshotRequest)(nil),           // 20: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),             // 21: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),             // 22: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                  // 23: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),           // 24: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),          // 25: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                // 26: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),              // 27: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),           // 28: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),              // 29: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),               // 30: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),            // 31: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                // 32: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),               // 33: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),           // 34: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),            // 35: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                     // 36: tessaly.node.v1.Grant
+	nil,                               // 37: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                               // 38: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                               // 39: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                               // 40: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),              // 41: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 42: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 43: tessaly.v1.Error
+	(*v1.Account)(nil),                // 44: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 45: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 46: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 47: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 48: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	34, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	41, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	35, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	42, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	35, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	42, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	36, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	37, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	38, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	43, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	44, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	45, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	0,  // 14: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	36, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	39, // 16: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	40, // 17: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	26, // 18: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	23, // 19: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	24, // 20: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	25, // 21: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	19, // 22: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	22, // 23: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	33, // 24: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	28, // 25: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	29, // 26: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	32, // 27: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	31, // 28: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	41, // 29: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	1,  // 30: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 31: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 32: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 33: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	14, // 34: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	16, // 35: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	18, // 36: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	20, // 37: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 38: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 39: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 40: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	13, // 41: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	15, // 42: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	17, // 43: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	27, // 44: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	21, // 45: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	38, // [38:46] is the sub-list for method output_type
-	30, // [30:38] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	43, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	37, // 16: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	38, // 17: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	39, // 18: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	46, // 19: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	47, // 20: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	30, // 21: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	27, // 22: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	28, // 23: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	29, // 24: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	23, // 25: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	26, // 26: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	40, // 27: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	32, // 28: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	33, // 29: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	36, // 30: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	35, // 31: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	48, // 32: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	2,  // 33: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 34: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 35: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 36: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 37: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	14, // 38: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	16, // 39: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	18, // 40: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	20, // 41: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	22, // 42: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	24, // 43: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 44: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 45: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 46: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	13, // 47: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	15, // 48: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	17, // 49: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	19, // 50: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	21, // 51: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	31, // 52: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	25, // 53: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	44, // [44:54] is the sub-list for method output_type
+	34, // [34:44] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -2797,7 +3001,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

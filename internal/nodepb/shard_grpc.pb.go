@@ -24,6 +24,8 @@ const (
 	ShardService_Read_FullMethodName                 = "/tessaly.node.v1.ShardService/Read"
 	ShardService_FindRequestID_FullMethodName        = "/tessaly.node.v1.ShardService/FindRequestID"
 	ShardService_ChargeRevocations_FullMethodName    = "/tessaly.node.v1.ShardService/ChargeRevocations"
+	ShardService_ReportDebts_FullMethodName          = "/tessaly.node.v1.ShardService/ReportDebts"
+	ShardService_ReportIndexUsage_FullMethodName     = "/tessaly.node.v1.ShardService/ReportIndexUsage"
 	ShardService_ReadValiditySnapshot_FullMethodName = "/tessaly.node.v1.ShardService/ReadValiditySnapshot"
 	ShardService_Follow_FullMethodName               = "/tessaly.node.v1.ShardService/Follow"
 	ShardService_ProbeLogs_FullMethodName            = "/tessaly.node.v1.ShardService/ProbeLogs"
@@ -51,6 +53,11 @@ type ShardServiceClient interface {
 	FindRequestID(ctx context.Context, in *FindRequestIDRequest, opts ...grpc.CallOption) (*FindRequestIDResponse, error)
 	// ChargeRevocations debits a principal's rate limit, which the leader of one shard keeps.
 	ChargeRevocations(ctx context.Context, in *ChargeRevocationsRequest, opts ...grpc.CallOption) (*ChargeRevocationsResponse, error)
+	// ReportDebts tells a store what principals have used of their rate limits at the calling store, so that a change
+	// of leader refills no limit.
+	ReportDebts(ctx context.Context, in *ReportDebtsRequest, opts ...grpc.CallOption) (*ReportDebtsResponse, error)
+	// ReportIndexUsage gives the store's leaders a gateway's measurements. It ignores the shards that it does not lead.
+	ReportIndexUsage(ctx context.Context, in *ReportIndexUsageRequest, opts ...grpc.CallOption) (*ReportIndexUsageResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
 	// Follow carries the validity stream, releases and grants of every shard that the store leads.
@@ -115,6 +122,26 @@ func (c *shardServiceClient) ChargeRevocations(ctx context.Context, in *ChargeRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChargeRevocationsResponse)
 	err := c.cc.Invoke(ctx, ShardService_ChargeRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *shardServiceClient) ReportDebts(ctx context.Context, in *ReportDebtsRequest, opts ...grpc.CallOption) (*ReportDebtsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportDebtsResponse)
+	err := c.cc.Invoke(ctx, ShardService_ReportDebts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *shardServiceClient) ReportIndexUsage(ctx context.Context, in *ReportIndexUsageRequest, opts ...grpc.CallOption) (*ReportIndexUsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportIndexUsageResponse)
+	err := c.cc.Invoke(ctx, ShardService_ReportIndexUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -188,6 +215,11 @@ type ShardServiceServer interface {
 	FindRequestID(context.Context, *FindRequestIDRequest) (*FindRequestIDResponse, error)
 	// ChargeRevocations debits a principal's rate limit, which the leader of one shard keeps.
 	ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error)
+	// ReportDebts tells a store what principals have used of their rate limits at the calling store, so that a change
+	// of leader refills no limit.
+	ReportDebts(context.Context, *ReportDebtsRequest) (*ReportDebtsResponse, error)
+	// ReportIndexUsage gives the store's leaders a gateway's measurements. It ignores the shards that it does not lead.
+	ReportIndexUsage(context.Context, *ReportIndexUsageRequest) (*ReportIndexUsageResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
 	// Follow carries the validity stream, releases and grants of every shard that the store leads.
@@ -219,6 +251,12 @@ func (UnimplementedShardServiceServer) FindRequestID(context.Context, *FindReque
 }
 func (UnimplementedShardServiceServer) ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChargeRevocations not implemented")
+}
+func (UnimplementedShardServiceServer) ReportDebts(context.Context, *ReportDebtsRequest) (*ReportDebtsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportDebts not implemented")
+}
+func (UnimplementedShardServiceServer) ReportIndexUsage(context.Context, *ReportIndexUsageRequest) (*ReportIndexUsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportIndexUsage not implemented")
 }
 func (UnimplementedShardServiceServer) ReadValiditySnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadValiditySnapshot not implemented")
@@ -329,6 +367,42 @@ func _ShardService_ChargeRevocations_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ShardService_ReportDebts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportDebtsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).ReportDebts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_ReportDebts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).ReportDebts(ctx, req.(*ReportDebtsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ShardService_ReportIndexUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportIndexUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).ReportIndexUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_ReportIndexUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).ReportIndexUsage(ctx, req.(*ReportIndexUsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ShardService_ReadValiditySnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(SnapshotRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -376,6 +450,14 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChargeRevocations",
 			Handler:    _ShardService_ChargeRevocations_Handler,
+		},
+		{
+			MethodName: "ReportDebts",
+			Handler:    _ShardService_ReportDebts_Handler,
+		},
+		{
+			MethodName: "ReportIndexUsage",
+			Handler:    _ShardService_ReportIndexUsage_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
