@@ -29,7 +29,7 @@ const (
 	maxDocumentBytes = 1 << 20
 	// maxRandomDocumentBytes keeps an archive small, because each vault copy encrypts a document with its own key.
 	maxRandomDocumentBytes = 33 << 10
-	maxArchiveBytes        = 3 << 20
+	maxArchiveBytes        = 4 << 20
 )
 
 // releasedDocumentSizes surround the sizes at which a document's stored form changes.
