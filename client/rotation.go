@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,9 +24,25 @@ func findOpenRotation(operation Operation) (rotation RotateToken, found bool) {
 	return rotation, found && rotation.TTL == 0 && rotation.NewTokenID == ""
 }
 
+// getSuppliedTokenID returns the ID of the new token, if the operation's caller has generated one.
+func getSuppliedTokenID(operation Operation) string {
+	switch operation := operation.(type) {
+	case IssueToken:
+		return operation.TokenID
+	case *IssueToken:
+		return operation.TokenID
+	case RotateToken:
+		return operation.NewTokenID
+	case *RotateToken:
+		return operation.NewTokenID
+	default:
+		return ""
+	}
+}
+
 // fillLifetime gives a rotation that names no lifetime that of its old token. The client needs it before the write,
-// because it generates the new token, which contains its expiry.
-func (c *Client) fillLifetime(ctx context.Context, operation Operation) (Operation, error) {
+// because it generates the new token, which contains its expiry. newIDs has the IDs that the batch's caller has generated.
+func (c *Client) fillLifetime(ctx context.Context, operation Operation, newIDs map[string]bool) (Operation, error) {
 	rotation, found := findOpenRotation(operation)
 	if !found {
 		return operation, nil
@@ -44,7 +61,12 @@ func (c *Client) fillLifetime(ctx context.Context, operation Operation) (Operati
 		failure.Message = "read the old token's lifetime, because the rotation has no TTL: " + failure.Message
 		return nil, failure
 	}
-	rotation.TTL = registry.ComputeReplacementLifetime(id, record, time.Now())
+	if failure != nil && !newIDs[rotation.TokenID] {
+		// The shard will reject this rotation. A lifetime above the cluster's limit would reject its whole batch.
+		rotation.TTL = time.Minute
+		return rotation, nil
+	}
+	rotation.TTL = cmp.Or(record.GetRotationTtl().AsDuration(), registry.ComputeReplacementLifetime(id, record, time.Now(), 0))
 	return rotation, nil
 }
 
@@ -54,11 +76,16 @@ func (c *Client) fillLifetimes(ctx context.Context, operations []Operation) ([]O
 	group.SetLimit(maxConcurrentLifetimeReads)
 	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
-	filled := slices.Clone(operations)
+	filled, newIDs := slices.Clone(operations), make(map[string]bool)
+	for _, operation := range operations {
+		if id := getSuppliedTokenID(operation); id != "" {
+			newIDs[id] = true
+		}
+	}
 	for index, operation := range operations {
 		if _, found := findOpenRotation(operation); found {
 			group.Go(func() (err error) {
-				filled[index], err = c.fillLifetime(ctx, operation)
+				filled[index], err = c.fillLifetime(ctx, operation, newIDs)
 				return err
 			})
 		}

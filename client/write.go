@@ -59,7 +59,7 @@ func selectRequestID(options []WriteOption, operations ...*tessalyv1.Operation) 
 // Write runs one operation. It retries across gateways until the end of ctx or of
 // Options.RequestTimeout. OutcomeOf classifies the error.
 func (c *Client) Write(ctx context.Context, operation Operation, options ...WriteOption) (WriteResult, error) {
-	operation, err := c.fillLifetime(ctx, operation)
+	operation, err := c.fillLifetime(ctx, operation, nil)
 	if err != nil {
 		return WriteResult{}, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -34,7 +35,7 @@ func (s refusingStore) StartWrite(_ context.Context, request *nodepb.WriteReques
 
 // buildRefusingGateway returns a gateway with one shard, whose leader fails each write with the result of refuse.
 func buildRefusingGateway(refuse func(*nodepb.WriteRequest) error) *Gateway {
-	g := &Gateway{router: router{options: Options{Clock: new(clock.Clock), LocalStore: refusingStore{refuse: refuse}}}, admission: newAdmission()}
+	g := &Gateway{router: router{options: Options{Clock: new(clock.Clock), Topology: topology.NewCache(), LocalStore: refusingStore{refuse: refuse}}}, admission: newAdmission()}
 	g.majorityTime = clock.NewMajority(g.options.Clock)
 	g.metrics = newMetrics(g)
 	target := newShard(0, new(prober))

@@ -78,11 +78,19 @@ func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 		}
 		b.pending[index] = index
 	}
+	var expired []int
 	// An existing token continues too, because a recovery may have lost its alias.
 	err := b.runStep(ctx, importStep{isDryRun: true}, func(index int, result *tessalyv1.WriteResult) bool {
 		b.results[index] = result
-		return result.GetImportOutcome() != tessalyv1.ImportOutcome_IMPORT_OUTCOME_EXPIRED
+		isExpired := result.GetImportOutcome() == tessalyv1.ImportOutcome_IMPORT_OUTCOME_EXPIRED
+		if isExpired {
+			expired = append(expired, index)
+		}
+		return !isExpired
 	})
+	if err == nil {
+		err = b.checkExpiredSecrets(ctx, expired)
+	}
 	if err == nil {
 		err = b.bindAliases(ctx, isDryRun)
 	}
@@ -97,6 +105,15 @@ func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 			result.TokenId = b.ids[index].String()
 		}
 	}
+	return err
+}
+
+// checkExpiredSecrets rejects each expired token whose secret is imported under another ID, which may be valid.
+func (b *importBatch) checkExpiredSecrets(ctx context.Context, expired []int) error {
+	unexpired := b.pending
+	b.pending = expired
+	err := b.runStep(ctx, importStep{isAlias: true, isDryRun: true}, func(int, *tessalyv1.WriteResult) bool { return false })
+	b.pending = unexpired
 	return err
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -42,7 +41,7 @@ func (g *Gateway) fillRotationLifetimes(ctx context.Context, principal *nodepb.P
 				return nil //nolint:nilerr // PrepareOperation reports it.
 			}
 			times, err := g.readTokenTimes(groupContext, principal, id)
-			rotation.Ttl = durationpb.New(registry.ComputeReplacementLifetime(id, times, time.Now()))
+			rotation.Ttl = durationpb.New(registry.ComputeReplacementLifetime(id, times, g.readWriteTime(), g.options.Topology.GetMaxTokenLifetime()))
 			return ignoreTokenRejection(err)
 		})
 	}
@@ -78,5 +77,8 @@ func (g *Gateway) readTokenTimes(ctx context.Context, principal *nodepb.Principa
 		return nil, err
 	}
 	record := response.GetTokens()[0]
-	return &tessalyv1.Token{TokenId: record.GetTokenId(), CreateTime: record.GetCreateTime(), ExpireTime: record.GetExpireTime(), Imported: record.GetImported()}, nil
+	return &tessalyv1.Token{
+		TokenId: record.GetTokenId(), CreateTime: record.GetCreateTime(), ExpireTime: record.GetExpireTime(), Imported: record.GetImported(),
+		RotationTtl: durationpb.New(registry.ComputeReplacementLifetime(id, record, g.readWriteTime(), g.options.Topology.GetMaxTokenLifetime())),
+	}, nil
 }

@@ -299,10 +299,13 @@ func (s *writeSender) iterateForCompression(count int) iter.Seq[int] {
 }
 
 func (s *writeSender) prepareOperations(operations []*tessalyv1.Operation, now time.Time) ([]registry.Prepared, error) {
-	prepared := make([]registry.Prepared, len(operations))
+	prepared, maxLifetime := make([]registry.Prepared, len(operations)), s.gateway.options.Topology.GetMaxTokenLifetime()
 	for index := range s.iterateForCompression(len(operations)) {
 		var err error
-		if prepared[index], err = registry.PrepareOperation(operations[index], now); err != nil {
+		if prepared[index], err = registry.PrepareOperation(operations[index], now); err == nil {
+			err = registry.CheckNewLifetime(operations[index], now, maxLifetime)
+		}
+		if err != nil {
 			if len(operations) > 1 {
 				err = apierror.New(apierror.ReasonOf(err), "operations[%d]: %v", index, err)
 			}

@@ -133,6 +133,9 @@ func (n *node) openDirectory() (err error) {
 		NodeAddress: advertised.NodeAddress, GrpcAddress: advertised.GRPCAddress, HttpAddress: advertised.HTTPAddress,
 		IndexMemoryLimit: uint64(n.config.ComputeIndexMemoryLimit(memory.ReadLimit())), FormatLevel: logentry.FormatLevel,
 	}
+	if n.config.HasRole(config.RoleStore) {
+		n.self.MaxTokenLifetime = int64(n.config.Store.MaxTokenLifetime.Duration)
+	}
 	if member, found := n.topology.NodeByName(n.self.Name); found && member.Zone != n.self.Zone {
 		return fmt.Errorf("zone=%q, expected %q: to change a member's zone, remove it and add it with an empty data directory", n.self.Zone, member.Zone)
 	}

@@ -269,12 +269,17 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	if err != nil {
 		return registry.Outcome{}, err
 	}
+	now := l.options.MajorityTime.Read()
 	environment := registry.Environment{
 		Sequence:   proposal.position.GetSequence() + 1,
-		CommitTime: computeCommitTime(l.options.MajorityTime.Read().Earliest, proposal.position.GetCommitTime(), task.ObservedCommitTime),
+		CommitTime: computeCommitTime(now.Earliest, proposal.position.GetCommitTime(), task.ObservedCommitTime),
 		Random:     rand.Uint64,
 		Limits:     l.options.Limits,
 		Quota:      quota,
+	}
+	// A smaller lead comes from the commit times of other shards.
+	if lead := time.Duration(environment.CommitTime - now.Latest); lead > 2*clock.MaxSkew {
+		environment.CommitTimeLead = lead
 	}
 	if outcome, err = task.Evaluate(reader, environment); err != nil {
 		return registry.Outcome{}, err

@@ -17,10 +17,17 @@ type Environment struct {
 	// Sequence and CommitTime are those of the entry. Both increase from one entry to the next.
 	Sequence   uint64
 	CommitTime int64
+	// CommitTimeLead is how far CommitTime is ahead of the clocks. It is zero unless those have stepped back.
+	CommitTimeLead time.Duration
 	// Random returns unpredictable bits for account UIDs.
 	Random func() uint64
 	Limits Limits
 	Quota  Quota
+}
+
+// getClockTime returns the time that decides expiries and lifetimes, as it does in a check.
+func (e Environment) getClockTime() time.Time {
+	return time.Unix(0, e.CommitTime).Add(-e.CommitTimeLead)
 }
 
 // Outcome is the content of an entry, and the reply to send after its release.

@@ -158,7 +158,7 @@ func (e *evaluator) bindAlias(id token.ID, step *tessalyv1.ImportStep, epoch uin
 	switch bound, found := e.getBoundID(logentry.KindAlias, digestID); {
 	case found && bound != id:
 		return effect{}, newBoundSecretError(bound)
-	case found:
+	case found, step.GetDryRun() && e.isExpired(id):
 	case epoch != 0 && step.GetAliasEpoch() != epoch:
 		committed.importStep.NeedsSearch = true
 	default:
@@ -205,8 +205,11 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 	if err := e.authorize(PermissionWrite, name); err != nil {
 		return effect{}, err
 	}
-	if id.Expiry().Time().Compare(time.Unix(0, e.CommitTime)) <= 0 {
+	if e.isExpired(id) {
 		return effect{importOutcome: tessalyv1.ImportOutcome_IMPORT_OUTCOME_EXPIRED}, nil
+	}
+	if e.isAtOrBelowWatermark(id) {
+		return effect{}, newPreconditionError("expire_time=%s is before the shard's expiry watermark, which is ahead of the clocks", id.Expiry().Time().Format(time.RFC3339))
 	}
 	account := e.loadAccount(name).row
 	if marker := e.getMarker(id); marker != nil {

@@ -68,7 +68,7 @@ func (s *sweepStep) expireRequestBuckets() uint32 {
 	stored, watermark, oldest := s.getRequestBuckets(), s.getWatermark(), computeOldestRequestBucket(s.CommitTime)
 	retained := slices.Clone(stored)
 	for rest := retained; len(rest) > 0 && rest.getFirstBucket() < computeBucket(s.CommitTime, requestBucketWidth); rest = rest[requestBucketSize:] {
-		if rest.getFirstEnd() == 0 {
+		if end := rest.getFirstEnd(); end == 0 || end < minWatermarkTime && watermark >= minWatermarkTime {
 			binary.BigEndian.PutUint32(rest[4:], uint32(watermark))
 		}
 	}

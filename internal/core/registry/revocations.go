@@ -3,7 +3,6 @@ package registry
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -38,7 +37,7 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	if marker == nil {
 		// An ID without an account may be under any prefix. One that no issuance can have is that of a secret to be imported.
 		isUnrestricted := e.access.AllowsAll(PermissionRevoke)
-		if !isUnrestricted && (id.Expiry() >= token.NoExpiry || CheckLifetime(id, time.Unix(0, e.CommitTime), e.Limits.MaxTokenLifetime) != nil) {
+		if !isUnrestricted && (id.Expiry() >= token.NoExpiry || checkLifetime(id, e.getClockTime(), e.Limits.MaxTokenLifetime) != nil) {
 			return effect{}, apierror.New(reasonPermissionDenied, "principal=%q lacks scope %s without a prefix, which a secret that is not imported requires",
 				e.access.principalName, PermissionRevoke)
 		}

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -9,32 +10,36 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// ComputeReplacementLifetime returns the lifetime with which the token was issued, for a rotation that names none.
-// record is nil if the token was not found. The rotation then succeeds only if the same batch issues the token, at about now.
-func ComputeReplacementLifetime(id token.ID, record *tessalyv1.Token, now time.Time) time.Duration {
-	createTime := now
-	if record != nil {
+// ComputeReplacementLifetime returns the lifetime with which the token was issued, up to maxLifetime unless that is zero, for a
+// rotation that names none. record is nil if the token was not found. The rotation then succeeds only if the same batch issues
+// the token, at about now.
+func ComputeReplacementLifetime(id token.ID, record *tessalyv1.Token, now time.Time, maxLifetime time.Duration) time.Duration {
+	createTime, defaultLimit := now, DefaultLimits().MaxTokenLifetime
+	// An imported token has its commit time, which is ahead after the clocks have stepped back.
+	if record != nil && (!record.GetImported() || record.GetCreateTime().AsTime().Before(now)) {
 		createTime = record.GetCreateTime().AsTime()
 	}
 	// The expiry was rounded up. Without the truncation, each rotation would add up to a second.
 	lifetime := max(id.Expiry().Time().Sub(createTime).Truncate(time.Second), time.Second)
-	if record.GetImported() {
-		// Unlike an issuance, an import has no limit on the lifetime.
-		return min(lifetime, DefaultLimits().MaxTokenLifetime)
+	// Unlike an issuance, an import has no limit on the lifetime. A token that was not found may have been imported.
+	if record.GetImported() || record == nil && maxLifetime == 0 {
+		lifetime = min(lifetime, defaultLimit)
 	}
-	return lifetime
+	return min(lifetime, cmp.Or(maxLifetime, lifetime))
 }
 
-// BuildRotationReader returns a principal that may read where principal may write, or an error if that may rotate
-// nothing. Of what it reads, only a token's times may be disclosed.
+// BuildRotationReader returns a principal that may read where principal may both write and revoke, or an error if that lacks
+// either permission. Of what it reads, only a token's times may be disclosed.
 func BuildRotationReader(principal *nodepb.Principal) (*nodepb.Principal, error) {
 	access := NewAccess(principal)
 	reader := &nodepb.Principal{Name: principal.GetName(), Operator: principal.GetOperator()}
-	if access.AllowsAll(PermissionWrite) {
+	if access.AllowsAll(PermissionWrite) && access.AllowsAll(PermissionRevoke) {
 		reader.Scopes = append(reader.Scopes, PermissionRead.String())
 	}
-	for _, prefix := range access.prefixes[PermissionWrite] {
-		reader.Scopes = append(reader.Scopes, PermissionRead.String()+":"+prefix)
+	for _, prefix := range slices.Concat(access.prefixes[PermissionWrite], access.prefixes[PermissionRevoke]) {
+		if access.Allows(PermissionWrite, prefix) && access.Allows(PermissionRevoke, prefix) {
+			reader.Scopes = append(reader.Scopes, PermissionRead.String()+":"+prefix)
+		}
 	}
 	return reader, cmp.Or(access.RequireAny(PermissionWrite), access.RequireAny(PermissionRevoke))
 }

@@ -16,6 +16,10 @@ const (
 	MaxSweepRecords = 256
 	// watermarkInterval is the least time between two advances of the watermark.
 	watermarkInterval = 5 * time.Second
+	// A watermark below minWatermarkTime, which is in 1978, is not a time but a new shard's count of seconds.
+	minWatermarkTime = 1 << 28
+	// originSize is the size of the KindOrigin row.
+	originSize = 8
 )
 
 // Sweeper advances a shard's expiry watermark and removes the rows that no longer decide anything. A
@@ -74,6 +78,9 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 
 // advanceWatermark moves the watermark toward its target by no more than the monotonic time that has
 // passed, so a wall clock that jumps ahead cannot expire tokens for good.
+//
+// A new shard has no earlier watermark to bound the first. So it counts the seconds for which it has had a leader, until the first token
+// can be WatermarkLag past its expiry. It then takes the earlier of what the clocks say now and what they said at its first entry.
 func (s *Sweeper) advanceWatermark(step *sweepStep, monotonicTime time.Duration) {
 	if !s.isStarted {
 		s.isStarted, s.accountedThrough = true, monotonicTime
@@ -85,9 +92,13 @@ func (s *Sweeper) advanceWatermark(step *sweepStep, monotonicTime time.Duration)
 	// Time that the target leaves unused is dropped, not saved for a later jump.
 	s.accountedThrough += elapsed
 	current := int64(step.getWatermark())
-	next := min(time.Unix(0, step.CommitTime).Add(-step.Limits.WatermarkLag).Unix(), math.MaxUint32-1)
-	if current != 0 {
-		next = min(next, current+int64(elapsed/time.Second))
+	target := min(step.getClockTime().Add(-step.Limits.WatermarkLag).Unix(), math.MaxUint32-1)
+	next := min(target, current+int64(elapsed/time.Second))
+	if ledTime := time.Duration(next) * time.Second; current < minWatermarkTime && ledTime >= step.Limits.WatermarkLag {
+		next = target
+		if origin, _ := step.getValue(logentry.SingletonKey(logentry.KindOrigin)); len(origin) == originSize {
+			next = min(target, time.Unix(0, int64(binary.BigEndian.Uint64(origin))).Add(ledTime-step.Limits.WatermarkLag).Unix())
+		}
 	}
 	if next > current {
 		step.putRow(logentry.SingletonKey(logentry.KindWatermark), &logentry.WatermarkRow{Expiry: uint32(next)})

@@ -27,9 +27,9 @@ func (f *fixture) issueWithDocuments(account string, count int, lifetime time.Du
 func TestWatermarkAdvancesNoFasterThanMonotonicTime(t *testing.T) {
 	f := newFixture(t)
 	f.sweep()
-	f.advanceTime(time.Minute)
+	f.advanceTime(time.Hour + time.Minute)
 	f.sweep()
-	expected := startTime.Add(time.Minute - time.Hour)
+	expected := startTime.Add(time.Minute)
 	require.Equal(t, expected, f.getWatermark())
 
 	f.advanceTime(time.Second)
@@ -121,4 +121,17 @@ func TestSweepRemovesADeletedAccountInBoundedSteps(t *testing.T) {
 		require.Equal(t, expected, f.Rows.Count(kind), "kind=%#x", kind)
 	}
 	require.Equal(t, stateActive, f.getToken(successor).GetState())
+}
+
+func TestWrongClocksAtOneTimeCannotAdvanceTheFirstWatermark(t *testing.T) {
+	const step = 24 * time.Hour
+	for name, offsets := range map[string][2]time.Duration{"at the bootstrap": {step, 0}, "an hour later": {0, step}} {
+		f := newFixture(t)
+		f.Now = f.Now.Add(offsets[0])
+		f.Commit([]*logentry.Mutation{logentry.NewOriginMutation(f.Now.UnixNano())})
+		f.sweepFor(30 * time.Minute)
+		f.Now = f.Now.Add(offsets[1] - offsets[0])
+		f.sweepFor(time.Hour)
+		require.WithinDuration(t, startTime.Add(30*time.Minute), f.getWatermark(), time.Second, name)
+	}
 }

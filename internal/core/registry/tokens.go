@@ -77,12 +77,11 @@ func (e *evaluator) checkNewID(field, idText string) (token.ID, error) {
 	if err != nil {
 		return id, err
 	}
-	expiry := id.Expiry().Time()
-	if lifetime := expiry.Sub(time.Unix(0, e.CommitTime)); lifetime-lifetimeTolerance > e.Limits.MaxTokenLifetime {
-		return id, newArgumentError("token lifetime=%v, expected at most %v", lifetime.Truncate(time.Second), e.Limits.MaxTokenLifetime)
+	if err := checkLifetime(id, e.getClockTime(), e.Limits.MaxTokenLifetime); err != nil {
+		return id, err
 	}
 	if e.isAtOrBelowWatermark(id) {
-		return id, newArgumentError("%s=%s expired at %s, before the expiry watermark", field, idText, expiry.Format(time.RFC3339))
+		return id, newArgumentError("%s=%s expired at %s, before the expiry watermark", field, idText, id.Expiry().Time().Format(time.RFC3339))
 	}
 	switch marker := e.getMarker(id); {
 	case marker == nil:
@@ -102,7 +101,11 @@ func (e *evaluator) isAtOrBelowWatermark(id token.ID) bool {
 
 func (e *evaluator) createToken(record *tokenRecord, createdSequence uint64, document []byte) {
 	e.recordFencedIssuance(record)
-	record.row.CreatedSequence, record.row.Revision, record.row.CreateTime = createdSequence, e.Sequence, e.CommitTime
+	record.row.CreatedSequence, record.row.Revision, record.row.CreateTime = createdSequence, e.Sequence, e.getClockTime().UnixNano()
+	// A restore orders an import and its fence by this time, since every import has the same created sequence.
+	if record.row.GetImported() {
+		record.row.CreateTime = e.CommitTime
+	}
 	e.putRow(record.buildKey(logentry.KindToken), record.row)
 	e.putRow(logentry.IDKey(logentry.KindTokenMarker, record.id), &logentry.TokenMarkerRow{Account: record.account, AccountUid: record.uid})
 	if len(document) > 0 {
@@ -130,7 +133,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	}
 	account := e.loadAccount(old.account)
 	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
-	if result, reason := Decide(facts, e.CommitTime); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+	if result, reason := Decide(facts, e.getClockTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
 		return effect{}, newPreconditionError("token_id=%s predates a recovery whose loss no operator has accepted", old.id)
 	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
@@ -141,6 +144,9 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	id, err := e.checkNewID("new_token_id", request.GetNewTokenId())
 	if err != nil {
 		return effect{}, err
+	}
+	if e.isExpired(id) {
+		return effect{}, newArgumentError("new_token_id=%s expired at %s, expected a replacement that is valid", id, id.Expiry().Time().Format(time.RFC3339))
 	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
 	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, old.id))
