@@ -38,7 +38,7 @@ type lifeCycle struct {
 	generator dataset.Generator
 	// targets are restorable times at which the model's state is exact.
 	targets []time.Time
-	// archivedRevocations, unless nil, has the revocations that a recovery has lost and the vault has. The acceptance or the next restore applies them.
+	// archivedRevocations, unless nil, has the revocations that a recovery has lost and the vault has. They hold from the acceptance on.
 	archivedRevocations *registryModel
 }
 
@@ -215,7 +215,6 @@ func (c *lifeCycle) restoreRandomly(event string) {
 		description := fmt.Sprintf("restore %d of prefix=%s to %s %s", count, prefix, formatTime(target), event)
 		c.t.Log(description)
 		job := c.restoreModelled(prefix, target)
-		c.applyArchivedRevocations()
 		c.requireModelledContent(description, c.operator)
 		c.targets, target = append(c.targets, job.OpenTime, job.CloseTime), job.OpenTime
 	}
@@ -285,7 +284,6 @@ func (c *lifeCycle) expireTokens() {
 		c.waitUntilSwept(issued.TokenID)
 	}
 	c.restoreModelled(name, issued.CommitTime)
-	c.applyArchivedRevocations()
 }
 
 // startStoppedNodes starts every stopped node but the excluded ones. The live nodes keep their stepped clocks.
@@ -488,12 +486,10 @@ func (c *lifeCycle) finishRecovery() {
 	accept := []string{"accept", "--missing-since", formatTime(status.MissingSince)}
 	if c.archivedRevocations != nil && c.hasChance(50) {
 		c.runner.runRecoveryCommand(exitSuccess, accept...).requireShards(c.t, "accepted", "")
-		c.applyArchivedRevocations()
-	} else if c.archivedRevocations != nil {
-		c.liveRunner.runRecoveryCommand(exitSuccess, append(accept, "--without-vault")...).requireShards(c.t, "accepted", "")
 	} else {
 		c.acceptLoss(status)
 	}
+	c.applyArchivedRevocations()
 	c.waitForClosedGaps()
 	c.waitUntilHealthy()
 }

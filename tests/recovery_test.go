@@ -32,10 +32,12 @@ type recoveryOutput struct {
 	MissingSince     time.Time `json:"missing_since"`
 	MissingUntil     time.Time `json:"missing_until"`
 	Shards           []struct {
-		Shard  uint32 `json:"shard"`
-		Epoch  uint64 `json:"epoch"`
-		State  string `json:"state"`
-		Source string `json:"source"`
+		Shard         uint32   `json:"shard"`
+		Epoch         uint64   `json:"epoch"`
+		State         string   `json:"state"`
+		Source        string   `json:"source"`
+		PendingCopies []string `json:"pending_copies"`
+		AwaitedStores []string `json:"awaited_stores"`
 	} `json:"shards"`
 }
 
@@ -69,10 +71,16 @@ func (c *restoreCluster) acceptLoss(status recoveryOutput) {
 	c.liveRunner.runRecoveryCommand(exitSuccess, "accept", "--missing-since", formatTime(status.MissingSince)).requireShards(c.t, "accepted", "")
 }
 
-// requireQuarantined requires that every gateway refuses the secrets, although it answers for a new token of account.
+// requireQuarantined requires that every gateway refuses the secrets and a new token of account, although it answers for
+// a new account of that shard.
 func (c *restoreCluster) requireQuarantined(account string, secrets ...string) {
 	c.t.Helper()
-	c.requireValid(c.commitWrite(client.IssueToken{Account: account}).Token)
+	newAccount := fmt.Sprint("quarantine/", time.Now().UnixNano())
+	for c.GetShard(newAccount) != c.GetShard(account) {
+		newAccount = fmt.Sprint("quarantine/", time.Now().UnixNano())
+	}
+	c.requireValid(c.createAccountWithToken(newAccount).Token)
+	secrets = append(slices.Clip(secrets), c.commitWrite(client.IssueToken{Account: account}).Token)
 	for _, name := range c.listGateways() {
 		connection := c.dialGateway(name)
 		for index, secret := range secrets {
@@ -368,6 +376,15 @@ func (c *restoreCluster) requireAbandonedSequence(name string, shard uint32, seq
 	paths, err := filepath.Glob(filepath.Join(c.getNode(name).DataDirectory, "abandoned", fmt.Sprintf("shard-%04d-sequence-*", shard)))
 	require.NoError(c.t, err)
 	require.Len(c.t, paths, 1, "store=%s", name)
+	// The store has the database open while it sends its revocations.
+	epochs := map[uint32]uint64{}
+	for _, recovered := range c.liveRunner.runRecoveryCommand(exitSuccess, "status").Shards {
+		epochs[recovered.Shard] = recovered.Epoch
+	}
+	c.waitUntil(func() error {
+		_, err := os.Stat(filepath.Join(paths[0], fmt.Sprint("merged-into-epoch-", epochs[shard])))
+		return err
+	})
 	db, err := statedb.Open(statedb.Options{Directory: paths[0], FS: vfs.Default, CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(c.t, err)
 	defer func() { require.NoError(c.t, db.Close()) }()

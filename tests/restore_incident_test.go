@@ -243,7 +243,7 @@ func TestRestoreReappliesRevocationsThatARecoveryLost(t *testing.T) {
 	account, err := c.operator.GetAccount(c.ctx, "app/account")
 	require.NoError(t, err)
 	require.Equal(t, client.StateRevoked, account.State)
-	require.Equal(t, 4+testShardCount, report.RevocationsReapplied)
+	require.Zero(t, report.RevocationsReapplied, "the copy sends its revocations before a restore is approved")
 
 	require.NoError(t, c.StopNodes("vault-c"))
 	c.runner.runText(exitSuccess, "restore", "run", "--yes", "--allow-missing-copies", "--prefix", "app/", "--to", formatTime(target))

@@ -69,7 +69,7 @@ func TestRevocationAfterTrustingAnOlderDiskHolds(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, GatewaysPerZone: 1})
 	lost, subject := c.createAccountWithToken(ledgerAccount), c.commitWrite(client.IssueToken{Account: ledgerAccount})
 	last := c.loseWritesOfA1(lost)
-	stopWatchingLost := c.watchNeverValid(lost.Token)
+	c.watchNeverValid(lost.Token)
 	trusted := c.trustDisks([]string{"b1", "c1"}, "b1")
 	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
 	c.watchNeverValid(subject.Token)
@@ -80,7 +80,6 @@ func TestRevocationAfterTrustingAnOlderDiskHolds(t *testing.T) {
 	require.Contains(t, trusted.Shards[c.GetShard(ledgerAccount)].ContradictedBy, "gateway:gateway-b1")
 	c.requireAbandonedSequence("a1", c.GetShard(ledgerAccount), last.Revision)
 	c.requireQuarantined(ledgerAccount, lost.Token)
-	stopWatchingLost()
 	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
 	require.NoError(t, c.KillNodes("c1"))
 	c.commitWrite(client.IssueToken{Account: ledgerAccount})
@@ -128,7 +127,7 @@ func TestTrustingAnOlderDiskCanContinueFromTheVault(t *testing.T) {
 	require.True(t, c.checkUntilAnswered(registryClient, last.Token).Valid)
 }
 
-// No disk is older, so nothing is lost, quarantined or copied.
+// No disk is older, so nothing is lost or copied.
 func TestOneCommandEndsTheWaitOfRebootedStores(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 4})
 	monitor, token := c.startMonitor(ledgerAccount)
@@ -158,6 +157,7 @@ func TestOneCommandEndsTheWaitOfRebootedStores(t *testing.T) {
 	for _, shard := range c.trustDisks(nil).Shards {
 		require.Empty(t, shard.ContradictedBy)
 	}
+	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
 	monitor.waitForAnswers(survivors...)
 	for _, name := range survivors {
 		require.NoDirExists(t, filepath.Join(c.getNode(name).DataDirectory, "abandoned"))

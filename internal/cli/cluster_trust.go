@@ -24,6 +24,7 @@ type trustDiskOutput struct {
 	Shards           []trustedShardOutput `json:"shards"`
 	UnreachableNodes []string             `json:"unreachable_nodes"`
 	VaultUnknown     bool                 `json:"vault_unknown"`
+	Problems         []string             `json:"problems"`
 }
 
 type trustedShardOutput struct {
@@ -40,8 +41,8 @@ func newTrustDiskCommand(app *application) *cobra.Command {
 		Short: "End the wait of rebooted stores for a voter that is down",
 		Long: `After a reboot, a store votes only once every other voter has confirmed that its disk is not an older copy. If one
 is down, this command continues each waiting shard from its newest reachable log, in a new epoch. It trusts the named
-stores, or all. A shard is quarantined if a gateway, the vault or a store shows that its log lacks writes. Otherwise
-an older disk loses acknowledged writes unnoticed, and tokens that they revoked become valid again.`,
+stores, or all. A disk may be an older copy after all, so the shards are quarantined until the absent voters return without
+further writes, or until 'tessaly recovery accept'. Writes and revocations work meanwhile.`,
 		Example: `  tessaly cluster trust-disk --dry-run
   tessaly cluster trust-disk --yes`,
 		RunE: func(command *cobra.Command, names []string) error {
@@ -70,8 +71,8 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 	if plan.VaultUnknown && len(plan.Shards) > 0 && !request.WithoutVault {
 		return errors.New("no vault copy has reported to these stores, so an older disk could go unnoticed; nothing changed. Start a copy, or pass --without-vault")
 	}
-	if err := app.confirm(ctx, "Start a new epoch for %d shards, of which %d are known to lack writes and will be quarantined? The other disks must not be restored copies.",
-		len(result.Shards), result.countQuarantined()); err != nil {
+	if err := app.confirm(ctx, "Start a new epoch, in quarantine, for %d shards, of which %d are known to lack writes?",
+		len(result.Shards), result.countContradicted()); err != nil {
 		return err
 	}
 	request.ValidateOnly = false
@@ -96,7 +97,7 @@ func planTrust(ctx context.Context, cluster tessalyv1.ClusterServiceClient, requ
 	request.ValidateOnly = true
 	for start := time.Now(); ; time.Sleep(recoveryPollInterval) {
 		plan, err := cluster.ForceVerification(ctx, request)
-		if err != nil || !plan.VaultUnknown || len(plan.Shards) == 0 || time.Since(start) > vaultReportTimeout {
+		if err != nil || !plan.VaultUnknown || request.WithoutVault || len(plan.Shards) == 0 || time.Since(start) > vaultReportTimeout {
 			return plan, err
 		}
 	}
@@ -105,13 +106,14 @@ func planTrust(ctx context.Context, cluster tessalyv1.ClusterServiceClient, requ
 func newTrustDiskOutput(response *tessalyv1.ForceVerificationResponse, isStarted bool) trustDiskOutput {
 	return trustDiskOutput{
 		Started: isStarted, Groups: append([]uint32{}, response.Groups...), UnreachableNodes: replaceNil(response.UnreachableNodes), VaultUnknown: response.VaultUnknown,
+		Problems: replaceNil(response.Problems),
 		Shards: convertAll(response.Shards, func(shard *tessalyv1.TrustedShard) trustedShardOutput {
 			return trustedShardOutput{shard.Shard, shard.Source, replaceNil(shard.ContradictedBy), shard.AwaitsVault}
 		}),
 	}
 }
 
-func (o trustDiskOutput) countQuarantined() (count int) {
+func (o trustDiskOutput) countContradicted() (count int) {
 	for _, shard := range o.Shards {
 		if len(shard.ContradictedBy) > 0 {
 			count++
@@ -136,6 +138,9 @@ func (o trustDiskOutput) printText(output io.Writer) {
 	if o.VaultUnknown {
 		fields = append(fields, field{"warning", "the vault is unreachable, and was not compared with the disks"})
 	}
+	for _, problem := range o.Problems {
+		fields = append(fields, field{"stays down", problem})
+	}
 	if !o.Started {
 		fields = append(fields, field{"next", "repeat the command without --dry-run"})
 	} else {
@@ -143,8 +148,8 @@ func (o trustDiskOutput) printText(output io.Writer) {
 			fields = append(fields, field{"next", "a vault operator runs 'tessaly recovery approve'"})
 		}
 		fields = append(fields, field{"next", "if there is a vault, its operator runs 'tessaly vault epoch open' to resume archiving"})
-		if o.countQuarantined() > 0 {
-			fields = append(fields, field{"next", "'tessaly recovery status' shows the quarantine, and how to end it"})
+		if len(o.Shards) > 0 {
+			fields = append(fields, field{"next", "checks are refused during the quarantine; 'tessaly recovery status' shows how to end it"})
 		}
 	}
 	fmt.Fprintln(output)

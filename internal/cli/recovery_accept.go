@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,11 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
+
+// acceptFlagNames replaces the fields of a request that a refusal names with their flags.
+var acceptFlagNames = strings.NewReplacer("set without_vault", "pass --without-vault", "set allow_missing_copies", "pass --allow-missing-copies")
 
 // acceptOptions are the flags of `recovery accept`.
 type acceptOptions struct {
@@ -33,8 +38,8 @@ func newRecoveryAcceptCommand(app *application) *cobra.Command {
 repeat the revocations that you know of, or revoke older tokens by prefix. The command waits until every
 recovered shard serves, and is refused if one may lack writes from before TIME.
 
-If the vault took no part in the recovery, its revocations must be applied first, which any restore does. With both
-profiles, this command opens the vault's epoch and runs an empty restore by itself.`,
+It also waits until every reachable store and vault copy has sent its revocations; the others do so when they return.
+If the vault took no part in the recovery, every copy is needed, and with both profiles the command opens the vault's epoch.`,
 		Example: `  tessaly recovery accept --missing-since 2027-01-07T14:30:00Z`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -58,12 +63,12 @@ func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1
 	if err != nil {
 		return err
 	}
-	request := &tessalyv1.AcceptLossRequest{Epochs: map[uint32]uint64{}, WithoutVault: options.withoutVault}
-	needsVault := false
+	request := &tessalyv1.AcceptLossRequest{Epochs: map[uint32]uint64{}, WithoutVault: options.withoutVault, AllowMissingCopies: options.allowsMissingCopies}
+	opensEpoch := false
 	for _, shard := range shards {
 		if shard.State == tessalyv1.RecoveryState_RECOVERY_STATE_QUARANTINED {
 			request.Epochs[shard.Shard] = shard.Epoch
-			needsVault = needsVault || shard.MayLackVaultRevocations && !options.withoutVault
+			opensEpoch = opensEpoch || !shard.VaultTookPart
 		}
 	}
 	if len(request.Epochs) == 0 {
@@ -73,29 +78,27 @@ func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1
 	if time.Time(stated.MissingSince).Before(options.missingSince) {
 		return fmt.Errorf("writes may be missing since %s, which is before --missing-since=%s; nothing changed", stated.MissingSince, timestamp(options.missingSince))
 	}
-	if needsVault && cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable)) == "" {
-		return errors.New("the vault may have revocations that the cluster lost; nothing changed. Add --vault-config, or first have a vault operator " +
-			"run 'tessaly vault epoch open' and approve a restore of any range. If the vault cannot return, pass --without-vault")
-	}
 	if err := app.confirm(ctx, "Accept that tokens revoked between %s and %s may become valid again?", stated.MissingSince, stated.MissingUntil); err != nil {
 		return err
 	}
-	if needsVault {
-		if err := app.runRestoreSession(bothAuthorities, func(s *restoreSession) error {
-			s.allowsMissingCopies = options.allowsMissingCopies
-			return s.reapplyRevocations(ctx, listRecoveredTogether(shards, request.Epochs))
-		}); err != nil {
+	usesVault := opensEpoch && !options.withoutVault && cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable)) != ""
+	if usesVault {
+		if err := resumeArchiving(ctx, app, listRecoveredTogether(shards, request.Epochs)); err != nil {
 			return fmt.Errorf("the quarantine continues: %w", err)
 		}
 	}
 	accepted, err := recovery.AcceptLoss(ctx, request)
+	// A copy that has just started may not have reached the leaders yet.
+	for start := time.Now(); usesVault && client.ReasonOf(err) == client.ReasonFailedPrecondition && time.Since(start) < app.timeout && wakeup.Sleep(ctx, recoveryPollInterval); {
+		accepted, err = recovery.AcceptLoss(ctx, request)
+	}
 	if err != nil {
-		return err
+		return withExitCode(getExitCode(err), errors.New(acceptFlagNames.Replace(formatError(err))))
 	}
 	return app.printRecovery(accepted.Shards)
 }
 
-// listRecoveredTogether returns the shards that are in one of epochs. `cluster trust-disk` quarantines only some of them.
+// listRecoveredTogether returns the shards that are in one of epochs. The quarantine of some may have ended by itself.
 func listRecoveredTogether(shards []*tessalyv1.ShardRecovery, epochs map[uint32]uint64) (numbers []uint32) {
 	selected := slices.Collect(maps.Values(epochs))
 	for _, shard := range shards {
@@ -106,38 +109,26 @@ func listRecoveredTogether(shards []*tessalyv1.ShardRecovery, epochs map[uint32]
 	return numbers
 }
 
-// reapplyRevocations opens the vault's epoch for shards, and restores a range that has no account. That writes only
-// the revocations that the cluster lacks.
-func (s *restoreSession) reapplyRevocations(ctx context.Context, shards []uint32) error {
-	openEpochs(ctx, s.app, s.vault, shards)
-	restore := client.Restore{Range: client.KeyRange{Prefix: client.GenerateRestoreJobID() + "/"}}
-	plan, err := s.waitForEveryCopy(ctx, &restore)
+// resumeArchiving opens the vault's epoch for shards. It then waits, for at most --timeout, until no reachable copy
+// refuses to plan a restore to the present.
+func resumeArchiving(ctx context.Context, app *application, shards []uint32) error {
+	vault, err := app.openVaultClient("")
 	if err != nil {
 		return err
 	}
-	job, err := s.applyRestore(ctx, restore, plan)
-	if err = cmp.Or(err, checkNotCancelled(job)); err == nil {
-		s.app.printProgress("Reapplied %d revocations from the vault.", job.GetReport().GetRevocationsReapplied())
-	}
-	return err
-}
-
-// waitForEveryCopy sets restore.TargetTime to the present until every copy can plan it, or --timeout has passed.
-func (s *restoreSession) waitForEveryCopy(ctx context.Context, restore *client.Restore) (*vaultv1.RestorePlan, error) {
-	for start := time.Now(); ; time.Sleep(recoveryPollInterval) {
-		restore.TargetTime = time.Now()
-		var plan *vaultv1.RestorePlan
-		var failure error
-		for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.PlanRestore, &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification()}) {
-			plan, failure = cmp.Or(plan, result.value), cmp.Or(failure, result.err)
-		}
-		switch isLate := time.Since(start) > s.app.timeout || ctx.Err() != nil; {
-		case failure == nil || isLate && plan != nil && s.allowsMissingCopies:
-			return plan, nil
-		case isLate && plan != nil:
-			return nil, newMissingCopyError(failure)
-		case isLate:
-			return nil, fmt.Errorf("no vault copy has the new epoch yet; repeat the command, or pass --without-vault if the vault cannot return: %w", failure)
+	defer vault.Close()
+	opened := openEpochs(ctx, app, vault, shards)
+	ctx, cancel := context.WithTimeout(ctx, app.timeout)
+	defer cancel()
+	for {
+		restore := client.Restore{Range: client.KeyRange{Prefix: client.GenerateRestoreJobID() + "/"}, TargetTime: time.Now()}
+		results := callRestoreCopies(ctx, opened, vaultv1.RestoreServiceClient.PlanRestore, &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification()})
+		index := slices.IndexFunc(results, func(result copyResult[*vaultv1.RestorePlan]) bool { return result.err != nil })
+		if index < 0 {
+			return nil
+		} else if !wakeup.Sleep(ctx, recoveryPollInterval) {
+			app.printProgress("warning: a copy does not have the new epoch yet: %v", results[index].err)
+			return nil
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -13,10 +14,14 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 // maxParallelTransfers bounds the shards that the vault sends at one time.
 const maxParallelTransfers = 12
+
+// seedChangeDelay lets a store learn that it has become a shard's seed.
+const seedChangeDelay = time.Second
 
 // shardTransfer is a waiting shard, and the copy that has its newest state.
 type shardTransfer struct {
@@ -52,26 +57,57 @@ func runRecoveryApprove(ctx context.Context, app *application, client *vaultClie
 	if err != nil {
 		return err
 	}
+	shards, failures := map[uint32]*tessalyv1.ShardRecovery{}, map[uint32]error{}
+	for len(transfers) > 0 {
+		results, err := sendTransfers(ctx, app, client, transfers)
+		if err != nil {
+			return err
+		}
+		for _, result := range results {
+			shards[result.value.Shard], failures[result.value.Shard] = result.value, result.err
+		}
+		transfers = nil
+		// A store that returns with a newer log takes a shard over, in a further epoch.
+		if errors.Join(slices.Collect(maps.Values(failures))...) != nil && wakeup.Sleep(ctx, seedChangeDelay) {
+			transfers, _ = planTransfers(ctx, app, client) // Without a plan, the failures stand.
+			transfers = slices.DeleteFunc(transfers, func(transfer shardTransfer) bool { return transfer.Epoch <= shards[transfer.Shard].GetEpoch() })
+		}
+	}
+	numbers := slices.Sorted(maps.Keys(shards))
+	err = cmp.Or(convertAll(numbers, func(shard uint32) error { return failures[shard] })...)
+	return cmp.Or(app.printRecovery(convertAll(numbers, func(shard uint32) *tessalyv1.ShardRecovery { return shards[shard] })), err)
+}
+
+// sendTransfers asks for a confirmation, and returns the result of each transfer.
+func sendTransfers(ctx context.Context, app *application, client *vaultClient, transfers []shardTransfer) ([]copyResult[*tessalyv1.ShardRecovery], error) {
 	for _, transfer := range transfers {
 		app.printProgress("shard %d: started by %s on store %s; copy %s has the state of %s", transfer.Shard, transfer.StartedBy, transfer.Store,
 			transfer.sender.copies[0].name, cmp.Or(convertTimestamp(transfer.CommitTime).String(), "no time"))
 	}
 	if err := app.confirm(ctx, "Send %d shards to these stores, and start a new history for them?", len(transfers)); err != nil {
-		return err
+		return nil, err
 	}
 	openEpochs(ctx, app, client, convertAll(transfers, shardTransfer.GetShard))
 
-	shards := make([]*tessalyv1.ShardRecovery, len(transfers))
+	results := make([]copyResult[*tessalyv1.ShardRecovery], len(transfers))
 	var sends errgroup.Group
 	sends.SetLimit(maxParallelTransfers)
 	for index, transfer := range transfers {
-		sends.Go(func() (err error) {
-			shards[index], err = transfer.send(ctx)
-			return err
+		sends.Go(func() error {
+			results[index].value, results[index].err = transfer.send(ctx)
+			return nil
 		})
 	}
-	err = sends.Wait()
-	return cmp.Or(app.printRecovery(shards), err)
+	return results, sends.Wait()
+}
+
+// compareOffers orders the states that two copies have for a waiting shard. Sequences are comparable only within an epoch.
+func compareOffers(left, right *vaultv1.WaitingShard) int {
+	order := cmp.Or(cmp.Compare(left.GetStateEpoch(), right.GetStateEpoch()), cmp.Compare(left.Sequence, right.Sequence))
+	if left.StateEpoch == nil || right.StateEpoch == nil {
+		order = left.CommitTime.AsTime().Compare(right.CommitTime.AsTime())
+	}
+	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), order)
 }
 
 // planTransfers returns the waiting shards in ascending order. A copy that does not answer is reported and left out.
@@ -90,7 +126,7 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient) (
 			app.printProgress("warning: vault copy %s: %s", result.copyName, problem)
 		}
 		for _, waiting := range result.value.GetShards() {
-			if best := newest[waiting.Shard]; best.WaitingShard == nil || cmp.Or(cmp.Compare(waiting.Epoch, best.Epoch), cmp.Compare(waiting.Sequence, best.Sequence)) > 0 {
+			if best := newest[waiting.Shard]; best.WaitingShard == nil || compareOffers(waiting, best.WaitingShard) > 0 {
 				newest[waiting.Shard] = shardTransfer{waiting, &vaultClient{role: client.role, copies: client.copies[index : index+1]}}
 			}
 		}
@@ -102,17 +138,21 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient) (
 }
 
 // openEpochs precedes the transfers, so that each copy records the boundary as an epoch. One that misses the call
-// follows another copy across it, and records an ordinary gap.
-func openEpochs(ctx context.Context, app *application, client *vaultClient, shards []uint32) {
+// follows another copy across it. The result calls only the copies that have succeeded.
+func openEpochs(ctx context.Context, app *application, client *vaultClient, shards []uint32) *vaultClient {
+	opened := &vaultClient{role: client.role}
 	ctx, cancel := context.WithTimeout(ctx, app.timeout)
 	defer cancel()
-	for _, result := range callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.PolicyResponse, error) {
+	for index, result := range callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.PolicyResponse, error) {
 		return vaultv1.NewVaultServiceClient(connection).OpenEpoch(ctx, &vaultv1.OpenEpochRequest{Shards: shards})
 	}) {
 		if result.err != nil {
 			app.printProgress("warning: no epoch was opened: %v", result.err)
+		} else {
+			opened.copies = append(opened.copies, client.copies[index])
 		}
 	}
+	return opened
 }
 
 // send has no timeout, because the duration grows with the shard. It describes the shard after an error too.

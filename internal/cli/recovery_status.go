@@ -23,15 +23,17 @@ type recoveryOutput struct {
 }
 
 type shardRecoveryOutput struct {
-	Shard        uint32    `json:"shard"`
-	Epoch        uint64    `json:"epoch"`
-	State        string    `json:"state"`
-	Source       string    `json:"source,omitempty"`
-	MissingSince timestamp `json:"missing_since"`
-	MissingUntil timestamp `json:"missing_until"`
-	StartedBy    string    `json:"started_by,omitempty"`
-	AcceptedBy   string    `json:"accepted_by,omitempty"`
-	Problem      string    `json:"problem,omitempty"`
+	Shard         uint32    `json:"shard"`
+	Epoch         uint64    `json:"epoch"`
+	State         string    `json:"state"`
+	Source        string    `json:"source,omitempty"`
+	MissingSince  timestamp `json:"missing_since"`
+	MissingUntil  timestamp `json:"missing_until"`
+	StartedBy     string    `json:"started_by,omitempty"`
+	AcceptedBy    string    `json:"accepted_by,omitempty"`
+	Problem       string    `json:"problem,omitempty"`
+	PendingCopies []string  `json:"pending_copies,omitempty"`
+	AwaitedStores []string  `json:"awaited_stores,omitempty"`
 }
 
 func newRecoveryOutput(shards []*tessalyv1.ShardRecovery) recoveryOutput {
@@ -49,6 +51,7 @@ func newRecoveryOutput(shards []*tessalyv1.ShardRecovery) recoveryOutput {
 		return shardRecoveryOutput{
 			Shard: shard.Shard, Epoch: shard.Epoch, State: formatEnum(shard.State, "RECOVERY_STATE_"), Source: shard.Source,
 			MissingSince: since, MissingUntil: until, StartedBy: shard.StartedBy, AcceptedBy: shard.AcceptedBy, Problem: shard.Problem,
+			PendingCopies: shard.PendingCopies, AwaitedStores: shard.AwaitedStores,
 		}
 	})
 	return result
@@ -66,9 +69,20 @@ func (app *application) printRecovery(shards []*tessalyv1.ShardRecovery) error {
 		}))
 		if result.MissingUntil.String() != "" {
 			fmt.Fprintf(output, "\nWrites between %s and %s may be lost, revocations included.\n", result.MissingSince, result.MissingUntil)
-			fmt.Fprintf(output, "Checks of older tokens are refused. Repeat the revocations of that interval, then run:\n  tessaly recovery accept --missing-since %s\n", result.MissingSince)
+			fmt.Fprintf(output, "Checks of older accounts' tokens are refused. Repeat the revocations of that interval, then run:\n  tessaly recovery accept --missing-since %s\n", result.MissingSince)
+		}
+		if names := collectNames(shards, (*tessalyv1.ShardRecovery).GetAwaitedStores); len(names) > 0 {
+			fmt.Fprintf(output, "Where nothing contradicts the trusted disks, the quarantine also ends once these stores return without further writes: %s\n", formatList(names))
+		}
+		if names := collectNames(shards, (*tessalyv1.ShardRecovery).GetPendingCopies); len(names) > 0 {
+			fmt.Fprintf(output, "These vault copies have not sent their revocations yet, and do so when they reach the cluster: %s\n", formatList(names))
 		}
 	})
+}
+
+// collectNames returns the sorted union of one list of each shard.
+func collectNames(shards []*tessalyv1.ShardRecovery, getNames func(*tessalyv1.ShardRecovery) []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(convertAll(shards, getNames)...))))
 }
 
 func isShardForming(shard *tessalyv1.ShardRecovery) bool {

@@ -173,7 +173,7 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 		// Only one copy applies each shard, and another may have archived more before a recovery. As for a plan,
 		// --timeout does not apply.
 		for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
-			&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true}) {
+			&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true, AllowMissingCopies: s.allowsMissingCopies}) {
 			if result.err != nil && plan.GetNeedsEveryCopy() && !s.allowsMissingCopies {
 				return newMissingCopyError(result.err)
 			} else if result.err != nil {
@@ -184,7 +184,7 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 	ctx, cancel := context.WithTimeout(ctx, s.app.timeout)
 	defer cancel()
 	results := callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
-		&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges()})
+		&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges(), AllowMissingCopies: s.allowsMissingCopies})
 	var errs []error
 	for _, result := range results {
 		if result.err != nil {

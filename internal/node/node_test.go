@@ -189,6 +189,7 @@ func TestRebootDuringOutageWaitsForOperator(t *testing.T) {
 	})
 	c.requireFailure(2, "confirmation required", "cluster", "trust-disk", "b1")
 	c.runSuccessfully("cluster", "trust-disk", "b1", "--yes")
+	c.runSuccessfully("recovery", "accept", "--missing-since", "2000-01-01T00:00:00Z", "--yes")
 	c.requireChecks("b1", expected)
 }
 

@@ -3,14 +3,19 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/base/durable"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 
-// abandonedBufferBytes is the size of the cache and of the memtable while an abandoned replica is written.
-const abandonedBufferBytes = 8 << 20
+const (
+	// abandonedBufferBytes is the size of the cache and of the memtable while an abandoned replica is open.
+	abandonedBufferBytes = 8 << 20
+	abandonedNameFormat  = "shard-%04d-sequence-%d"
+)
 
 // SaveAbandonedReplica durably copies the shard's retired replica, the end of its log included, to a state database
 // under abandonedDirectoryName, which the store never deletes. The replica may be the only copy of acknowledged
@@ -29,7 +34,16 @@ func (s *Store) SaveAbandonedReplica(shard uint32) error {
 	if err != nil {
 		return err
 	}
+	if retired.keepsSavedEntries() {
+		retired.saveRetiredLog(log, log.committed.GetSequence())
+	}
 	return retired.saveAbandonedState(log)
+}
+
+// keepsSavedEntries reports whether the replica is retired and the store will get another, which then serves its saved entries.
+func (r *replica) keepsSavedEntries() bool {
+	shards := r.store.options.Topology.Get().GetShards()
+	return r.raft.IsRetired() && int(r.shard) < len(shards) && slices.Contains(shards[r.shard].GetStoreIds(), r.store.id)
 }
 
 func (r *replica) saveAbandonedState(log *survivingLog) error {
@@ -38,7 +52,7 @@ func (r *replica) saveAbandonedState(log *survivingLog) error {
 		return nil
 	}
 	parent := options.FS.PathJoin(options.DataDirectory, abandonedDirectoryName)
-	directory := options.FS.PathJoin(parent, fmt.Sprintf("shard-%04d-sequence-%d", r.shard, sequence))
+	directory := options.FS.PathJoin(parent, fmt.Sprintf(abandonedNameFormat, r.shard, sequence))
 	if _, err := options.FS.Stat(directory); err != nil {
 		incomplete := options.FS.PathJoin(parent, fmt.Sprintf("incomplete-%04d", r.shard))
 		if err = r.writeCheckpoint(incomplete, log); err == nil {
@@ -62,11 +76,20 @@ func (r *replica) writeCheckpoint(directory string, log *survivingLog) error {
 	if err := r.store.db.Checkpoint(r.shard, directory); err != nil {
 		return err
 	}
-	saved, err := statedb.Open(statedb.Options{
-		Directory: directory, FS: options.FS, CacheBytes: abandonedBufferBytes, MemTableBytes: abandonedBufferBytes, Logger: options.Logger,
-	})
+	inspected := r.raft.Inspect()
+	raftState, err := multiraft.AppliedState{Index: inspected.GetLastIndex(), Term: inspected.GetLastTerm()}.MarshalBinary()
 	if err != nil {
 		return err
 	}
-	return errors.Join(saved.Write(r.shard, log.entries, &storepb.AppliedState{Index: r.raft.Inspect().GetLastIndex(), Position: log.last}), saved.Close())
+	saved, err := r.store.openAbandonedDatabase(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(saved.Write(r.shard, log.entries, &storepb.AppliedState{Index: inspected.GetLastIndex(), RaftState: raftState, Position: log.last}), saved.Close())
+}
+
+func (s *Store) openAbandonedDatabase(directory string) (*statedb.DB, error) {
+	return statedb.Open(statedb.Options{
+		Directory: directory, FS: s.options.FS, CacheBytes: abandonedBufferBytes, MemTableBytes: abandonedBufferBytes, Logger: s.options.Logger,
+	})
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -13,15 +12,6 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/storepb"
-)
-
-// An epoch starts above every sequence that the lost history can have used: the newest known one, plus
-// minimumSequenceMargin, plus maxSequencesPerSecond for each second since that one committed.
-const (
-	minimumSequenceMargin = 1 << 32
-	maxSequencesPerSecond = 1 << 18
-	// maxStartSequence leaves half of the 46 bits that a gateway's index has for a sequence.
-	maxStartSequence = 1 << 45
 )
 
 // ErrNoSurvivingState reports that neither the store nor the vault has any state of a shard.
@@ -39,8 +29,9 @@ type EpochStart struct {
 	// Archived is nil if the vault takes no part.
 	Archived     *ArchivedState
 	ExpectsVault bool
-	// IsTrusted accepts the possible loss in the name of StartedBy, unless the shard is already quarantined.
-	IsTrusted bool
+	// IsTrusted ends the quarantine once each of UnconfirmedVoters has shown that it has no further write.
+	IsTrusted         bool
+	UnconfirmedVoters []uint64
 	// KeepTransition, if set, receives the transition if the store's own state is used. It suits the voters whose logs
 	// reach ShortestLogIndex.
 	KeepTransition   func(*EpochTransition)
@@ -50,6 +41,8 @@ type EpochStart struct {
 // ArchivedState is a vault copy's offer.
 type ArchivedState struct {
 	Copy string
+	// Epoch is that of Position. It is nil if the copy has an earlier release.
+	Epoch *uint64
 	// Position is nil if the copy has no state. Head is the newest position that it knows.
 	Position, Head *logentry.Position
 	// Rows yields the rows at Position in key order. It is used only if the store has nothing as new.
@@ -97,19 +90,58 @@ func (s *Store) StartEpoch(start EpochStart) (*logentry.RecoveryRow, error) {
 		return nil, err
 	}
 	defer builder.close()
-	own := builder.own
-	switch archived := start.Archived.getPosition(); {
-	case !own.includes(archived):
-		err = builder.installArchivedState()
-	case own.last.GetSequence() > 0:
-		err = builder.installOwnState()
-	default:
-		err = ErrNoSurvivingState
-	}
-	if err != nil {
+	if err := builder.installNewestState(); err != nil {
 		return nil, fmt.Errorf("start epoch=%d: shard=%d: %w", start.Epoch, start.Shard, err)
 	}
 	return builder.recovery, nil
+}
+
+func (b *epochBuilder) installNewestState() error {
+	own, err := b.describeOwnHistory()
+	if err != nil {
+		return err
+	}
+	switch isArchivedNewer, err := b.Archived.isNewerThan(own.GetEpoch(), b.own); {
+	case err != nil:
+		return err
+	case isArchivedNewer:
+		return b.installArchivedState()
+	case b.own.last.GetSequence() == 0:
+		return ErrNoSurvivingState
+	}
+	// The vault may know that more of the log has committed. A time of another history would hide lost writes.
+	if archived := b.Archived.getPosition(); b.own.hasInTail(archived) {
+		own.CommittedTime = max(own.GetCommittedTime(), archived.GetCommitTime())
+	}
+	return b.installOwnState(own)
+}
+
+func (b *epochBuilder) describeOwnHistory() (*logentry.HistoryEnd, error) {
+	var recovery logentry.RecoveryRow
+	value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindRecovery))
+	if err == nil {
+		err = recovery.UnmarshalVT(value)
+	}
+	inspected := b.retired.raft.Inspect()
+	return &logentry.HistoryEnd{
+		Epoch: recovery.GetEpoch(), Position: b.own.last, CommittedTime: b.own.committed.GetCommitTime(), LastTerm: inspected.GetLastTerm(), LastIndex: inspected.GetLastIndex(),
+	}, err
+}
+
+// isNewerThan compares the offer, which may be nil, with a log of ownEpoch. The epochs decide first, because an earlier
+// release may have started one below the sequences of an abandoned one.
+func (a *ArchivedState) isNewerThan(ownEpoch uint64, own *survivingLog) (bool, error) {
+	switch position := a.getPosition(); {
+	case position == nil:
+		return false, nil
+	case a.Epoch != nil && *a.Epoch != ownEpoch:
+		return *a.Epoch > ownEpoch, nil
+	case a.Epoch == nil && (position.GetSequence() > own.committed.GetSequence()) != (position.GetCommitTime() > own.committed.GetCommitTime()):
+		return false, fmt.Errorf("copy=%s has sequence=%d commit_time=%d, and the store sequence=%d commit_time=%d, so their histories differ; upgrade that copy, or approve with another",
+			a.Copy, position.GetSequence(), position.GetCommitTime(), own.committed.GetSequence(), own.committed.GetCommitTime())
+	default:
+		return !own.includes(position), nil
+	}
 }
 
 // openEpochBuilder retires the shard's replica. The caller closes the result.
@@ -140,60 +172,6 @@ func (a *ArchivedState) getPosition() *logentry.Position {
 	return a.Position
 }
 
-// survivingLog is what a retired replica has beyond its state database. It includes entries that are not known to
-// be committed: the lost stores may have acknowledged them, and otherwise their outcome was reported as unknown.
-type survivingLog struct {
-	entries []*logentry.Entry
-	// committed is the newest position that is known to be committed, and last the position after entries.
-	committed, last *logentry.Position
-}
-
-func (r *replica) readSurvivingLog() (*survivingLog, error) {
-	applied := r.applier.applied.get()
-	first := applied.GetIndex() + 1
-	if applied.GetIndex() == 0 {
-		first = r.raft.FirstIndex()
-	}
-	raftEntries, commitIndex, err := r.raft.ReadTail(first)
-	if err != nil {
-		return nil, err
-	}
-	log := &survivingLog{committed: applied.GetPosition(), last: applied.GetPosition()}
-	if err := log.extend(raftEntries, commitIndex); err != nil {
-		return nil, fmt.Errorf("read surviving log: shard=%d: %w", r.shard, err)
-	}
-	return log, nil
-}
-
-// extend appends the proposals that continue the history, and skips the others.
-func (l *survivingLog) extend(raftEntries []multiraft.Entry, commitIndex uint64) error {
-	for _, raftEntry := range raftEntries {
-		if len(raftEntry.Data) == 0 {
-			continue
-		}
-		entries, position, err := followProposal(l.last, raftEntry.Term, raftEntry.Data)
-		if errors.Is(err, errTermMismatch) || errors.Is(err, logentry.ErrChainMismatch) {
-			continue
-		} else if err != nil {
-			return fmt.Errorf("index=%d: %w", raftEntry.Index, err)
-		}
-		if l.entries, l.last = append(l.entries, entries...), position; raftEntry.Index <= commitIndex {
-			l.committed = position
-		}
-	}
-	return nil
-}
-
-// includes reports whether the history includes a committed position, which may be nil or have only a prefix of its
-// hash. Length alone does not decide: the uncommitted entries may be those of a deposed leader.
-func (l *survivingLog) includes(position *logentry.Position) bool {
-	sequence, hash := position.GetSequence(), position.GetHash()
-	return sequence <= l.committed.GetSequence() || sequence == l.last.GetSequence() && bytes.HasPrefix(l.last.GetHash(), hash) ||
-		slices.ContainsFunc(l.entries, func(entry *logentry.Entry) bool {
-			return entry.GetSequence() == sequence+1 && bytes.HasPrefix(entry.GetPreviousHash(), hash)
-		})
-}
-
 // epochBuilder produces the first state of an epoch.
 type epochBuilder struct {
 	EpochStart
@@ -207,31 +185,29 @@ type epochBuilder struct {
 // replacedKinds are the kinds of the rows that an epoch starts with, in key order.
 var replacedKinds = []logentry.Kind{logentry.KindRecovery, logentry.KindRoster}
 
-// buildState returns the applied state of an epoch whose rows come from source, at position.
-func (b *epochBuilder) buildState(source string, position *logentry.Position) (*storepb.AppliedState, error) {
+// buildState returns the applied state of an epoch whose rows come from source, whose history has the given end.
+func (b *epochBuilder) buildState(source string, end *logentry.HistoryEnd) (*storepb.AppliedState, error) {
 	known := []*logentry.Position{b.own.last}
 	if b.Archived != nil {
 		known = append(known, b.Archived.Position, b.Archived.Head)
 	}
-	var sequence uint64
 	var commitTime int64
 	for _, each := range known {
-		sequence, commitTime = max(sequence, each.GetSequence()), max(commitTime, each.GetCommitTime())
+		commitTime = max(commitTime, each.GetCommitTime())
 	}
 	bounds := b.store.options.MajorityTime.Read()
 	now := max(bounds.Earliest, commitTime+1)
-	startSequence := sequence + minimumSequenceMargin + uint64((now-commitTime)/int64(time.Second))*maxSequencesPerSecond
-	if max(sequence, startSequence) > maxStartSequence {
-		return nil, fmt.Errorf("newest_sequence=%d gives start_sequence=%d, expected at most %d", sequence, startSequence, uint64(maxStartSequence))
+	startSequence, err := computeStartSequence(known, now)
+	if err != nil {
+		return nil, err
 	}
 	b.recovery = &logentry.RecoveryRow{
-		Epoch: b.Epoch, StartSequence: startSequence, Source: source, StartedBy: b.StartedBy,
-		MissingSince: max(b.own.committed.GetCommitTime(), b.Archived.getPosition().GetCommitTime()), MissingUntil: max(bounds.Latest, now),
-		MayLackVaultRevocations: b.ExpectsVault && b.Archived == nil,
+		Epoch: b.Epoch, StartSequence: startSequence, StartTime: now, Source: source, SourceEnd: end, StartedBy: b.StartedBy,
+		MissingSince: end.GetCommittedTime(), MissingUntil: max(bounds.Latest, now), Trusted: b.IsTrusted, UnconfirmedVoters: b.UnconfirmedVoters,
+		VaultTookPart: b.Archived != nil, MayLackVaultRevocations: b.ExpectsVault && b.Archived == nil,
 	}
-	hash := sha256.Sum256(fmt.Appendf(nil, "tessaly epoch %d %x", b.Epoch, position.GetHash()))
 	raftState, err := multiraft.NewEpochState(b.Epoch, b.Voters).MarshalBinary()
-	return &storepb.AppliedState{Index: b.Epoch, RaftState: raftState, Position: &logentry.Position{Sequence: startSequence, CommitTime: now, Hash: hash[:]}}, err
+	return &storepb.AppliedState{Index: b.Epoch, RaftState: raftState, Position: logentry.ComputeEpochStart(b.recovery)}, err
 }
 
 // buildRow returns the first value of one of replacedKinds. previous is its value in the source, or empty.
@@ -241,10 +217,10 @@ func (b *epochBuilder) buildRow(kind logentry.Kind, previous []byte) ([]byte, er
 		if err := row.UnmarshalVT(previous); err != nil {
 			return nil, fmt.Errorf("decode recovery row: %w", err)
 		}
-		registry.InheritQuarantine(b.recovery, &row)
-		if b.IsTrusted && registry.GetQuarantinedThrough(&row) == 0 {
-			b.recovery.AcceptedBy = b.StartedBy
+		if end := b.recovery.GetSourceEnd(); end != nil {
+			end.Epoch = row.GetEpoch()
 		}
+		registry.InheritRecovery(b.recovery, &row)
 		return b.recovery.MarshalVT()
 	}
 	// The lost history's lease holders are unknown. One holder that never acknowledges stands for them all, so the
@@ -259,8 +235,8 @@ func (b *epochBuilder) buildRow(kind logentry.Kind, previous []byte) ([]byte, er
 }
 
 // installOwnState continues from the surviving log.
-func (b *epochBuilder) installOwnState() error {
-	state, err := b.buildState("store:"+b.StoreName, b.own.last)
+func (b *epochBuilder) installOwnState(end *logentry.HistoryEnd) error {
+	state, err := b.buildState("store:"+b.StoreName, end)
 	if err != nil {
 		return err
 	}
@@ -287,11 +263,17 @@ func (b *epochBuilder) installOwnState() error {
 // installEntries applies the surviving log and then entries in one batch. The applier may have written a prefix of
 // that log meanwhile; entries contain only blind writes, so repeating them changes nothing.
 func (b *epochBuilder) installEntries(entries []*logentry.Entry, state *storepb.AppliedState) error {
+	b.retired.saveRetiredLog(b.own, b.own.committed.GetSequence())
 	return b.replaceState(func() error {
 		if err := b.store.db.Write(b.Shard, append(b.own.entries, entries...), state); err != nil {
 			return err
 		}
-		return b.store.db.Flush()
+		if err := b.store.db.Flush(); err != nil {
+			return err
+		}
+		// Only now is the end of the log certain to be history.
+		b.retired.saveRetiredLog(b.own, b.own.last.GetSequence())
+		return nil
 	})
 }
 
@@ -314,7 +296,7 @@ func (b *epochBuilder) readOwnRow(key []byte) ([]byte, error) {
 }
 
 func (b *epochBuilder) installArchivedState() (err error) {
-	state, err := b.buildState("vault:"+b.Archived.Copy, b.Archived.Position)
+	state, err := b.buildState("vault:"+b.Archived.Copy, &logentry.HistoryEnd{Position: b.Archived.Position, CommittedTime: b.Archived.Position.GetCommitTime()})
 	if err != nil {
 		return err
 	}

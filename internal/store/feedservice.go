@@ -2,10 +2,14 @@ package store
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store/statedb"
@@ -17,7 +21,10 @@ type feedService struct {
 	store *Store
 }
 
-func (s *feedService) DescribeFeed(context.Context, *nodepb.DescribeFeedRequest) (*nodepb.DescribeFeedResponse, error) {
+func (s *feedService) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest) (*nodepb.DescribeFeedResponse, error) {
+	if copyName, err := s.store.identifyCopy(ctx); err == nil {
+		s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), nil)
+	}
 	topology := s.store.options.Topology.Get()
 	if topology == nil {
 		return nil, status.Error(codes.Unavailable, "store has no topology yet")
@@ -47,6 +54,7 @@ func (s *feedService) DescribeFeed(context.Context, *nodepb.DescribeFeedRequest)
 			Leading:       replica.leader.Load() != nil,
 			FirstSequence: firstSequence,
 			Applied:       replica.committed.Load().GetPosition(),
+			Epoch:         s.store.options.Topology.GetShardEpoch(replica.shard),
 		})
 	}
 	return response, nil
@@ -56,21 +64,27 @@ func (s *feedService) ReadImage(request *nodepb.SnapshotRequest, stream nodepb.F
 	return s.store.readView(request.GetShard(), func(view *statedb.View) error { return streamRows(view, nil, stream.Send) })
 }
 
+func (s *feedService) ReadRecovery(_ context.Context, request *nodepb.ReadRecoveryRequest) (row *logentry.RecoveryRow, err error) {
+	err = s.store.readView(request.GetShard(), func(view *statedb.View) (err error) {
+		row, err = registry.ReadRecovery(view)
+		return err
+	})
+	return row, err
+}
+
 func (s *feedService) AcknowledgeArchive(ctx context.Context, request *nodepb.AcknowledgeArchiveRequest) (*nodepb.AcknowledgeArchiveResponse, error) {
-	identity, err := s.store.options.IdentifyCaller(ctx)
+	copyName, err := s.store.identifyCopy(ctx)
 	if err != nil {
-		return nil, status.Error(codes.Unauthenticated, err.Error())
+		return nil, err
 	}
-	if identity.Copy == "" {
-		return nil, status.Errorf(codes.PermissionDenied, "identity=%s names no vault copy", identity)
-	}
-	for shard := range request.GetSequences() {
+	for _, shard := range slices.AppendSeq(slices.Collect(maps.Keys(request.GetSequences())), maps.Keys(request.GetHeads())) {
 		if shard >= token.MaxShardCount {
 			return nil, status.Errorf(codes.InvalidArgument, "shard=%d, expected less than %d", shard, token.MaxShardCount)
 		}
 	}
-	if err := s.store.archive.record(identity.Copy, request.GetSequences()); err != nil {
+	if err := s.store.archive.record(copyName, request.GetSequences()); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
+	s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), request.GetHeads())
 	return &nodepb.AcknowledgeArchiveResponse{}, nil
 }

@@ -265,5 +265,9 @@ func (r *replica) Close() error {
 
 // Destroy implements multiraft.StateMachine.
 func (r *replica) Destroy() error {
-	return errors.Join(r.Close(), r.store.db.RemoveShard(r.shard), r.removeSavedEntries())
+	err := errors.Join(r.Close(), r.store.db.RemoveShard(r.shard))
+	if r.keepsSavedEntries() {
+		return err
+	}
+	return errors.Join(err, r.removeSavedEntries())
 }

@@ -143,9 +143,17 @@ func (s *restoreApplyService) ApplyRestoreSteps(ctx context.Context, request *no
 }
 
 func (s *restoreApplyService) ApplyLostRevocations(ctx context.Context, request *nodepb.ApplyLostRevocationsRequest) (*nodepb.RestoreJobsResponse, error) {
-	task := buildControlTask(registry.GetRestorePrincipal(request.GetJobId()))
-	task.ByteCount = len(request.GetRevocations()) * operationOverheadBytes
-	return submitRestoreCall(ctx, s.store, task, request, registry.ApplyLostRevocations)
+	copyName, err := s.store.identifyCopy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	task, err := s.store.prepareLostRevocations(ctx, request, registry.GetRestorePrincipal(request.GetJobId()))
+	if err != nil {
+		return nil, err
+	}
+	return submitRestoreCall(ctx, s.store, task, request, func(reader registry.Reader, environment registry.Environment, request *nodepb.ApplyLostRevocationsRequest) (registry.RestoreOutcome, error) {
+		return registry.ApplyLostRevocations(reader, environment, request, copyName)
+	})
 }
 
 func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, stream nodepb.RestoreApplyService_ReadLiveRowsServer) error {

@@ -70,16 +70,34 @@ func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.St
 	if _, expected := r.server.archive.GetIdentity(); len(listed.GetImports()) > 0 && listed.GetShardCount() != expected {
 		return nil, fmt.Errorf("shard_count=%d, expected %d: empty the stores and rebuild with that count", listed.GetShardCount(), expected)
 	}
+	var errs []error
 	for _, pending := range listed.GetImports() {
 		if shard, err := r.server.archive.GetShard(pending.GetShard()); err == nil {
 			newest := findNewestInterval(shard)
+			stateEpoch, err := readStateEpoch(ctx, shard, newest.LastSequence)
+			if err != nil {
+				errs = append(errs, err)
+				continue
+			}
 			waiting = append(waiting, &vaultv1.WaitingShard{
 				Shard: pending.GetShard(), Epoch: pending.GetEpoch(), Store: store.Name, StartedBy: pending.GetStartedBy(),
-				Sequence: newest.LastSequence, CommitTime: convertTime(newest.LastTime),
+				Sequence: newest.LastSequence, CommitTime: convertTime(newest.LastTime), StateEpoch: stateEpoch,
 			})
 		}
 	}
-	return waiting, nil
+	return waiting, errors.Join(errs...)
+}
+
+// readStateEpoch returns the epoch of a restorable sequence, or of sequence zero.
+func readStateEpoch(ctx context.Context, shard *history.Shard, sequence uint64) (*uint64, error) {
+	if sequence == 0 {
+		return new(uint64), nil
+	}
+	recovery, err := shard.ReadRecovery(ctx, sequence)
+	if err != nil {
+		return nil, fmt.Errorf("read recovery: shard=%d sequence=%d: %w", shard.GetNumber(), sequence, err)
+	}
+	return &recovery.Epoch, nil
 }
 
 // findNewestInterval returns the zero value if no state of the shard is restorable.
@@ -116,6 +134,9 @@ func offerShard(ctx context.Context, shard *history.Shard, store *ingest.Store, 
 		if offer.Position, err = shard.ReadPosition(ctx, sequence); err != nil {
 			return nil, err
 		}
+	}
+	if offer.StateEpoch, err = readStateEpoch(ctx, shard, offer.GetPosition().GetSequence()); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

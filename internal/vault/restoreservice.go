@@ -43,7 +43,7 @@ func newRestoreService(s *Server) (*restoreService, error) {
 	}
 	manager, err := restore.NewManager(restore.Options{
 		Archive: s.archive, FindLeader: s.findLeader, Directory: filepath.Join(s.config.DataDirectory, approvalDirectory),
-		CopyIndex: slices.Index(zones, s.config.GetSelf().Zone), CopyCount: len(zones), Clock: s.clock, Logger: s.logger,
+		CopyIndex: slices.Index(zones, s.config.GetSelf().Zone), CopyCount: len(zones), CopyNames: zones, Clock: s.clock, Logger: s.logger,
 	})
 	return &restoreService{server: s, manager: manager}, err
 }
@@ -53,7 +53,10 @@ func (s *Server) findLeader(shard uint32) (leader restore.Leader, found bool) {
 	replicas, _ := s.stores.ListReplicas(shard)
 	for _, replica := range replicas {
 		if replica.GetLeading() && (!found || replica.GetApplied().GetSequence() > leader.Applied.GetSequence()) {
-			leader, found = restore.Leader{Client: nodepb.NewRestoreApplyServiceClient(replica.Store.RestoreConnection), Applied: replica.GetApplied()}, true
+			connection := replica.Store.RestoreConnection
+			leader, found = restore.Leader{
+				Client: nodepb.NewRestoreApplyServiceClient(connection), Recovery: nodepb.NewRecoveryImportServiceClient(connection), Epoch: replica.GetEpoch(), Applied: replica.GetApplied(),
+			}, true
 		}
 	}
 	return leader, found

@@ -64,7 +64,9 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 	if err != nil {
 		return err
 	}
-	row, err := m.seedGroup(group, placed, answers, &store.ArchivedState{Copy: caller.Copy, Position: offer.Position, Head: offer.Head, Rows: requestRows(stream)})
+	row, err := m.seedGroup(group, placed, answers, &store.ArchivedState{
+		Copy: caller.Copy, Epoch: offer.StateEpoch, Position: offer.Position, Head: offer.Head, Rows: requestRows(stream),
+	})
 	if errors.Is(err, store.ErrNoSurvivingState) {
 		return apierror.New(reasonPrecondition, "%v", err)
 	} else if err != nil {
@@ -73,16 +75,26 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 	return stream.Send(&nodepb.ImportShardResponse{Recovery: row})
 }
 
-// waitForVoters returns once inventory.canSeed holds. The voters may need a moment to agree on the topology version.
+func (s *importService) MergeRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+	return s.manager.options.Store.MergeCopyRevocations(ctx, request)
+}
+
+// waitForVoters returns once assessment.isSeedReady holds. The stores may need a moment to agree on the topology version.
+// If one has a newer log, Run replaces the epoch meanwhile.
 func (m *Manager) waitForVoters(ctx context.Context, group uint32, placed *nodepb.GroupPlacement) (inventory, error) {
 	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
 	for {
-		if answers, _ := m.inspectVoters(ctx, placed.BootstrapStoreIds); answers.canSeed(group, placed) {
-			return answers, nil
+		stores := m.inspectStores(ctx)
+		if current := placement.ListGroups(stores.topology)[group].Epoch; current != placed.Epoch {
+			return nil, apierror.New(reasonPrecondition, "a recovery with epoch=%d has replaced epoch=%d of group=%d", current, placed.Epoch, group)
+		}
+		// The end of ctx makes a reachable store look absent.
+		if stores.isSeedReady(group, placed) && ctx.Err() == nil {
+			return stores.answers, nil
 		}
 		if !waitForNextStep(ctx) {
-			return nil, apierror.New(reasonUnavailable, "not all of stores %v have confirmed that group=%d has no state in epoch=%d",
+			return nil, apierror.New(reasonUnavailable, "stores %v and the earlier voters have not all confirmed that group=%d has no newer log, and no state in epoch=%d",
 				placement.NameStores(m.options.Topology, placed.BootstrapStoreIds), group, placed.Epoch)
 		}
 	}

@@ -94,7 +94,7 @@ func (s inventory) lacksQuorum(group uint32, placed *nodepb.GroupPlacement, with
 	epoch := placed.GetEpoch()
 	if pending := placed.GetRecovery(); pending != nil {
 		if s.isSeeded(group, epoch) && s.hasAnswered(placed.GetBootstrapStoreIds()) ||
-			s.canSeed(group, placed) && (!withoutVault || !pending.GetAwaitsVault()) {
+			s.canSeed(group, placed) && (!withoutVault || !pending.GetAwaitsVault()) && !s.awaitsAbsentVoters(group, placed) {
 			return false
 		}
 	}
@@ -105,11 +105,11 @@ func (s inventory) lacksQuorum(group uint32, placed *nodepb.GroupPlacement, with
 	})
 }
 
-// findShortestLog returns the lowest last index among the group's replicas that have state.
-func (s inventory) findShortestLog(group uint32) uint64 {
+// findShortestLog returns the lowest last index among the voters' replicas that have state.
+func (s inventory) findShortestLog(group uint32, voters []uint64) uint64 {
 	shortest := s.findSurvivor(group).GetReplicas()[group].GetLastIndex()
-	for _, answer := range s {
-		if replica := answer.GetReplicas()[group]; replica.GetAppliedIndex() > 0 {
+	for _, storeID := range voters {
+		if replica := s.findStore(storeID).GetReplicas()[group]; replica.GetAppliedIndex() > 0 {
 			shortest = min(shortest, replica.LastIndex)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store"
 )
@@ -87,7 +89,7 @@ func (m *Manager) describeShard(ctx context.Context, described *tessalyv1.ShardR
 	described.State = tessalyv1.RecoveryState_RECOVERY_STATE_FORMING
 	if leader, err := m.dialLeader(described.Shard, described.Epoch); err == nil {
 		if row, err := leader.GetShardRecovery(ctx, &nodepb.GetShardRecoveryRequest{Shard: described.Shard}); err == nil {
-			copyRow(described, row)
+			m.copyRow(described, row)
 		} else {
 			described.Problem = "the leader has not released an entry in time: " + status.Convert(err).Message()
 		}
@@ -113,41 +115,49 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 			return nil, apierror.New(reasonPrecondition, "shard=%d has no recovery with epoch=%d; its latest has epoch=%d", shard, epoch, current)
 		}
 	}
+	if err := m.inspectStores(ctx).answers.checkMerged(request.Epochs); err != nil {
+		return nil, err
+	}
 	response := new(tessalyv1.RecoveryStatus)
 	var calls errgroup.Group
 	for _, shard := range slices.Sorted(maps.Keys(request.Epochs)) {
 		described := &tessalyv1.ShardRecovery{Shard: shard, Epoch: request.Epochs[shard]}
 		response.Shards = append(response.Shards, described)
-		calls.Go(func() error { return m.acceptShardLoss(ctx, described, operator.String(), request.WithoutVault) })
+		calls.Go(func() error { return m.acceptShardLoss(ctx, described, operator.String(), request) })
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	m.options.Logger.Warn("accepted the loss of a recovery", "operator", operator.Name, "epochs", request.Epochs, "without_vault", request.WithoutVault)
+	m.options.Logger.Warn("accepted the loss of a recovery", "operator", operator.Name, "epochs", request.Epochs,
+		"without_vault", request.WithoutVault, "allow_missing_copies", request.AllowMissingCopies)
 	return response, nil
 }
 
-func (m *Manager) acceptShardLoss(ctx context.Context, described *tessalyv1.ShardRecovery, principal string, withoutVault bool) error {
+func (m *Manager) acceptShardLoss(ctx context.Context, described *tessalyv1.ShardRecovery, principal string, request *tessalyv1.AcceptLossRequest) error {
 	leader, err := m.dialLeader(described.Shard, described.Epoch)
 	if err != nil {
 		return err
 	}
-	row, err := leader.AcceptShardLoss(ctx, &nodepb.AcceptShardLossRequest{Shard: described.Shard, Epoch: described.Epoch, Principal: principal, WithoutVault: withoutVault})
-	if err != nil {
-		return apierror.New(reasonUnavailable, "accept loss: shard=%d: %v", described.Shard, err)
+	row, err := leader.AcceptShardLoss(ctx, &nodepb.AcceptShardLossRequest{
+		Shard: described.Shard, Epoch: described.Epoch, Principal: principal, WithoutVault: request.WithoutVault, AllowMissingCopies: request.AllowMissingCopies,
+	})
+	if status.Code(err) == codes.FailedPrecondition {
+		return apierror.New(reasonPrecondition, "shard=%d: %s", described.Shard, status.Convert(err).Message())
+	} else if err != nil {
+		return apierror.New(reasonUnavailable, "accept loss: shard=%d: %s", described.Shard, status.Convert(err).Message())
 	}
 	if row.Epoch != described.Epoch {
 		return apierror.New(reasonPrecondition, "shard=%d has epoch=%d, expected %d", described.Shard, row.Epoch, described.Epoch)
 	}
 	if row.AcceptedBy == "" {
-		return apierror.New(reasonPrecondition, "shard=%d may lack revocations that the vault has; finish a restore of any range first, or set without_vault", described.Shard)
+		return apierror.New(reasonPrecondition, "shard=%d has a leader of an earlier release, which waits for the vault's revocations; upgrade it", described.Shard)
 	}
-	copyRow(described, row)
+	m.copyRow(described, row)
 	return nil
 }
 
-// dialLeader selects, by the latest probes, the store that claims the shard and has applied the most of its epoch.
-func (m *Manager) dialLeader(shard uint32, epoch uint64) (nodepb.RecoveryPeerServiceClient, error) {
+// findLeader returns, by the latest probes, the store that claims the shard and has applied the most of its epoch, or "".
+func (m *Manager) findLeader(shard uint32, epoch uint64) string {
 	leader, appliedIndex := "", epoch
 	for name, peer := range m.options.Monitor.Peers() {
 		for _, led := range peer.Report.GetLedGroups() {
@@ -156,18 +166,26 @@ func (m *Manager) dialLeader(shard uint32, epoch uint64) (nodepb.RecoveryPeerSer
 			}
 		}
 	}
+	return leader
+}
+
+func (m *Manager) dialLeader(shard uint32, epoch uint64) (nodepb.RecoveryPeerServiceClient, error) {
+	leader := m.findLeader(shard, epoch)
 	if leader == "" {
 		return nil, apierror.New(reasonUnavailable, "shard=%d has no reachable leader", shard)
 	}
 	return m.dialPeer(leader)
 }
 
-func copyRow(described *tessalyv1.ShardRecovery, row *logentry.RecoveryRow) {
+func (m *Manager) copyRow(described *tessalyv1.ShardRecovery, row *logentry.RecoveryRow) {
 	described.State = tessalyv1.RecoveryState_RECOVERY_STATE_QUARANTINED
 	if row.AcceptedBy != "" {
 		described.State = tessalyv1.RecoveryState_RECOVERY_STATE_ACCEPTED
 	}
 	described.Epoch, described.Source, described.StartedBy, described.AcceptedBy = row.Epoch, row.Source, row.StartedBy, row.AcceptedBy
-	described.MayLackVaultRevocations = row.MayLackVaultRevocations
+	described.MayLackVaultRevocations, described.VaultTookPart = row.MayLackVaultRevocations, registry.HasVaultTakenPart(row)
+	if described.PendingCopies = registry.ListPendingCopies(row, row.VaultCopies); row.Trusted && row.AcceptedBy == "" {
+		described.AwaitedStores = slices.Compact(placement.NameStores(m.options.Topology, registry.ListUnconfirmedVoters(row)))
+	}
 	described.MissingSince, described.MissingUntil = timestamppb.New(time.Unix(0, row.MissingSince)), timestamppb.New(time.Unix(0, row.MissingUntil))
 }

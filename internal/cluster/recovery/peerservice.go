@@ -34,6 +34,7 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		}
 		response.ExpectsVault, response.Replicas = options.ExpectsVault, map[uint32]*nodepb.InspectedReplica{}
 		response.VaultPositions = options.Store.ListArchivedPositions()
+		response.MergesRevocations, response.UnmergedShards = true, s.manager.describeUnmergedShards(current)
 		for _, replica := range options.Store.Host().Replicas() {
 			response.Replicas[replica.Group()] = replica.InspectWithLog()
 		}
@@ -69,12 +70,12 @@ func (s *peerService) ReadEpochStart(_ context.Context, request *nodepb.ReadEpoc
 	return nil, apierror.New(reasonNotFound, "epoch=%d of shard=%d cannot be derived from sequence=%d", request.Epoch, request.Shard, request.Position.GetSequence())
 }
 
-func (s *peerService) ReplaceTopology(_ context.Context, request *nodepb.ReplaceTopologyRequest) (*nodepb.ReplaceTopologyResponse, error) {
+func (s *peerService) ReplaceTopology(ctx context.Context, request *nodepb.ReplaceTopologyRequest) (*nodepb.ReplaceTopologyResponse, error) {
 	options := &s.manager.options
 	if expected := options.Credentials.Identity().ClusterID; request.Topology.GetClusterId() != expected {
 		return nil, apierror.New(reasonInvalid, "replace topology: cluster_id=%q, expected %q", request.Topology.GetClusterId(), expected)
 	}
-	if err := options.Topology.Replace(request.ExpectedVersion, request.Topology); err != nil {
+	if err := options.Topology.ReplaceAfter(request.ExpectedVersion, request.Topology, func() { s.manager.offerTopology(ctx, request) }); err != nil {
 		return nil, apierror.New(reasonUnavailable, "node %q: %v", options.Self.Name, err)
 	}
 	return new(nodepb.ReplaceTopologyResponse), nil
@@ -89,8 +90,21 @@ func (s *peerService) GetShardRecovery(ctx context.Context, request *nodepb.GetS
 
 func (s *peerService) AcceptShardLoss(ctx context.Context, request *nodepb.AcceptShardLossRequest) (*logentry.RecoveryRow, error) {
 	return s.submitTask(ctx, request.Shard, request.Principal, func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
-		return registry.AcceptLoss(reader, request.Epoch, request.Principal, request.WithoutVault)
+		options := &s.manager.options
+		acceptance := registry.Acceptance{
+			Epoch: request.Epoch, Principal: request.Principal, WithoutVault: request.WithoutVault, AllowsMissingCopies: request.AllowMissingCopies, ExpectsVault: options.ExpectsVault,
+		}
+		acceptance.ReachableCopies, acceptance.IsReachabilityKnown = options.Store.ListReachableCopies()
+		return registry.AcceptLoss(reader, acceptance)
 	})
+}
+
+func (s *peerService) MergeRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+	options := &s.manager.options
+	if options.Store == nil {
+		return nil, apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
+	}
+	return options.Store.MergeReplicaRevocations(ctx, request)
 }
 
 // submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.

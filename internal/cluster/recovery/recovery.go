@@ -8,6 +8,7 @@
 //  4. The other voters derive the same state from their retired replicas, or replace those with empty ones, elect the
 //     seed and receive its snapshot.
 //  5. The metadata group marks the group as recovered, and the remaining retired replicas are removed.
+//  6. Every vault copy, and every store with a saved replica, sends the shard its revocations, whenever it is reachable.
 //
 // A shard's replica is saved before it is removed. The topology and the replicas hold all progress, so every step
 // resumes after a crash.

@@ -26,20 +26,28 @@ func (m *Manager) Run(ctx context.Context) {
 	if m.options.Store == nil {
 		return
 	}
+	var merges sync.WaitGroup
+	defer merges.Wait()
+	merges.Go(func() { m.mergeAbandonedReplicas(ctx) })
 	for loggedError := ""; ; {
 		current, replaced := m.options.Topology.Watch()
-		if err := m.reformGroups(ctx, placement.ListGroups(current)); err == nil {
-			loggedError = ""
-		} else if err.Error() != loggedError && ctx.Err() == nil {
-			loggedError = err.Error()
-			m.options.Logger.Warn("a recovery step failed and will be retried", "error", err)
-		}
+		m.logNewError(ctx, &loggedError, m.reformGroups(ctx, placement.ListGroups(current)))
 		select {
 		case <-replaced:
 		case <-time.After(stepInterval):
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// logNewError logs the error of a repeated step unless it equals loggedError, which it updates.
+func (m *Manager) logNewError(ctx context.Context, loggedError *string, err error) {
+	if err == nil {
+		*loggedError = ""
+	} else if err.Error() != *loggedError && ctx.Err() == nil {
+		*loggedError = err.Error()
+		m.options.Logger.Warn("a recovery step failed and will be retried", "error", err)
 	}
 }
 
@@ -62,15 +70,21 @@ func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacem
 			pendingVoters = append(pendingVoters, placed.BootstrapStoreIds...)
 		}
 	}
-	answers, _ := m.inspectVoters(ctx, pendingVoters)
-	inspectStores := sync.OnceValue(func() inventory { return m.inspectStores(ctx) })
+	answers := m.inspectVoters(ctx, pendingVoters)
+	var stores *assessment
 	for group, placed := range groups {
+		if stores == nil && m.canSeedShard(uint32(group), placed, answers) {
+			stores = m.inspectStores(ctx)
+		}
 		if mutex := &m.groupMutexes[group]; placed.Epoch != 0 && mutex.TryLock() {
-			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers, inspectStores); stepErr != nil {
+			if stepErr := m.reformGroup(ctx, uint32(group), placed, answers, stores); stepErr != nil {
 				err = errors.Join(err, fmt.Errorf("group=%d: %w", group, stepErr))
 			}
 			mutex.Unlock()
 		}
+	}
+	if stores != nil {
+		err = errors.Join(err, m.replaceSeeds(ctx, stores))
 	}
 	return err
 }
@@ -92,22 +106,20 @@ func (m *Manager) isPendingSeed(placed *nodepb.GroupPlacement) bool {
 	return placed.GetRecovery() != nil && placed.BootstrapStoreIds[0] == m.options.Self.StoreId
 }
 
-// inspectVoters leaves out, and counts, each store with another topology version: it may not have retired its replicas yet, or may
+// inspectVoters leaves out each store with another topology version: it may not have retired its replicas yet, or may
 // know that the recovery is over.
-func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) (answers inventory, mismatchCount int) {
+func (m *Manager) inspectVoters(ctx context.Context, storeIDs []uint64) inventory {
 	if len(storeIDs) == 0 {
-		return nil, 0
+		return nil
 	}
-	version := m.options.Topology.Get().GetVersion()
-	answers, _ = m.inspectNodes(ctx, slices.Compact(placement.NameStores(m.options.Topology, storeIDs)))
-	answerCount := len(answers)
-	answers = slices.DeleteFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion != version })
-	return answers, answerCount - len(answers)
+	a := &assessment{topology: m.options.Topology.Get()}
+	a.answers, _ = m.inspectNodes(ctx, slices.Compact(placement.NameStores(m.options.Topology, storeIDs)))
+	return a.listRetired()
 }
 
 // reformGroup takes this store's next step for one group. A retired replica is kept until the new epoch has a state
-// elsewhere, because a repeated recovery may need it.
-func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers inventory, inspectStores func() inventory) error {
+// elsewhere, because a repeated recovery may need it. stores is set if canSeedShard holds.
+func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers inventory, stores *assessment) error {
 	host := m.options.Store.Host()
 	joinsEpoch := m.isPendingVoter(placed) && answers.isSeeded(group, placed.Epoch)
 	if placed.Recovery == nil {
@@ -128,14 +140,17 @@ func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.
 			return err
 		}
 	}
+	var err error
 	switch {
 	case joinsEpoch:
-		return host.CreateReplica(group)
-	case m.isPendingSeed(placed) && !placed.Recovery.AwaitsVault && answers.canSeed(group, placed):
-		return m.startSeed(ctx, group, placed, answers, inspectStores)
-	default:
-		return nil
+		err = host.CreateReplica(group)
+	case !m.isPendingSeed(placed) || placed.Recovery.AwaitsVault || !answers.canSeed(group, placed):
+	case group == placement.MetadataGroup:
+		_, err = m.seedGroup(group, placed, answers, nil)
+	case stores.isSeedReady(group, placed):
+		_, err = m.seedGroup(group, placed, stores.answers, nil)
 	}
+	return err
 }
 
 // deriveEpoch tries to turn the shard's retired replica into the seed's first state, which saves a snapshot.
@@ -159,8 +174,8 @@ func (m *Manager) deriveEpoch(ctx context.Context, group uint32, placed *nodepb.
 	})
 }
 
-// seedGroup installs the first state of the group's epoch. It requires the group's mutex, and inventory.canSeed. The
-// result is nil for the metadata group.
+// seedGroup installs the first state of the group's epoch. It requires the group's mutex, and inventory.canSeed or, for a shard,
+// assessment.isSeedReady. The result is nil for the metadata group.
 func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers inventory, archived *store.ArchivedState) (*logentry.RecoveryRow, error) {
 	host := m.options.Store.Host()
 	if err := host.CreateReplica(group); err != nil {
@@ -175,13 +190,13 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers
 			return placement.WriteMetadataState(m.options.MetadataFile, multiraft.NewEpochState(placed.Epoch, placed.BootstrapStoreIds))
 		})
 	}
-	shard := group - store.GetGroup(0)
+	shard, own := group-store.GetGroup(0), replica.InspectWithLog()
 	row, err := m.options.Store.StartEpoch(store.EpochStart{
 		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds, ExpectsVault: m.options.ExpectsVault,
 		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
-		IsTrusted:        placed.Recovery.Trusted && answers.confirmsNewestLog(group, replica.InspectWithLog()),
+		IsTrusted: placed.Recovery.Trusted && !own.LogUnreadable, UnconfirmedVoters: answers.listUnconfirmedVoters(group, own),
 		KeepTransition:   func(transition *store.EpochTransition) { m.transitions[group] = transition },
-		ShortestLogIndex: answers.findShortestLog(group),
+		ShortestLogIndex: answers.findShortestLog(group, placed.BootstrapStoreIds),
 	})
 	if err == nil {
 		m.options.Logger.Warn("started an epoch", "shard", shard, "quarantined", row.AcceptedBy == "", "epoch", row.Epoch, "source", row.Source,

@@ -2,85 +2,87 @@ package recovery
 
 import (
 	"context"
-	"time"
+	"maps"
+	"slices"
 
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// A plan can be outdated by the time the replicas are retired: an absent store may have returned, and committed entries with
-// stores that had not learned of the epoch. So a seed compares the logs again. See journal/trusting-disks.md.
+// A plan can be outdated by the time a group is seeded: an absent store may have returned with a newer log, or committed entries
+// with stores that had not learned of the epoch. So a seed compares the logs again. See journal/trusting-disks.md.
 
-// storeWaitTimeout bounds a seed's wait for stores that may have a newer log. It outlasts the delay before a reconnection.
-const storeWaitTimeout = 3 * time.Second
-
-// startSeed seeds a group whose voters have all answered, unless another store has a newer log. inspectStores is called
-// only if those answers do not rule that out.
-func (m *Manager) startSeed(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers inventory, inspectStores func() inventory) error {
-	if replica := m.options.Store.Host().Replica(group); replica != nil && group != placement.MetadataGroup {
-		if own := replica.InspectWithLog(); !answers.confirmsNewestLog(group, own) {
-			if answers = inspectStores(); !answers.canSeed(group, placed) {
-				return nil
-			}
-			if answers.hasNewerLog(group, own) {
-				return m.replaceSeed(ctx, group, placed, answers)
-			}
-		}
-	}
-	_, err := m.seedGroup(group, placed, answers, nil)
-	return err
+// inspectStores returns the answers of all reachable stores, and the topology that this node had before it asked them.
+func (m *Manager) inspectStores(ctx context.Context) *assessment {
+	a := &assessment{topology: m.options.Topology.Get()}
+	stores := slices.DeleteFunc(slices.Clone(a.topology.GetNodes()), func(node *nodepb.Node) bool { return node.StoreId == 0 })
+	a.answers, _ = m.inspectNodes(ctx, listNames(stores))
+	return a
 }
 
-// inspectStores returns the answers of the stores that have this node's topology, and so have retired their replicas. It
-// waits briefly for those with another topology, and for the absent stores in the placement of a group that this one seeds.
-func (m *Manager) inspectStores(ctx context.Context) inventory {
-	var storeIDs, awaitedIDs []uint64
-	current := m.options.Topology.Get()
-	for _, placed := range placement.ListGroups(current) {
-		if m.isPendingSeed(placed) {
-			awaitedIDs = append(awaitedIDs, placed.StoreIds...)
-		}
-	}
-	for _, node := range current.GetNodes() {
-		if node.StoreId != 0 {
-			storeIDs = append(storeIDs, node.StoreId)
-		}
-	}
-	for start := time.Now(); ; {
-		answers, mismatchCount := m.inspectVoters(ctx, storeIDs)
-		if mismatchCount == 0 && answers.hasAnswered(awaitedIDs) || time.Since(start) > storeWaitTimeout || !waitForNextStep(ctx) {
-			return answers
-		}
-	}
+// listRetired returns the answers of the stores that have the assessed topology, and so have retired their replicas.
+func (a *assessment) listRetired() inventory {
+	return slices.DeleteFunc(slices.Clone(a.answers), func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion != a.topology.Version })
 }
 
-// hasNewerLog reports whether a store has a newer log of the group than own.
-func (s inventory) hasNewerLog(group uint32, own *nodepb.InspectedReplica) bool {
+// isSeedReady reports whether the seed of a pending shard may start its epoch: it has the newest reachable log, and no
+// reachable log can still grow.
+func (a *assessment) isSeedReady(group uint32, placed *nodepb.GroupPlacement) bool {
+	mayGrow := func(answer *nodepb.InspectGroupsResponse) bool {
+		return answer.TopologyVersion < placed.Epoch && answer.Replicas[group].GetAppliedIndex() > 0
+	}
+	return a.listRetired().canSeed(group, placed) && !slices.ContainsFunc(a.answers, mayGrow) &&
+		!a.answers.hasNewerLog(group, placed) && !a.answers.awaitsAbsentVoters(group, placed)
+}
+
+// hasNewerLog reports whether a store has a newer log of a pending group than its seed.
+func (s inventory) hasNewerLog(group uint32, placed *nodepb.GroupPlacement) bool {
+	own := s.findStore(placed.BootstrapStoreIds[0]).GetReplicas()[group]
 	return getLastPosition(own).IsOlderThan(getLastPosition(s.findSurvivor(group).GetReplicas()[group]))
 }
 
-// confirmsNewestLog reports whether the answers, which are from retired replicas, show that own has every committed entry.
-func (s inventory) confirmsNewestLog(group uint32, own *nodepb.InspectedReplica) bool {
-	isAbsent := func(storeID uint64) bool { return s.findStore(storeID).GetReplicas()[group].GetAppliedIndex() == 0 }
-	return own.AppliedIndex > 0 && !mayHaveCommitted(own, isAbsent) && !s.hasNewerLog(group, own)
+// awaitsAbsentVoters reports whether a pending group requires the newest log, and that may be on a store that has not answered.
+func (s inventory) awaitsAbsentVoters(group uint32, placed *nodepb.GroupPlacement) bool {
+	newest := s.findSurvivor(group).GetReplicas()[group]
+	unconfirmed := s.listUnconfirmedVoters(group, newest)
+	return placed.GetRecovery().GetRequiresNewestLog() &&
+		mayHaveCommitted(newest, func(storeID uint64) bool { return slices.Contains(unconfirmed, storeID) })
 }
 
-// replaceSeed gives a group that this store has not seeded a further epoch, whose seed has the newest log of answers.
-func (m *Manager) replaceSeed(ctx context.Context, group uint32, placed *nodepb.GroupPlacement, answers inventory) error {
-	a := &assessment{topology: m.options.Topology.Get(), answers: answers}
-	if placement.ListGroups(a.topology)[group].GetEpoch() != placed.Epoch {
+// listUnconfirmedVoters returns the voters of replica that have not answered with a state of the group.
+func (s inventory) listUnconfirmedVoters(group uint32, replica *nodepb.InspectedReplica) []uint64 {
+	voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(listVoterSets(replica)...))))
+	return slices.DeleteFunc(voters, func(storeID uint64) bool { return s.findStore(storeID).GetReplicas()[group].GetAppliedIndex() > 0 })
+}
+
+// replaceSeeds gives a further epoch to each shard that this store is to seed and of which another has a newer log. That
+// store becomes its seed.
+func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
+	a := &assessment{topology: stores.topology, answers: stores.listRetired()}
+	recovery := placement.Recovery{KeepsPlacement: true, Groups: map[uint32]placement.LostGroup{}}
+	for index, placed := range placement.ListGroups(a.topology) {
+		if group := uint32(index); m.canSeedShard(group, placed, a.answers) && a.answers.hasNewerLog(group, placed) {
+			pending := placed.Recovery
+			recovery.StartedBy, recovery.Groups[group] = pending.StartedBy, placement.LostGroup{
+				SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: pending.AwaitsVault, IsTrusted: pending.Trusted, RequiresNewestLog: pending.RequiresNewestLog,
+			}
+		}
+	}
+	if len(recovery.Groups) == 0 {
 		return nil
 	}
-	for _, answer := range answers {
+	for _, answer := range a.answers {
 		a.members = append(a.members, answer.Node)
 	}
-	survivor := answers.findSurvivor(group).Node
-	next, err := m.planTopology(a, placement.Recovery{
-		Reachable: a.members, KeepsPlacement: true, StartedBy: placed.Recovery.StartedBy,
-		Groups: map[uint32]placement.LostGroup{group: {SurvivorID: survivor.StoreId, IsTrusted: placed.Recovery.Trusted}},
-	})
+	recovery.Reachable = a.members
+	next, err := m.planTopology(a, recovery)
 	if err != nil {
 		return err
 	}
-	return m.startEpoch(ctx, a, next, "group", group, "newest_log", survivor.Name)
+	return m.startEpoch(ctx, a, next, "groups_with_newer_logs", slices.Sorted(maps.Keys(recovery.Groups)))
+}
+
+// canSeedShard reports whether this store is the seed of a shard whose voters have all answered that it is not seeded.
+func (m *Manager) canSeedShard(group uint32, placed *nodepb.GroupPlacement, answers inventory) bool {
+	return group != placement.MetadataGroup && m.isPendingSeed(placed) && answers.canSeed(group, placed)
 }

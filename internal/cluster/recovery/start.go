@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -177,6 +178,7 @@ func (m *Manager) installTopology(ctx context.Context, a *assessment, next *node
 		decider = a.members[index]
 	}
 	request := &nodepb.ReplaceTopologyRequest{ExpectedVersion: a.topology.Version, Topology: next}
+	request.Recipients = slices.DeleteFunc(listNames(a.members), func(name string) bool { return name == decider.Name })
 	client, err := m.dialPeer(decider.Name)
 	if err != nil {
 		return err
@@ -185,4 +187,25 @@ func (m *Manager) installTopology(ctx context.Context, a *assessment, next *node
 		return err
 	}
 	return m.options.Topology.Update(next)
+}
+
+// offerTopology returns once one of the request's recipients has its topology, or none has taken it. The decider
+// stores it only afterwards: a recovery that only a crashed node knew of would stop its shards when that node
+// restarts, although they may serve again by then.
+func (m *Manager) offerTopology(ctx context.Context, request *nodepb.ReplaceTopologyRequest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peerTimeout/2)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, name := range request.Recipients {
+		calls.Go(func() {
+			client, err := m.dialPeer(name)
+			if err == nil {
+				_, err = client.ReplaceTopology(ctx, &nodepb.ReplaceTopologyRequest{ExpectedVersion: request.ExpectedVersion, Topology: request.Topology})
+			}
+			if err == nil {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
 }

@@ -2,8 +2,10 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,10 +18,13 @@ import (
 	"github.com/tessaly/registry/internal/store"
 )
 
+// maxListedProblems bounds the groups that an error describes.
+const maxListedProblems = 8
+
 // TrustDisks re-forms the groups that lack a quorum only because stores cannot verify their disks. A disk may be
 // older although the operator trusts it, so the groups start an epoch like lost ones: whoever has followed the earlier
-// history then reloads. Unlike a forced recovery it needs only two zones, and quarantines only a shard of which
-// something shows that the disks lack writes.
+// history then reloads. Unlike a forced recovery it needs only two zones, and a quarantine ends by itself once the
+// absent voters have shown that the disks lacked no write.
 func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerificationRequest, operator string) (*tessalyv1.ForceVerificationResponse, error) {
 	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan)}
 	if a.topology == nil {
@@ -45,6 +50,9 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	for index, placed := range placement.ListGroups(a.topology) {
 		group := uint32(index)
 		if !a.answers.awaitsTrust(group, placed, names) {
+			if problem := m.describeMissingTrust(a.answers, group, placed, names); problem != "" {
+				response.Problems = append(response.Problems, problem)
+			}
 			continue
 		}
 		if response.Groups = append(response.Groups, group); group == placement.MetadataGroup {
@@ -56,10 +64,13 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 		}
 		response.Shards = append(response.Shards, described)
 		recovery.Groups[group] = placement.LostGroup{
-			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0,
+			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0, RequiresNewestLog: true,
 		}
 	}
-	if len(response.Groups) == 0 {
+	if len(response.Groups) == 0 && len(response.Problems) > 0 {
+		return nil, apierror.New(reasonPrecondition, "%d groups lack a quorum, and too few stores are reachable or named for any of them: %s. Start or name those stores, "+
+			"or force a recovery if they are lost", len(response.Problems), strings.Join(response.Problems[:min(len(response.Problems), maxListedProblems)], "; "))
+	} else if len(response.Groups) == 0 {
 		return response, nil
 	}
 	next, err := m.planTopology(a, recovery)
@@ -114,19 +125,51 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 // is older. A leader makes no difference: on a starved store it can outlast its quorum by seconds.
 func (s inventory) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
 	newest := s.findSurvivor(group).GetReplicas()[group]
-	if newest == nil || !s.lacksQuorum(group, placed, false) {
+	return newest != nil && s.staysWithoutQuorum(group, placed) &&
+		!mayHaveCommitted(newest, func(storeID uint64) bool { return s.describeAbsence(group, placed, names, storeID) != "" })
+}
+
+// staysWithoutQuorum reports whether the group lacks a quorum, and the stores that answered cannot verify each other.
+func (s inventory) staysWithoutQuorum(group uint32, placed *nodepb.GroupPlacement) bool {
+	if !s.lacksQuorum(group, placed, false) {
 		return false
 	}
-	hasUnreachableFloor := s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })
-	if s.hasAnswered(s.listAwaitedVoters(group, newest)) && !hasUnreachableFloor {
-		return false
+	newest := s.findSurvivor(group).GetReplicas()[group]
+	return newest == nil || !s.hasAnswered(s.listAwaitedVoters(group, newest)) ||
+		s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })
+}
+
+// describeAbsence says why a store's replica of the group cannot be trusted, or returns "" if it can.
+func (s inventory) describeAbsence(group uint32, placed *nodepb.GroupPlacement, names []string, storeID uint64) string {
+	answer := s.findStore(storeID)
+	switch replica := answer.GetReplicas()[group]; {
+	case answer == nil:
+		return "is unreachable"
+	case !hasState(replica, placed):
+		return "has no state"
+	case len(names) > 0 && !slices.Contains(names, answer.Node.GetName()) && !canVoteFor(replica, s.findSurvivor(group).GetReplicas()[group]):
+		return "is not named"
+	default:
+		return ""
 	}
-	isAbsent := func(storeID uint64) bool {
-		answer := s.findStore(storeID)
-		replica, isNamed := answer.GetReplicas()[group], len(names) == 0 || slices.Contains(names, answer.GetNode().GetName())
-		return !hasState(replica, placed) || !isNamed && !canVoteFor(replica, newest)
+}
+
+// describeMissingTrust names the stores that a group lacks although awaitsTrust is false, or returns "" if it needs none.
+func (m *Manager) describeMissingTrust(answers inventory, group uint32, placed *nodepb.GroupPlacement, names []string) string {
+	if !answers.staysWithoutQuorum(group, placed) {
+		return ""
 	}
-	return !mayHaveCommitted(newest, isAbsent)
+	var absences []string
+	for _, storeID := range slices.Concat(append(listVoterSets(answers.findSurvivor(group).GetReplicas()[group]), placed.GetStoreIds())...) {
+		if absence := answers.describeAbsence(group, placed, names, storeID); absence != "" {
+			absences = append(absences, placement.NameStore(m.options.Topology, storeID)+" "+absence)
+		}
+	}
+	subject := "metadata"
+	if slices.Sort(absences); group != placement.MetadataGroup {
+		subject = fmt.Sprintf("shard=%d", group-store.GetGroup(0))
+	}
+	return subject + ": " + strings.Join(slices.Compact(absences), ", ")
 }
 
 // listVoterSets returns every set of voters of which a majority may have committed entries that the replica lacks. Either

@@ -75,10 +75,24 @@ func TestSeedTrustsItsLogOnlyWithAStoppedStoreOfEveryQuorum(t *testing.T) {
 		return &nodepb.InspectedReplica{AppliedIndex: 5, LastTerm: 2, LastIndex: lastIndex, Voters: []uint64{1, 2, 3}}
 	}
 	own := buildReplica(9)
-	assert.True(t, buildInventory(own, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
-	assert.False(t, buildInventory(own, nil, buildReplica(10)).confirmsNewestLog(testGroup, own))
-	assert.False(t, buildInventory(nil, nil).confirmsNewestLog(testGroup, new(nodepb.InspectedReplica)))
-	assert.False(t, buildInventory(own, nil, nil, buildReplica(9)).confirmsNewestLog(testGroup, own))
+	placed := &nodepb.GroupPlacement{Epoch: 100, BootstrapStoreIds: []uint64{1}, Recovery: &nodepb.PendingRecovery{RequiresNewestLog: true}}
+	isSeedReady := func(lastTopologyVersion uint64, replicas ...*nodepb.InspectedReplica) bool {
+		a := &assessment{topology: &nodepb.Topology{Version: placed.Epoch}, answers: buildInventory(replicas...)}
+		for _, answer := range a.answers {
+			answer.TopologyVersion = placed.Epoch
+		}
+		a.answers[len(a.answers)-1].TopologyVersion = lastTopologyVersion
+		return a.isSeedReady(testGroup, placed)
+	}
+	assert.True(t, isSeedReady(placed.Epoch, own, nil, buildReplica(9)))
+	assert.False(t, isSeedReady(placed.Epoch, own, nil, buildReplica(10)))
+	assert.False(t, isSeedReady(1, own, nil, buildReplica(9)), "store 3 has not retired its replica")
+	assert.False(t, isSeedReady(placed.Epoch, own, nil, nil, buildReplica(9)))
+
+	// A forced recovery can supersede that wait, and has none of its own.
+	assert.True(t, buildInventory(own, nil, nil, buildReplica(9)).isLost(testGroup, placed, false))
+	placed.Recovery.RequiresNewestLog = false
+	assert.True(t, isSeedReady(placed.Epoch, own, nil, nil, buildReplica(9)))
 }
 
 func TestTrustingEveryStoreMustBeExplicit(t *testing.T) {

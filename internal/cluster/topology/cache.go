@@ -117,11 +117,17 @@ func (c *Cache) Update(topology *nodepb.Topology) error {
 
 // Replace is Update that fails unless the cache holds expectedVersion, which is zero for no topology.
 func (c *Cache) Replace(expectedVersion uint64, topology *nodepb.Topology) error {
+	return c.ReplaceAfter(expectedVersion, topology, func() {})
+}
+
+// ReplaceAfter is Replace that calls prepare between the comparison and the update. No other update comes between them.
+func (c *Cache) ReplaceAfter(expectedVersion uint64, topology *nodepb.Topology, prepare func()) error {
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
 	if version := c.Get().GetVersion(); version != expectedVersion {
 		return fmt.Errorf("replace topology: version=%d, expected %d", version, expectedVersion)
 	}
+	prepare()
 	return c.updateLocked(topology)
 }
 

@@ -19,13 +19,14 @@ func TestQuarantineRefusesEveryTokenThatMayPredateIt(t *testing.T) {
 		change                        func(*registry.TokenFacts)
 		expectedDuring, expectedAfter tessalyv1.CheckResult
 	}{
-		"older":           {func(*registry.TokenFacts) {}, unavailable, valid},
-		"older, revoked":  {func(facts *registry.TokenFacts) { facts.Revoked = true }, unavailable, invalid},
-		"older, disabled": {func(facts *registry.TokenFacts) { facts.Account.Disabled = true }, unavailable, invalid},
-		"unknown":         {func(facts *registry.TokenFacts) { facts.Exists, facts.CreatedSequence = false, 101 }, unavailable, invalid},
-		"expired":         {func(facts *registry.TokenFacts) { facts.Watermark = facts.Expiry }, invalid, invalid},
-		"newer":           {func(facts *registry.TokenFacts) { facts.CreatedSequence = 101 }, valid, valid},
-		"newer, revoked":  {func(facts *registry.TokenFacts) { facts.CreatedSequence, facts.Revoked = 101, true }, invalid, invalid},
+		"older":                      {func(*registry.TokenFacts) {}, unavailable, valid},
+		"older, revoked":             {func(facts *registry.TokenFacts) { facts.Revoked = true }, unavailable, invalid},
+		"older, disabled":            {func(facts *registry.TokenFacts) { facts.Account.Disabled = true }, unavailable, invalid},
+		"unknown":                    {func(facts *registry.TokenFacts) { facts.Exists, facts.CreatedSequence = false, 101 }, unavailable, invalid},
+		"expired":                    {func(facts *registry.TokenFacts) { facts.Watermark = facts.Expiry }, invalid, invalid},
+		"newer":                      {func(facts *registry.TokenFacts) { facts.CreatedSequence, facts.Account.CreatedSequence = 101, 101 }, valid, valid},
+		"newer, of an older account": {func(facts *registry.TokenFacts) { facts.CreatedSequence = 101 }, unavailable, valid},
+		"newer, revoked":             {func(facts *registry.TokenFacts) { facts.CreatedSequence, facts.Revoked = 101, true }, invalid, invalid},
 	} {
 		facts := registry.TokenFacts{Expiry: 10, Exists: true, CreatedSequence: 100, QuarantinedThrough: 100, Account: registry.AccountFacts{Exists: true, CreatedSequence: 1}}
 		test.change(&facts)

@@ -239,11 +239,6 @@ func FinishRestoreJob(reader Reader, environment Environment, request *nodepb.Fi
 			r.restoreBlocks = append(r.getBlocks(), fence)
 		}
 		r.closeJob(job, tessalyv1.RestoreState_RESTORE_STATE_FINISHED)
-		// The vault sends its lost revocations before the first step of a job.
-		if recovery := r.getRecovery(); recovery.GetMayLackVaultRevocations() && job.GetFenceSequence() > recovery.GetStartSequence() {
-			recovery.MayLackVaultRevocations = false
-			r.putRow(logentry.SingletonKey(logentry.KindRecovery), recovery)
-		}
 	}
 	return r.buildOutcome(rejection, job)
 }

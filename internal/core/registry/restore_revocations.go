@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -14,7 +15,11 @@ var RevocationKinds = []logentry.Kind{
 	logentry.KindPrefixRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation, logentry.KindTokenRevocation,
 }
 
-// lostRevocation is a decoded row of a nodepb.ApplyLostRevocationsRequest.
+// LostRowKinds lists the rows that a shard takes back after a recovery. Without KindSecretID, a revoked secret could be
+// imported under another ID.
+var LostRowKinds = append(slices.Clip(RevocationKinds), logentry.KindSecretID)
+
+// lostRevocation is a decoded row of one of LostRowKinds.
 type lostRevocation struct {
 	key      logentry.Key
 	sequence uint64
@@ -22,27 +27,26 @@ type lostRevocation struct {
 	secretID token.ID
 }
 
-// ApplyLostRevocations evaluates archived revocations that a recovery may have lost. Each keeps its original sequence,
-// so it covers the records that it covered then, and none that was created after the recovery. A repeat changes nothing.
-// The request may also have KindSecretID rows, without which a revoked secret could be imported under another ID.
-func ApplyLostRevocations(reader Reader, environment Environment, request *nodepb.ApplyLostRevocationsRequest) (RestoreOutcome, error) {
+// ApplyLostRevocations evaluates archived revocations that the shard may have lost, for a job and from the vault copy
+// copyName. Each keeps its sequence, so it covers the records that it covered then. A repeat changes nothing.
+//
+// A live operator has opened only the job's range to the vault. So a row outside it is ignored, unless MergeRevocations
+// would take it from this copy too.
+func ApplyLostRevocations(reader Reader, environment Environment, request *nodepb.ApplyLostRevocationsRequest, copyName string) (RestoreOutcome, error) {
 	r := newRestorer(reader, environment)
 	job, fence, rejection := r.findOpenJob(request.GetJobId())
 	if rejection != nil {
 		return r.buildOutcome(rejection, job)
 	}
-	revocations, rejection := decodeLostRevocations(request.GetRevocations(), fence.GetSequence())
+	revocations, rejection := decodeLostRevocations(request.GetRevocations())
+	if rejection == nil {
+		revocations, rejection = r.selectJobRevocations(revocations, fence, copyName)
+	}
 	if rejection != nil {
 		return r.buildOutcome(rejection, job)
 	}
 	for _, revocation := range revocations {
-		firstMutation := len(r.mutations)
-		if revocation.key.Kind == logentry.KindSecretID {
-			if r.keepSecretID(revocation.secretID); len(r.mutations) > firstMutation {
-				r.recordOperation("", firstMutation)
-			}
-		} else if name := r.reapplyRevocation(revocation); len(r.mutations) > firstMutation {
-			r.recordOperation(name, firstMutation)
+		if r.applyLostRow(revocation) {
 			getReport(job).RevocationsReapplied++
 		}
 	}
@@ -52,30 +56,84 @@ func ApplyLostRevocations(reader Reader, environment Environment, request *nodep
 	return r.buildOutcome(nil, job)
 }
 
-func decodeLostRevocations(rows []*logentry.Row, fenceSequence uint64) ([]lostRevocation, error) {
+// selectJobRevocations returns the rows that a job may write. It rejects a missing revocation of a prefix that the range
+// holds only in part, without which the job could make a revoked token valid.
+func (r *restorer) selectJobRevocations(revocations []lostRevocation, fence *logentry.RestoreFence, copyName string) (selected []lostRevocation, err error) {
+	recovery, names := r.getRecovery(), getFenceRange(fence)
+	isCopyPending := recovery.GetEpoch() != 0 && !slices.Contains(recovery.GetMergedCopies(), copyName)
+	for index, revocation := range revocations {
+		kind, isSelected := revocation.key.Kind, true
+		switch {
+		case revocation.sequence >= fence.GetSequence():
+			return nil, newArgumentError("revocations[%d]: sequence=%d, expected less than the fence's %d", index, revocation.sequence, fence.GetSequence())
+		case isCopyPending && revocation.sequence <= recovery.GetStartSequence():
+		case kind == logentry.KindSecretID:
+			isSelected = r.mayBeInRange(revocation.secretID, names)
+		case kind == logentry.KindTokenRevocation:
+			isSelected = r.mayBeInRange(revocation.key.TokenID, names)
+		case kind != logentry.KindPrefixRevocation:
+			isSelected = names.Contains(string(revocation.key.Name))
+		default:
+			covered := revocation.getRange()
+			if isSelected = covered.Intersect(names) == covered; !isSelected && covered.Overlaps(names) && r.getRevokedThrough(kind, covered.Start) < revocation.sequence {
+				return nil, newPreconditionError("the shard lacks a revocation of prefix=%q, which exceeds range %s; revoke that prefix again, or restore all of it", covered.Start, names)
+			}
+		}
+		if isSelected {
+			selected = append(selected, revocation)
+		}
+	}
+	return selected, nil
+}
+
+// mayBeInRange is false if an ID, or the secret whose digest it is, belongs to a token of an account outside names.
+func (r *restorer) mayBeInRange(id token.ID, names NameRange) bool {
+	if bound, isImported := r.getBoundID(logentry.KindAlias, id); isImported {
+		// The token may be on another shard, whose accounts are unknown here.
+		name := r.getMarker(bound).GetAccount()
+		return name != "" && names.Contains(name)
+	}
+	name := r.getMarker(id).GetAccount()
+	return name == "" || names.Contains(name)
+}
+
+// applyLostRow writes a row unless the shard has it, and reports whether that has added a revocation.
+func (r *restorer) applyLostRow(revocation lostRevocation) bool {
+	firstMutation, name := len(r.mutations), ""
+	if revocation.key.Kind == logentry.KindSecretID {
+		r.keepSecretID(revocation.secretID)
+	} else {
+		name = r.reapplyRevocation(revocation)
+	}
+	if len(r.mutations) == firstMutation {
+		return false
+	}
+	r.recordOperation(name, firstMutation)
+	return revocation.key.Kind != logentry.KindSecretID
+}
+
+func decodeLostRevocations(rows []*logentry.Row) ([]lostRevocation, error) {
 	if len(rows) > MaxRestoreBatchSteps {
 		return nil, newArgumentError("revocations: count=%d, expected at most %d", len(rows), MaxRestoreBatchSteps)
 	}
 	revocations := make([]lostRevocation, len(rows))
 	for index, row := range rows {
 		var err error
-		if revocations[index], err = decodeLostRevocation(row, fenceSequence); err != nil {
+		if revocations[index], err = decodeLostRevocation(row); err != nil {
 			return nil, newArgumentError("revocations[%d]: %v", index, err)
 		}
 	}
 	return revocations, nil
 }
 
-func decodeLostRevocation(row *logentry.Row, fenceSequence uint64) (lostRevocation, error) {
+func decodeLostRevocation(row *logentry.Row) (lostRevocation, error) {
 	key, err := logentry.ParseKey(row.GetKey())
 	if err == nil && key.Kind == logentry.KindSecretID {
 		id, err := logentry.DecodeAlias(key.TokenID, row.GetValue())
 		return lostRevocation{key: key, secretID: id}, err
 	}
 	var value logentry.RevocationRow
-	if err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key)); err == nil && value.GetSequence() >= fenceSequence {
-		err = fmt.Errorf("sequence=%d, expected less than the fence's %d", value.GetSequence(), fenceSequence)
-	}
+	err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key))
 	return lostRevocation{key: key, sequence: value.GetSequence()}, err
 }
 

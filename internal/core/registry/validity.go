@@ -59,7 +59,8 @@ func (f *TokenFacts) SetRevokedThrough(nameSequence uint64, nameLength int, pref
 // no revocation matches. Expiry is tested first, so that the sweep changes no answer.
 //
 // In a quarantined shard the result is unavailable for every unexpired token that is not known to be
-// newer than the recovery, because its revocation, or its issuance, may have been lost.
+// newer than the recovery, because its revocation, or its issuance, may have been lost. Nor is a newer token of an older
+// account valid: the account's disable, or the revocation of an ID whose issuance was then repeated, may have been lost.
 func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
 	reason := findInvalidReason(facts, now)
 	switch {
@@ -67,6 +68,9 @@ func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.Inva
 		(!facts.Exists || facts.CreatedSequence <= facts.QuarantinedThrough):
 		return tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED
 	case reason == tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED:
+		if facts.QuarantinedThrough != 0 && facts.Account.CreatedSequence <= facts.QuarantinedThrough {
+			return tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, reason
+		}
 		return tessalyv1.CheckResult_CHECK_RESULT_VALID, reason
 	default:
 		return tessalyv1.CheckResult_CHECK_RESULT_INVALID, reason

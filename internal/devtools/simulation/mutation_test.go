@@ -101,7 +101,7 @@ var mutants = []mutant{
 	},
 	{
 		"a seed ignores a newer log", "trust-during-move", checker.Durability,
-		replace("cluster/recovery/seed.go", "if answers.hasNewerLog(group, own) {", "if false {"),
+		replace("cluster/recovery/seed.go", "return getLastPosition(own).IsOlderThan(", "return false && getLastPosition(own).IsOlderThan("),
 	},
 	{
 		"trusted disk continues the history, and gateways compare only sequences", "trust-disk", checker.Revocation,

@@ -213,12 +213,12 @@ func (r *run) trustDuringMove() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*commandTimeout)
 	defer cancel()
 	endpoint := returning[0].Listen.GRPCAddress
-	switch rand.IntN(3) {
+	switch rand.IntN(6) {
 	case 0:
 		// The absent stores return during the command, which waits a second for them in its plan and again before it starts.
 		time.AfterFunc(drawDuration(time.Second, 2*time.Second), restart)
 	case 1:
-		// They return while only one store knows of the epoch, so the others can still commit in the earlier one.
+		// They return just after the epoch is installed, while that store is cut off.
 		go func() {
 			if r.waitForEpoch(ctx, returning[0]) {
 				defer cutLinks(r.listServerLinks(returning[0]))()
@@ -226,6 +226,19 @@ func (r *run) trustDuringMove() bool {
 				time.Sleep(drawDuration(time.Second, 3*time.Second))
 			}
 		}()
+	case 2, 3, 4:
+		// That store is cut off between its plan and the installation, so only it knows of the epoch, and the others still commit in
+		// the earlier one. Its calls to itself are slow, which leaves time for the cut.
+		const latency = 100 * time.Millisecond
+		ownLink := returning[0].GetLink(returning[0].Machine)
+		ownLink.Latency += latency
+		time.AfterFunc(latency*3/2, func() {
+			ownLink.Latency -= latency
+			defer cutLinks(listLinksBetween(returning[:1], r.selectOthers(returning[:1])))()
+			restart()
+			time.Sleep(drawDuration(2*time.Second, 4*time.Second))
+		})
+		_, _ = tessalyv1.NewClusterServiceClient(r.connections[returning[0]]).ForceVerification(ctx, &tessalyv1.ForceVerificationRequest{AllStores: true}) // It may refuse.
 	}
 	// The interval is empty, so the checkers allow a quarantine but no loss.
 	event.Fault.Loss = &history.Interval{Start: math.MaxInt64, End: r.recorder.Now()}

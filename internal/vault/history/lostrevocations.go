@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 type Revocation struct {
 	Key, Value []byte
 	Sequence   uint64
+	// ExtentEnd is the end of the latest unbroken history that holds the row.
+	ExtentEnd *logentry.Position
 }
 
 // ScanRevocations yields the revocations of one kind with a sequence below end, ordered by key length and then by key.
@@ -48,8 +51,9 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 				} else if err := row.UnmarshalVT(version.Value); err != nil {
 					return fmt.Errorf("decode revocation: key=%x: %w", version.Key, err)
 				}
-				if sequence := row.GetSequence(); newest.Sequence < sequence && sequence < end {
-					newest = Revocation{Key: version.Key, Value: version.Value, Sequence: sequence}
+				sequence, extentEnd := row.GetSequence(), findExtent(state, current.getSequence()).GetLast()
+				if sequence < end && cmp.Or(cmp.Compare(sequence, newest.Sequence), cmp.Compare(extentEnd.GetSequence(), newest.ExtentEnd.GetSequence())) > 0 {
+					newest = Revocation{Key: version.Key, Value: version.Value, Sequence: sequence, ExtentEnd: extentEnd}
 				}
 			}
 			if newest.Key == nil {

@@ -65,7 +65,7 @@ func (f *follower) run(ctx context.Context) {
 // truncated the entry and no reachable copy has it, it takes an image, which leaves a gap.
 func (f *follower) advanceHead(ctx context.Context) error {
 	if f.isImageRequested() {
-		return f.takeStoreImage(ctx)
+		return f.takeImage(ctx)
 	}
 	var firstErr error
 	isTruncated := false
@@ -99,7 +99,7 @@ func (f *follower) advanceHead(ctx context.Context) error {
 // boundary with the image of a copy that has it.
 func (f *follower) skipTruncatedEntries(ctx context.Context) error {
 	if f.shard.GetState().GetPendingEpoch() != nil {
-		return f.takeStoreImage(ctx)
+		return f.crossEpochBoundary(ctx)
 	}
 	// The empty range makes a peer that does not know sequence_before_epoch answer that it has nothing.
 	request := f.buildImageRequest(1, 0)
@@ -132,7 +132,7 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 			}
 			// A store of a new epoch may still have entries of the old one, but its own position is beyond them.
 			if err == nil && !source.isPeer && source.applied.GetSequence() <= f.shard.GetHead().GetSequence() {
-				err = f.shard.WithdrawEpoch(ctx)
+				err = f.withdrawUnneededEpoch(ctx)
 			}
 		}
 		if err == nil {
@@ -184,6 +184,13 @@ func (f *follower) listPeers() (peers []Peer, complete bool) {
 		}
 	}
 	return peers, complete
+}
+
+func (f *follower) takeImage(ctx context.Context) error {
+	if f.shard.GetState().GetPendingEpoch() != nil {
+		return f.crossEpochBoundary(ctx)
+	}
+	return f.takeStoreImage(ctx)
 }
 
 func (f *follower) takeStoreImage(ctx context.Context) error {

@@ -34,7 +34,10 @@ const (
 
 // Leader is the store that last reported to lead a shard.
 type Leader struct {
-	Client nodepb.RestoreApplyServiceClient
+	Client   nodepb.RestoreApplyServiceClient
+	Recovery nodepb.RecoveryImportServiceClient
+	// Epoch is the shard's latest recovery. It is zero if there is none, or the store has an earlier release.
+	Epoch uint64
 	// Applied is its position at the time of that report.
 	Applied *logentry.Position
 }
@@ -45,24 +48,22 @@ type FindLeaderFunc func(shard uint32) (Leader, bool)
 // jobMethod is a unary method of nodepb.RestoreApplyServiceClient.
 type jobMethod[Request any] func(nodepb.RestoreApplyServiceClient, context.Context, Request, ...grpc.CallOption) (*nodepb.RestoreJobsResponse, error)
 
-// getClient returns the client of the shard's leader, or an UNAVAILABLE error.
-func (find FindLeaderFunc) getClient(shard uint32) (nodepb.RestoreApplyServiceClient, error) {
-	leader, found := find(shard)
-	if !found {
-		return nil, status.Errorf(codes.Unavailable, "the vault reaches no leader of shard=%d", shard)
-	}
-	return leader.Client, nil
-}
-
 // retry repeats an idempotent call to the shard's leader, with exponential backoff and for at most timeout, while
 // the leader is unreachable or pushes back.
 func (find FindLeaderFunc) retry(ctx context.Context, shard uint32, timeout time.Duration, call func(context.Context, nodepb.RestoreApplyServiceClient) error) error {
+	return find.retryOnLeader(ctx, shard, timeout, func(ctx context.Context, leader Leader) error { return call(ctx, leader.Client) })
+}
+
+// retryOnLeader is retry for a call that needs more of the leader than its Client.
+func (find FindLeaderFunc) retryOnLeader(ctx context.Context, shard uint32, timeout time.Duration, call func(context.Context, Leader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		client, err := find.getClient(shard)
-		if err == nil {
-			err = call(ctx, client)
+		var err error
+		if leader, found := find(shard); found {
+			err = call(ctx, leader)
+		} else {
+			err = status.Errorf(codes.Unavailable, "the vault reaches no leader of shard=%d", shard)
 		}
 		if code := status.Code(err); code != codes.Unavailable && code != codes.ResourceExhausted || sleep(ctx, delay) != nil {
 			return err

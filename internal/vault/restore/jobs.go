@@ -106,6 +106,9 @@ func (m *Manager) prepareShards(ctx context.Context, jobs []*logentry.RestoreJob
 				return err
 			}
 			err = c.selectState(ctx, m.options.FindLeader, getFencePosition(job))
+			if err == nil && registry.IsRestoreJobOpen(job) && !request.GetAllowMissingCopies() {
+				err = c.waitForEveryCopy(ctx, m.options.FindLeader)
+			}
 			if err != nil || !request.GetReapplyRevocations() || !registry.IsRestoreJobOpen(job) {
 				return err
 			}

@@ -29,14 +29,18 @@ type Options struct {
 	Directory string
 	// CopyIndex is this copy's number among CopyCount copies. Every copy must have a different one.
 	CopyIndex, CopyCount int
-	Clock                retention.Clock
-	Logger               *slog.Logger
+	// CopyNames has CopyCount elements.
+	CopyNames []string
+	Clock     retention.Clock
+	Logger    *slog.Logger
 }
 
 // Manager plans, approves and applies restores for the shards of one vault node. It is safe for concurrent use.
 type Manager struct {
 	options       Options
 	transferSlots *semaphore.Weighted
+	// mergeSlots is apart from transferSlots, so that no restore delays a revocation.
+	mergeSlots *semaphore.Weighted
 	// wake tells Run that jobs has a new element.
 	wake chan struct{}
 
@@ -60,7 +64,10 @@ func NewManager(options Options) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manager{options: options, transferSlots: semaphore.NewWeighted(maxParallelShards), wake: make(chan struct{}, 1), jobs: map[string]*approvedJob{}}
+	m := &Manager{
+		options: options, transferSlots: semaphore.NewWeighted(maxParallelShards), mergeSlots: semaphore.NewWeighted(maxParallelShards),
+		wake: make(chan struct{}, 1), jobs: map[string]*approvedJob{},
+	}
 	for _, approval := range approvals {
 		m.addJob(approval)
 	}
@@ -75,10 +82,11 @@ func (m *Manager) addJob(approval *vaultv1.RestoreApproval) {
 	}
 }
 
-// Run applies the approved jobs, those of an earlier process included, until ctx ends.
+// Run applies the approved jobs, those of an earlier process included, and follows the cluster's recoveries, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { m.followRecoveries(ctx) })
 	// A node that has lost its archive learns its shards from a store.
 	for len(m.options.Archive.ListShards()) == 0 {
 		if sleep(ctx, jobPollInterval) != nil {

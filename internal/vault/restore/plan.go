@@ -68,7 +68,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 	if err != nil {
 		return nil, fmt.Errorf("read recovery: shard=%d: %w", shard.GetNumber(), err)
 	}
-	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence || recovery.GetMayLackVaultRevocations() && recovery.GetAcceptedBy() == ""
+	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence
 	p := &planner{comparison: c, request: request, plan: plan}
 	if err := p.planChanges(ctx); err != nil {
 		return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)

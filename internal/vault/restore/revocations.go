@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -24,17 +23,34 @@ func (c *comparison) mayLackRevocations() bool {
 // scanLostRevocations yields the archived revocations below the compared position that the live shard lacks, of all
 // names, except those of tokens that expire at or before expiredThrough.
 func (c *comparison) scanLostRevocations(ctx context.Context, find FindLeaderFunc, kinds []logentry.Kind, expiredThrough token.Expiry) iter.Seq2[history.Revocation, error] {
+	if !c.mayLackRevocations() {
+		kinds = nil
+	}
+	return c.newRevocationComparer(find, expiredThrough).scanLostRevocations(ctx, kinds)
+}
+
+func (c *comparison) newRevocationComparer(find FindLeaderFunc, expiredThrough token.Expiry) *revocationComparer {
+	return &revocationComparer{shard: c.shard, find: find, endSequence: c.liveSequence, minimumSequence: c.liveSequence, expiredThrough: expiredThrough}
+}
+
+// revocationComparer compares the archived revocations below endSequence with the live ones at or after minimumSequence.
+type revocationComparer struct {
+	shard                        *history.Shard
+	find                         FindLeaderFunc
+	endSequence, minimumSequence uint64
+	expiredThrough               token.Expiry
+}
+
+// scanLostRevocations yields those that the live shard lacks.
+func (c *revocationComparer) scanLostRevocations(ctx context.Context, kinds []logentry.Kind) iter.Seq2[history.Revocation, error] {
 	return history.NewScan(func(emit func(history.Revocation) error) error {
-		if !c.mayLackRevocations() {
-			return nil
-		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		for _, kind := range kinds {
 			var live *liveRevocations
-			for revocation, err := range c.shard.ScanRevocations(ctx, kind, c.liveSequence, expiredThrough) {
+			for revocation, err := range c.shard.ScanRevocations(ctx, kind, c.endSequence, c.expiredThrough) {
 				if err == nil && live == nil {
-					live, err = c.openLiveRevocations(ctx, find, kind, expiredThrough)
+					live, err = c.openLiveRevocations(ctx, kind)
 				}
 				if err != nil {
 					return err
@@ -60,12 +76,12 @@ type liveRevocations struct {
 	sequences map[string]uint64
 }
 
-func (c *comparison) openLiveRevocations(ctx context.Context, find FindLeaderFunc, kind logentry.Kind, expiredThrough token.Expiry) (*liveRevocations, error) {
-	request := &nodepb.ReadLiveRowsRequest{Shard: c.shard.GetNumber(), Kind: uint32(kind), MinimumSequence: c.liveSequence}
+func (c *revocationComparer) openLiveRevocations(ctx context.Context, kind logentry.Kind) (*liveRevocations, error) {
+	request := &nodepb.ReadLiveRowsRequest{Shard: c.shard.GetNumber(), Kind: uint32(kind), MinimumSequence: c.minimumSequence}
 	if kind == logentry.KindTokenRevocation {
-		request.Start = binary.BigEndian.AppendUint32(nil, uint32(expiredThrough)+1)
+		request.Start = binary.BigEndian.AppendUint32(nil, uint32(c.expiredThrough)+1)
 	}
-	stream, err := openLiveStream(ctx, find, request)
+	stream, err := openLiveStream(ctx, c.find, request)
 	if err != nil {
 		return nil, fmt.Errorf("compare revocations: %w", err)
 	} else if kind == logentry.KindTokenRevocation || kind == logentry.KindSecretID {
@@ -94,24 +110,15 @@ func (l *liveRevocations) covers(revocation history.Revocation) (bool, error) {
 	return bytes.Equal(l.stream.row.GetKey(), revocation.Key), nil
 }
 
-// sendLostRevocations returns once the shard has every revocation that this copy has. A step must not precede that,
-// because it could make a revoked token valid.
-func (t *transfer) sendLostRevocations(ctx context.Context) error {
+// sendBatches passes the lost rows to send, each with its history.Revocation.ExtentEnd.
+func (c *revocationComparer) sendBatches(ctx context.Context, kinds []logentry.Kind, send func(rows []*logentry.Row, extentEnds []*logentry.Position) error) error {
 	var rows []*logentry.Row
-	sendRows := func() error {
-		request := &nodepb.ApplyLostRevocationsRequest{Shard: t.shard.GetNumber(), JobId: t.jobID, Revocations: rows}
-		rows = nil
-		_, err := callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyLostRevocations, request)
-		return err
-	}
-	kinds := registry.RevocationKinds
-	// Every recovery leaves a gap. Without one, the scan of all imported secrets is not needed.
-	if len(t.shard.ListGaps()) > 0 {
-		kinds = append(slices.Clip(kinds), logentry.KindSecretID)
-	}
-	for revocation, err := range t.scanLostRevocations(ctx, t.find, kinds, t.watermark) {
-		if rows = append(rows, &logentry.Row{Key: revocation.Key, Value: revocation.Value}); err == nil && len(rows) == registry.MaxRestoreBatchSteps {
-			err = sendRows()
+	var extentEnds []*logentry.Position
+	for revocation, err := range c.scanLostRevocations(ctx, kinds) {
+		rows, extentEnds = append(rows, &logentry.Row{Key: revocation.Key, Value: revocation.Value}), append(extentEnds, revocation.ExtentEnd)
+		if err == nil && len(rows) == registry.MaxRestoreBatchSteps {
+			err = send(rows, extentEnds)
+			rows, extentEnds = nil, nil
 		}
 		if err != nil {
 			return err
@@ -120,5 +127,29 @@ func (t *transfer) sendLostRevocations(ctx context.Context) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	return sendRows()
+	return send(rows, extentEnds)
+}
+
+// sendLostRevocations returns once the job's range has every revocation that this copy has. A step must not precede that,
+// because it could make a revoked token valid.
+func (t *transfer) sendLostRevocations(ctx context.Context) error {
+	if !t.mayLackRevocations() {
+		return nil
+	}
+	kinds := registry.RevocationKinds
+	// Every recovery leaves a gap. Without one, the scan of all imported secrets is not needed.
+	if len(t.shard.ListGaps()) > 0 {
+		kinds = registry.LostRowKinds
+	}
+	return t.newRevocationComparer(t.find, t.watermark).sendBatches(ctx, kinds, func(rows []*logentry.Row, extentEnds []*logentry.Position) error {
+		request := &nodepb.ApplyLostRevocationsRequest{Shard: t.shard.GetNumber(), JobId: t.jobID, Revocations: rows, LatestCommitTimes: make([]int64, len(rows))}
+		for index, end := range extentEnds {
+			// A job that returns to the revocation's own history may recreate any record that its sequence covers.
+			if end.GetSequence() < t.targetSequence {
+				request.LatestCommitTimes[index] = end.GetCommitTime()
+			}
+		}
+		_, err := callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyLostRevocations, request)
+		return err
+	})
 }

@@ -9,18 +9,42 @@ import (
 
 // An operator's command that overrides a lost quorum may lose the writes of one interval, Fault.Loss. An account without a
 // write in that interval keeps every promise. For any other account, the history is checked in full up to the end of the
-// interval, and from then on only its revocations are: all of them for a quarantined token, and otherwise those outside such intervals.
+// interval, and from then on only its revocations are: all of them for a quarantined token, and otherwise those outside such intervals
+// and those that a vault copy had archived.
 
 // mayBeLost reports whether loss may include the effect of a write or a restore, or what a read has revealed.
 func mayBeLost(event *history.Event, loss *history.Interval) bool {
 	return event.Start <= loss.End && max(getLatestEffect(event), event.Result.CommitTime) > loss.Start
 }
 
-// isDurable reports whether no command may have lost event. A response after the interval counts, whenever its request began.
+// mayBeLostBy reports whether the command of a fault may have lost event. A response after the interval is durable, whenever its request began.
+func mayBeLostBy(event, fault *history.Event) bool {
+	return event.End <= fault.Fault.Loss.End && mayBeLost(event, fault.Fault.Loss)
+}
+
+// isDurable reports whether no command may have lost event.
 func (x *index) isDurable(event *history.Event) bool {
-	return !slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool {
-		return event.End <= fault.Fault.Loss.End && mayBeLost(event, fault.Fault.Loss)
-	})
+	return !slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool { return mayBeLostBy(event, fault) })
+}
+
+// mayBeMerged reports whether a fault's recovery may apply only the revocation of a write, and late. An abandoned replica
+// may have logged the write, and nothing tells whether it committed.
+func mayBeMerged(write, fault *history.Event) bool {
+	return write.Outcome == history.Unknown && fault.Start <= write.End && write.Start <= fault.End
+}
+
+// addMergedRevocations follows each rotation that mayBeMerged with a revocation of its token whose outcome is unknown too.
+func (x *index) addMergedRevocations(writes []*history.Event) (extended []*history.Event) {
+	for _, write := range writes {
+		extended = append(extended, write)
+		if write.Kind == history.RotateToken && slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool { return mayBeMerged(write, fault) }) {
+			revocation := *write
+			revocation.Kind = history.RevokeToken
+			revocation.Request = history.Request{ID: write.Request.ID + "-merged", Account: write.Request.Account, TokenID: write.Request.TokenID}
+			extended = append(extended, &revocation)
+		}
+	}
+	return extended
 }
 
 // isRecovering reports whether an event overlaps the time from a command that may lose writes to the end of its fault.
@@ -31,12 +55,15 @@ func (x *index) isRecovering(event *history.Event) bool {
 // applyLosses ends an account's history at the first loss that may affect it, and keeps the whole in afterLoss.
 func (x *index) applyLosses(account *partition) {
 	// A token cannot be rotated during a quarantine.
-	account.writes = filterEvents(account.writes, func(write *history.Event) bool {
+	account.writes = filterEvents(x.addMergedRevocations(account.writes), func(write *history.Event) bool {
 		return write.Kind != history.RotateToken || write.Outcome != history.Rejected || !x.isRecovering(write)
 	})
 	for _, fault := range x.lossFaults {
 		loss := fault.Fault.Loss
-		if !slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool { return mayBeLost(change, loss) }) {
+		if !slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool {
+			// The merged revocation of a name covers only the tokens before it, which no single point in an order explains.
+			return mayBeLost(change, loss) || change.Kind.IsRevocation() && change.Request.TokenID == "" && mayBeMerged(change, fault)
+		}) {
 			continue
 		}
 		isEarlier := func(event *history.Event) bool { return event.End <= loss.End }
@@ -48,15 +75,38 @@ func (x *index) applyLosses(account *partition) {
 	}
 }
 
-// findTokensIssuedAfter returns the IDs of the tokens whose issue may have committed after lossTime. No quarantine covers them, so
-// a lost revocation of such an ID, which preceded a repeated attempt to issue it, does not hold.
-func findTokensIssuedAfter(account *partition, lossTime history.Time) map[string]bool {
-	tokenIDs := map[string]bool{}
+// mustSurvive reports whether a revocation holds after every quarantine: it is durable, or a copy had archived it before
+// each command that may have lost it.
+func (x *index) mustSurvive(revocation *history.Event) bool {
+	return !slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool {
+		return mayBeLostBy(revocation, fault) && !x.isArchived(revocation, fault)
+	})
+}
+
+// isArchived reports whether a copy reported, before the command of a fault, that it had an acknowledged write, and was not erased since.
+func (x *index) isArchived(write, fault *history.Event) bool {
+	first, last := min(write.Start, write.Result.CommitTime), max(write.End, write.Result.CommitTime)
+	return write.Kind.IsWrite() && hasCommitTime(write) && slices.ContainsFunc(x.byKind[history.GetVaultStatus], func(status *history.Event) bool {
+		return status.Outcome == history.OK && status.End <= fault.Fault.Loss.End && status.Vault.ArchivedThrough >= last &&
+			!slices.ContainsFunc(status.Vault.Gaps, func(gap history.VaultGap) bool { return gap.Start < last && (gap.End == 0 || gap.End >= first) }) &&
+			!slices.ContainsFunc(x.byKind[history.InjectFault], func(erasure *history.Event) bool {
+				return erasure.Fault.ErasedCopy == status.Node && erasure.End >= status.Start && erasure.Start <= fault.End
+			})
+	})
+}
+
+// findTokensOfNewAccounts returns the IDs of the tokens whose issue, and the creation of whose account, may have committed after
+// lossTime. No quarantine covers them, so a lost revocation of such an ID, which preceded a repeated attempt to issue it, does not hold.
+func findTokensOfNewAccounts(account *partition, lossTime history.Time) map[string]bool {
+	tokenIDs, isAccountNew := map[string]bool{}, false
 	for _, write := range account.writes {
 		commitTime := cmp.Or(write.Result.CommitTime, getLatestEffect(write))
-		if write.Request.NewTokenID != "" && write.Outcome != history.Rejected && min(commitTime, getLatestEffect(write)) > lossTime {
-			tokenIDs[write.Request.NewTokenID] = true
+		if write.Outcome != history.Rejected && min(commitTime, getLatestEffect(write)) > lossTime {
+			tokenIDs[write.Request.NewTokenID], isAccountNew = true, isAccountNew || write.Kind == history.CreateAccount
 		}
+	}
+	if !isAccountNew {
+		return nil
 	}
 	return tokenIDs
 }

@@ -38,6 +38,20 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addCheck(240, 241, history.StateActive).Request.TokenID = "u"
 		}
 	}
+	archiveAndLose := func(archivedThrough int) func(*script) {
+		return func(s *script) {
+			revokeAndCheck(150, 151, 400)(s)
+			s.addStatus(170, history.VaultShard{ArchivedThrough: convertMilliseconds(archivedThrough)}).Vault.ArchivedThrough = convertMilliseconds(archivedThrough)
+		}
+	}
+	revokeWithoutReplacement := func(rotationStart int) func(*script) {
+		return func(s *script) {
+			s.addFault(50, 300, history.Fault{Loss: &history.Interval{Start: endOfTime, End: convertMilliseconds(200)}})
+			s.addUnknown(rotationStart, rotationStart+1, history.RotateToken, history.Request{TokenID: "t", NewTokenID: "u"})
+			s.addCheck(400, 401, history.StateRevoked)
+			s.addCheck(410, 411, history.StateAbsent).Request.TokenID = "u"
+		}
+	}
 	rejectRotation := func(start int) func(*script) {
 		return func(s *script) {
 			s.addLoss()
@@ -57,7 +71,9 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			revokeAndCheck(150, 151, 400)(s)
 			s.add(250, 251, history.RevokeAccountTokens, history.Request{})
 		}, []string{Revocation}},
-		"issues an ID whose revocation was lost":              {build: revokeDuringIssue(150, 201)},
+		"issues an ID whose revocation was lost":              {revokeDuringIssue(150, 201), []string{Revocation}},
+		"loses a revocation that a copy has":                  {archiveAndLose(160), []string{Revocation}},
+		"loses a revocation that no copy has":                 {build: archiveAndLose(140)},
 		"answers for an older token whose issue was repeated": {revokeDuringIssue(150, 140), []string{Revocation}},
 		"issues an ID that was revoked before the interval":   {revokeDuringIssue(95, 201), []string{Revocation}},
 		"issues an ID that was revoked after the interval":    {revokeDuringIssue(210, 201), []string{Revocation}},
@@ -65,8 +81,10 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addLoss()
 			s.addCheck(400, 401, history.StateAbsent)
 		}, []string{FalseInvalid, Linearizability}},
-		"rejects a rotation during the recovery": {build: rejectRotation(300)},
-		"rejects a rotation after the recovery":  {rejectRotation(301), []string{Linearizability}},
+		"merges the revocation of an unanswered rotation": {build: revokeWithoutReplacement(60)},
+		"divides a rotation outside a recovery":           {revokeWithoutReplacement(310), []string{Linearizability}},
+		"rejects a rotation during the recovery":          {build: rejectRotation(300)},
+		"rejects a rotation after the recovery":           {rejectRotation(301), []string{Linearizability}},
 	})
 }
 

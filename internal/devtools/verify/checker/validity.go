@@ -20,15 +20,27 @@ func checkRevocation(x *index, result *Result) {
 	for _, account := range x.partitions {
 		checkRevokedReads(account.reads, findRevocations(account, acceptEvent), result)
 		if whole := account.afterLoss; whole != nil {
-			newTokens := findTokensIssuedAfter(whole, account.lossTime)
+			newTokens := findTokensOfNewAccounts(whole, account.lossTime)
 			isQuarantined := func(read *history.Event) bool {
 				return read.End <= account.quarantineEnd && !newTokens[read.Request.TokenID]
 			}
 			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > account.lossTime })
 			checkRevokedReads(filterEvents(laterReads, isQuarantined), findRevocations(whole, acceptEvent), result)
-			checkRevokedReads(slices.DeleteFunc(laterReads, isQuarantined), findRevocations(whole, x.isDurable), result)
+			checkRevokedReads(slices.DeleteFunc(laterReads, isQuarantined), x.findSurvivingRevocations(whole), result)
 		}
 	}
+}
+
+// findSurvivingRevocations is findRevocations for those that hold outside a quarantine.
+func (x *index) findSurvivingRevocations(account *partition) map[string]*history.Event {
+	revocations, issues := findRevocations(account, x.isDurable), findIssues(account)
+	for tokenID, revocation := range findRevocations(account, x.mustSurvive) {
+		// A lost issue can commit again after the command, and the revocation of a name spares such a later token.
+		if revocation.Request.TokenID == tokenID || x.isDurable(issues[tokenID]) {
+			revocations[tokenID] = revocation
+		}
+	}
+	return revocations
 }
 
 func acceptEvent(*history.Event) bool { return true }

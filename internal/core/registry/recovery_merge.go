@@ -1,0 +1,75 @@
+package registry
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// maxVaultCopies bounds the names in a recovery row.
+const maxVaultCopies = 64
+
+// MergeRevocations evaluates revocations of earlier epochs, from the vault copy copyName or, if that is empty, from a
+// store's abandoned replica. It returns the resulting recovery row, and changes nothing if that has another epoch than
+// the request. A copy is heard once in an epoch, so that its key cannot revoke at any later time.
+func MergeRevocations(reader Reader, environment Environment, request *nodepb.MergeRevocationsRequest, copyName string) (Outcome, *logentry.RecoveryRow, error) {
+	r := newRestorer(reader, environment)
+	row := r.getRecovery()
+	if row.GetEpoch() == 0 || row.GetEpoch() != request.GetEpoch() || slices.Contains(row.GetMergedCopies(), copyName) {
+		return Outcome{NeedsNoEntry: true}, row, r.err
+	}
+	revocations, err := decodeLostRevocations(request.GetRevocations())
+	if err != nil {
+		return Outcome{}, nil, err
+	}
+	previous := proto.CloneOf(row)
+	for _, revocation := range revocations {
+		// An earlier release may have started the epoch below the sequences of an abandoned one.
+		if revocation.sequence = min(revocation.sequence, row.GetStartSequence()); r.applyLostRow(revocation) {
+			row.Trusted = false
+		}
+	}
+	if request.GetComplete() && copyName == "" {
+		confirmVoter(row, request.GetStoreId(), request.GetReplicaEnd())
+	} else if request.GetComplete() {
+		if err := recordMergedCopy(row, copyName, request.GetVaultCopies()); err != nil {
+			return Outcome{}, nil, err
+		}
+	}
+	if !proto.Equal(row, previous) {
+		r.putRow(logentry.SingletonKey(logentry.KindRecovery), row)
+	}
+	return Outcome{Mutations: r.mutations, Operations: r.operations, NeedsNoEntry: len(r.mutations) == 0}, row, r.err
+}
+
+// confirmVoter records whether a store's replica of an earlier epoch contradicts the disks that an operator has trusted.
+func confirmVoter(row *logentry.RecoveryRow, storeID uint64, replica *logentry.HistoryEnd) {
+	for _, recovery := range ListRecoveries(row) {
+		switch {
+		case replica == nil || recovery.GetSourceEnd().GetEpoch() != replica.GetEpoch() || len(recovery.GetUnconfirmedVoters()) == 0:
+		case IncludesHistory(row, replica):
+			recovery.UnconfirmedVoters = slices.DeleteFunc(recovery.GetUnconfirmedVoters(), func(voter uint64) bool { return voter == storeID })
+		default:
+			row.Trusted = false
+		}
+	}
+	endConfirmedQuarantine(row)
+}
+
+func recordMergedCopy(row *logentry.RecoveryRow, copyName string, vaultCopies []string) error {
+	row.VaultCopies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(row.GetVaultCopies(), vaultCopies, []string{copyName}))))
+	if count := len(row.GetVaultCopies()); count > maxVaultCopies {
+		return newArgumentError("vault_copies: count=%d, expected at most %d", count, maxVaultCopies)
+	}
+	for _, name := range vaultCopies {
+		if err := validateText("vault_copies", name, MaxPrincipalLength, labelAlphabet); err != nil {
+			return err
+		}
+	}
+	row.MergedCopies = slices.Sorted(slices.Values(append(row.GetMergedCopies(), copyName)))
+	row.MayLackVaultRevocations = !HasVaultTakenPart(row) && !HasEveryCopyMerged(row)
+	return nil
+}

@@ -1,0 +1,168 @@
+package registry_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+const testEpoch = 7
+
+var vaultCopies = []string{"a", "b"}
+
+// startEpoch completes row, and commits it.
+func (f *fixture) startEpoch(row *logentry.RecoveryRow) {
+	row.Epoch, row.StartSequence, row.StartedBy = testEpoch, f.Sequence+1, "operator:root"
+	value, err := row.MarshalVT()
+	require.NoError(f.t, err)
+	f.Commit([]*logentry.Mutation{{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value}})
+}
+
+func (f *fixture) mergeRevocations(copyName string, request *nodepb.MergeRevocationsRequest) *logentry.RecoveryRow {
+	request.Epoch, request.VaultCopies = testEpoch, vaultCopies
+	outcome, row, err := registry.MergeRevocations(f, f.GetEnvironment(), request, copyName)
+	require.NoError(f.t, err)
+	f.Commit(outcome.Mutations)
+	return row
+}
+
+func buildRevocation(t *testing.T, key []byte, sequence uint64) *logentry.Row {
+	value, err := (&logentry.RevocationRow{Sequence: sequence}).MarshalVT()
+	require.NoError(t, err)
+	return &logentry.Row{Key: key, Value: value}
+}
+
+func TestCopyRevokesOnlyEarlierTokensAndOnlyOnceInAnEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"), createAccount("b"))
+	older, other := f.issue("a", time.Hour), f.issue("b", time.Hour)
+	revoke := func(name string) {
+		// An epoch of an earlier release can be below the sequences of an abandoned one.
+		f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Complete: true, Revocations: []*logentry.Row{buildRevocation(t, logentry.NameKey(logentry.KindAccountTokensRevocation, name), 1<<40)}})
+	}
+	revoke("b")
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	newer := f.issue("a", time.Hour)
+	revoke("a")
+	revoke("b")
+	require.Equal(t, stateRevoked, f.getToken(older).GetState())
+	require.Equal(t, stateActive, f.getToken(newer).GetState())
+	require.Equal(t, stateActive, f.getToken(other).GetState())
+}
+
+func TestAcceptanceNeedsTheRevocationsOfTheVault(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasVaultTakenPart bool
+		mergedCopies      []string
+		acceptance        registry.Acceptance
+		expectedError     string
+	}{
+		"a quarantine of the first release": {expectedError: "no copy has sent"},
+		"copies of an earlier release":      {acceptance: registry.Acceptance{ReachableCopies: vaultCopies, AllowsMissingCopies: true}, expectedError: "upgraded"},
+		"an absent copy":                    {mergedCopies: vaultCopies[:1], expectedError: "[b]"},
+		"an absent copy is allowed":         {mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{AllowsMissingCopies: true, IsReachabilityKnown: true}},
+		"every copy":                        {mergedCopies: vaultCopies},
+		"no vault any more":                 {acceptance: registry.Acceptance{WithoutVault: true}},
+		"approved, and a copy has returned": {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{ReachableCopies: vaultCopies}, expectedError: "[b]"},
+		"approved, and a new leader":        {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], expectedError: "just started"},
+		"approved, and a copy is absent":    {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{IsReachabilityKnown: true}},
+	} {
+		f := newFixture(t)
+		f.startEpoch(&logentry.RecoveryRow{Source: "store:c1", VaultTookPart: test.hasVaultTakenPart})
+		for _, copyName := range test.mergedCopies {
+			f.mergeRevocations(copyName, &nodepb.MergeRevocationsRequest{Complete: true})
+		}
+		// A finished restore proves nothing.
+		f.openJob(operator, "job", nil)
+		f.finishJob("job")
+		test.acceptance.Epoch, test.acceptance.Principal, test.acceptance.ExpectsVault = testEpoch, "operator:root", true
+		if _, row, err := registry.AcceptLoss(f, test.acceptance); test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError, name)
+		} else {
+			require.Equal(t, "operator:root", row.GetAcceptedBy(), "%s: %v", name, err)
+		}
+	}
+}
+
+func TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite(t *testing.T) {
+	buildEnd := func(epoch, term, index uint64) *logentry.HistoryEnd {
+		return &logentry.HistoryEnd{Epoch: epoch, LastTerm: term, LastIndex: index, CommittedTime: 5, Position: &logentry.Position{CommitTime: int64(index), Hash: []byte{byte(term), byte(index)}}}
+	}
+	for name, test := range map[string]struct {
+		storeID         uint64
+		end             *logentry.HistoryEnd
+		isContradicted  bool
+		isAcceptanceDue bool
+	}{
+		"the same log":                    {storeID: 3, end: buildEnd(1, 2, 9), isAcceptanceDue: true},
+		"a deposed leader's longer log":   {storeID: 3, end: buildEnd(1, 1, 12), isAcceptanceDue: true},
+		"a longer log":                    {storeID: 3, end: buildEnd(1, 2, 10)},
+		"another tail of the same length": {storeID: 3, end: buildEnd(1, 3, 9)},
+		"an unknown term":                 {storeID: 3, end: buildEnd(1, 0, 9)},
+		"a replica of another epoch":      {storeID: 3, end: buildEnd(0, 1, 1)},
+		"another disk":                    {storeID: 4, end: buildEnd(1, 2, 9)},
+		"a witness has seen more":         {storeID: 3, end: buildEnd(1, 2, 9), isContradicted: true},
+	} {
+		f := newFixture(t)
+		f.startEpoch(&logentry.RecoveryRow{Trusted: !test.isContradicted, UnconfirmedVoters: []uint64{3}, SourceEnd: buildEnd(1, 2, 9)})
+		row := f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Complete: true, StoreId: test.storeID, ReplicaEnd: test.end})
+		require.Equal(t, test.isAcceptanceDue, row.GetAcceptedBy() != "", name)
+	}
+}
+
+func TestTrustedEpochKeepsAnEarlierQuarantine(t *testing.T) {
+	for _, previous := range []*logentry.RecoveryRow{{Epoch: 1, StartSequence: 1}, {Epoch: 1, StartSequence: 1, Trusted: true, UnconfirmedVoters: []uint64{3}}} {
+		next := &logentry.RecoveryRow{Epoch: 2, StartSequence: 2, Trusted: true, StartedBy: "operator:root"}
+		registry.InheritRecovery(next, previous)
+		require.Empty(t, next.GetAcceptedBy())
+	}
+}
+
+func TestJobRevokesNothingOutsideItsRange(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("app/inside"), createAccount("outside"))
+	inside, outside := f.issue("app/inside", time.Hour), f.issue("outside", time.Hour)
+	sequence := f.Sequence
+	buildTokenKey := func(idText string) []byte {
+		id, err := registry.ParseTokenID("token_id", idText)
+		require.NoError(t, err)
+		return logentry.IDKey(logentry.KindTokenRevocation, id)
+	}
+	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "app/"})
+	for _, key := range [][]byte{
+		buildTokenKey(inside), buildTokenKey(outside), logentry.NameKey(logentry.KindPrefixRevocation, "out"),
+		logentry.NameKey(logentry.KindAccountRevocation, "outside"), logentry.NameKey(logentry.KindAccountTokensRevocation, "outside"),
+	} {
+		require.Nil(t, f.applyLostRevocations("job", buildRevocation(t, key, sequence)).GetError())
+	}
+	require.Contains(t, f.applyLostRevocations("job", buildRevocation(t, logentry.NameKey(logentry.KindPrefixRevocation, "a"), sequence)).GetError().GetMessage(), "exceeds range")
+	require.Equal(t, stateRevoked, f.getToken(inside).GetState())
+	require.Equal(t, stateActive, f.getToken(outside).GetState())
+}
+
+// After an undetected rollback, the shard uses the sequences of the lost writes again.
+func TestLostRevocationSparesLaterRecordsWithLowerSequences(t *testing.T) {
+	for _, kind := range []logentry.Kind{logentry.KindAccountTokensRevocation, logentry.KindPrefixRevocation, logentry.KindAccountRevocation} {
+		f := newFixture(t)
+		f.write(createAccount("a"))
+		older := f.issue("a", time.Hour)
+		revokeTime := f.GetEnvironment().CommitTime
+		if f.advanceTime(time.Second); kind == logentry.KindAccountRevocation {
+			f.write(deleteAccount("a"))
+			f.write(createAccount("a"))
+		}
+		replacement := f.issue("a", time.Hour)
+		rows := []*logentry.Row{buildRevocation(t, logentry.NameKey(kind, "a"), f.Sequence)}
+		f.openJob(operator, "job", nil)
+		require.NoError(t, registry.BoundLostRevocations(f, rows, []int64{revokeTime}))
+		require.Nil(t, f.applyLostRevocations("job", rows...).GetError())
+		require.Equal(t, stateRevoked, f.getToken(older).GetState(), "kind=%#x", kind)
+		require.Equal(t, stateActive, f.getToken(replacement).GetState(), "kind=%#x", kind)
+	}
+}

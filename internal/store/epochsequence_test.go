@@ -1,0 +1,45 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+)
+
+func TestEpochStartsAboveEpochsThatItsSourceHasMissed(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
+	stale := &logentry.Position{Sequence: 3 << 32, CommitTime: now}
+	newest := stale
+	for _, outage := range []time.Duration{time.Second, 24 * time.Hour, time.Second} {
+		now += int64(outage)
+		start, err := computeStartSequence([]*logentry.Position{newest}, now)
+		require.NoError(t, err)
+		require.Greater(t, start, newest.GetSequence())
+		now += int64(time.Minute)
+		newest = &logentry.Position{Sequence: start + 60*60_000, CommitTime: now}
+	}
+	start, err := computeStartSequence([]*logentry.Position{stale}, now+1)
+	require.NoError(t, err)
+	require.Greater(t, start, newest.GetSequence())
+
+	// A clock before the origin still gives a higher sequence than the known ones.
+	start, err = computeStartSequence([]*logentry.Position{{Sequence: 5, CommitTime: 1}}, 2)
+	require.NoError(t, err)
+	require.Greater(t, start, uint64(fallbackSequenceMargin))
+}
+
+// An earlier release started epoch 3 below the sequences of the abandoned epoch 2.
+func TestLaterEpochIsNewerWhateverItsSequences(t *testing.T) {
+	abandoned, current := &logentry.Position{Sequence: 2 << 32, CommitTime: 20}, &logentry.Position{Sequence: 1 << 32, CommitTime: 30}
+	isNewer, err := (&ArchivedState{Epoch: new(uint64(2)), Position: abandoned}).isNewerThan(3, &survivingLog{committed: current, last: current})
+	require.NoError(t, err)
+	require.False(t, isNewer)
+	isNewer, err = (&ArchivedState{Epoch: new(uint64(3)), Position: current}).isNewerThan(2, &survivingLog{committed: abandoned, last: abandoned})
+	require.NoError(t, err)
+	require.True(t, isNewer)
+	_, err = (&ArchivedState{Position: abandoned}).isNewerThan(3, &survivingLog{committed: current, last: current})
+	require.ErrorContains(t, err, "upgrade that copy")
+}

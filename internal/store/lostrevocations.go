@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store/statedb"
+)
+
+// identifyCopy returns the vault copy that the caller's certificate names.
+func (s *Store) identifyCopy(ctx context.Context) (string, error) {
+	identity, err := s.options.IdentifyCaller(ctx)
+	if err != nil {
+		return "", status.Error(codes.Unauthenticated, err.Error())
+	}
+	if identity.Copy == "" {
+		return "", status.Errorf(codes.PermissionDenied, "identity=%s names no vault copy", identity)
+	}
+	return identity.Copy, nil
+}
+
+// MergeCopyRevocations commits registry.MergeRevocations for the calling vault copy, on the shard's leader.
+func (s *Store) MergeCopyRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+	copyName, err := s.identifyCopy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.mergeRevocations(ctx, request, "vault:"+copyName, copyName)
+}
+
+// MergeReplicaRevocations commits registry.MergeRevocations for the calling store, on the shard's leader.
+func (s *Store) MergeReplicaRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+	identity, err := s.options.IdentifyCaller(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unauthenticated, err.Error())
+	}
+	return s.mergeRevocations(ctx, request, "store:"+identity.Name, "")
+}
+
+func (s *Store) mergeRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest, principal, copyName string) (*logentry.RecoveryRow, error) {
+	task, err := s.prepareLostRevocations(ctx, request, principal)
+	if err != nil {
+		return nil, err
+	}
+	var row *logentry.RecoveryRow
+	task.ByteCount += request.SizeVT()
+	task.Evaluate = func(reader registry.Reader, environment registry.Environment) (outcome registry.Outcome, err error) {
+		outcome, row, err = registry.MergeRevocations(reader, environment, request, copyName)
+		return outcome, err
+	}
+	if _, err := s.Submit(ctx, request.GetShard(), task); err != nil {
+		return nil, err
+	}
+	return row, nil
+}
+
+// lostRevocationsRequest holds revocations that a shard may have lost.
+type lostRevocationsRequest interface {
+	GetShard() uint32
+	GetRevocations() []*logentry.Row
+	GetLatestCommitTimes() []int64
+}
+
+// prepareLostRevocations applies registry.BoundLostRevocations to the request, and returns its task without Evaluate.
+func (s *Store) prepareLostRevocations(ctx context.Context, request lostRevocationsRequest, principal string) (Task, error) {
+	task := buildControlTask(principal)
+	if task.ByteCount = len(request.GetRevocations()) * operationOverheadBytes; len(request.GetLatestCommitTimes()) == 0 {
+		return task, nil
+	}
+	if err := s.waitForCommittedEntries(ctx, request.GetShard()); err != nil {
+		return task, err
+	}
+	return task, s.readView(request.GetShard(), func(view *statedb.View) error {
+		return registry.BoundLostRevocations(view, request.GetRevocations(), request.GetLatestCommitTimes())
+	})
+}

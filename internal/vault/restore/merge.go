@@ -1,0 +1,166 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+const (
+	// epochPollInterval is the time between two looks at the epoch that a shard's leader has reported.
+	epochPollInterval = 250 * time.Millisecond
+	// mergeRetryDelay follows a failed merge.
+	mergeRetryDelay = time.Second
+)
+
+// followRecoveries calls completeRecovery for every epoch of every shard, until ctx ends. It needs no operator and no
+// continuous history, so a copy that missed a recovery, or reports a fork, does its part as soon as it reaches a leader.
+func (m *Manager) followRecoveries(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for isStarted := map[*history.Shard]bool{}; sleep(ctx, epochPollInterval) == nil; {
+		for _, shard := range m.options.Archive.ListShards() {
+			if leader, _ := m.options.FindLeader(shard.GetNumber()); leader.Epoch != 0 && !isStarted[shard] {
+				isStarted[shard] = true
+				tasks.Go(func() { m.followShardRecoveries(ctx, shard) })
+			}
+		}
+	}
+}
+
+func (m *Manager) followShardRecoveries(ctx context.Context, shard *history.Shard) {
+	var completedEpoch uint64
+	for loggedError, delay := "", time.Duration(0); sleep(ctx, delay) == nil; {
+		delay = epochPollInterval
+		leader, _ := m.options.FindLeader(shard.GetNumber())
+		if leader.Epoch == 0 || leader.Epoch == completedEpoch {
+			continue
+		}
+		if err := m.completeRecovery(ctx, shard, leader.Epoch); err == nil {
+			completedEpoch, loggedError = leader.Epoch, ""
+		} else if delay = mergeRetryDelay; err.Error() != loggedError && ctx.Err() == nil {
+			loggedError = err.Error()
+			m.options.Logger.Warn("a recovered shard may lack this copy's revocations; retrying", "shard", shard.GetNumber(), "epoch", leader.Epoch, "error", err)
+		}
+	}
+}
+
+// completeRecovery sends the revocations that the shard lacks in epoch, unless this copy has done so, and cancels the
+// jobs of earlier epochs.
+func (m *Manager) completeRecovery(ctx context.Context, shard *history.Shard, epoch uint64) error {
+	find, number := m.options.FindLeader, shard.GetNumber()
+	recovery, err := find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch})
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(recovery.GetMergedCopies(), m.options.CopyNames[m.options.CopyIndex]) {
+		if err := m.mergeShard(ctx, shard, epoch); err != nil {
+			return err
+		}
+		m.options.Logger.Info("the recovered shard has this copy's revocations", "shard", number, "epoch", epoch)
+	}
+	return m.cancelEarlierJobs(ctx, shard, recovery)
+}
+
+func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, epoch uint64) error {
+	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.mergeSlots.Release(1)
+	find, number := m.options.FindLeader, shard.GetNumber()
+	var watermark logentry.WatermarkRow
+	if c := (&comparison{shard: shard}); c.getLastSequence() > 0 {
+		// Without the watermark, the shard gets the revocations of expired tokens too, and ignores them.
+		_ = c.readRow(ctx, logentry.SingletonKey(logentry.KindWatermark), c.getLastSequence(), &watermark)
+	}
+	comparer := &revocationComparer{shard: shard, find: find, endSequence: math.MaxUint64, expiredThrough: token.Expiry(watermark.GetExpiry())}
+	err := comparer.sendBatches(ctx, registry.LostRowKinds, func(rows []*logentry.Row, extentEnds []*logentry.Position) error {
+		request := &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Revocations: rows}
+		for _, end := range extentEnds {
+			request.LatestCommitTimes = append(request.LatestCommitTimes, end.GetCommitTime())
+		}
+		_, err := find.mergeRevocations(ctx, request)
+		return err
+	})
+	if err == nil {
+		_, err = find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Complete: true, VaultCopies: m.options.CopyNames})
+	}
+	return err
+}
+
+// mergeRevocations returns the recovery row after the request, which must be that of the request's epoch.
+func (find FindLeaderFunc) mergeRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest) (row *logentry.RecoveryRow, err error) {
+	err = find.retryOnLeader(ctx, request.GetShard(), leaderCallTimeout, func(ctx context.Context, leader Leader) (err error) {
+		row, err = leader.Recovery.MergeRevocations(ctx, request)
+		return err
+	})
+	if err == nil && row.GetEpoch() != request.GetEpoch() {
+		err = fmt.Errorf("shard=%d has epoch=%d, expected %d", request.GetShard(), row.GetEpoch(), request.GetEpoch())
+	}
+	return row, err
+}
+
+// cancelEarlierJobs cancels, on every shard, each job that was open on this one when it was recovered. If the recovery
+// has lost the end of a job, no runner is left to do that.
+func (m *Manager) cancelEarlierJobs(ctx context.Context, shard *history.Shard, recovery *logentry.RecoveryRow) error {
+	var response *nodepb.RestoreJobsResponse
+	err := m.options.FindLeader.retry(ctx, shard.GetNumber(), jobCallTimeout, func(ctx context.Context, client nodepb.RestoreApplyServiceClient) (err error) {
+		response, err = client.GetRestoreJobs(ctx, &nodepb.GetRestoreJobsRequest{Shard: shard.GetNumber()})
+		return err
+	})
+	for _, job := range response.GetJobs() {
+		if err == nil && job.GetFenceSequence() < recovery.GetStartSequence() {
+			reason := fmt.Sprintf("shard=%d was recovered after restore job=%s was opened; run the restore again", shard.GetNumber(), job.GetJobId())
+			err = m.cancelOnEveryShard(ctx, shard.GetState().GetShardCount(), job.GetJobId(), reason)
+		}
+	}
+	return err
+}
+
+// cancelOnEveryShard cancels nothing until every shard answers, because the job's row is the caller's reason to try again.
+func (m *Manager) cancelOnEveryShard(ctx context.Context, shardCount uint32, jobID, reason string) error {
+	if _, err := m.readJobs(ctx, jobID); err != nil {
+		return err
+	}
+	_, err := m.options.FindLeader.cancelJob(ctx, shardCount, jobID, reason)
+	return err
+}
+
+// waitForEveryCopy refuses a restore to a time before a recovery until the shard has the revocations of every copy. It
+// could otherwise recreate a token that an absent copy knows to be revoked.
+func (c *comparison) waitForEveryCopy(ctx context.Context, find FindLeaderFunc) error {
+	for start, number := time.Now(), c.shard.GetNumber(); ; {
+		recovery, err := c.readRecovery(ctx, find)
+		if err != nil || recovery.GetStartSequence() <= c.targetSequence || registry.HasEveryCopyMerged(recovery) {
+			return err
+		}
+		if time.Since(start) > archiveTimeout || sleep(ctx, epochPollInterval) != nil {
+			return newPreconditionError("a recovery of shard=%d may have lost revocations, and only vault copies %v have sent theirs; "+
+				"repeat the approval when every copy runs this release, or set allow_missing_copies to let those tokens become valid", number, recovery.GetMergedCopies())
+		}
+	}
+}
+
+// readRecovery returns the leader's recovery row or, if that reports no epoch, as an earlier release does, the archived one.
+func (c *comparison) readRecovery(ctx context.Context, find FindLeaderFunc) (*logentry.RecoveryRow, error) {
+	request := &nodepb.MergeRevocationsRequest{Shard: c.shard.GetNumber()}
+	if err := find.retryOnLeader(ctx, request.GetShard(), jobCallTimeout, func(_ context.Context, leader Leader) error {
+		request.Epoch = leader.Epoch
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	if request.GetEpoch() == 0 {
+		return c.shard.ReadRecovery(ctx, c.getLastSequence())
+	}
+	return find.mergeRevocations(ctx, request)
+}

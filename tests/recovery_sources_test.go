@@ -1,0 +1,234 @@
+package tests
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
+)
+
+// waitUntilCopyHas waits until one copy has archived instant, whichever others run.
+func (c *restoreCluster) waitUntilCopyHas(copyName string, instant time.Time) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		archived := c.runVaultCommand(exitSuccess, "status", "--copy", copyName)[0].ArchivedThrough
+		return expectTrue(!archived.Before(instant), "copy=%s has archived_through=%s, expected %s", copyName, archived, instant)
+	})
+}
+
+func (c *restoreCluster) waitUntilRevoked(tokenID string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		token, err := c.operator.GetToken(c.ctx, tokenID)
+		return errors.Join(err, expectTrue(token.State == client.StateRevoked, "state=%v, expected revoked", token.State))
+	})
+}
+
+// rebuildOneShard replaces every live disk, and rebuilds the cluster from the running copies.
+func (c *restoreCluster) rebuildOneShard() recoveryOutput {
+	c.replaceDisks(c.listGateways()...)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "rebuild", "--shards", "1")
+	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "recovery", "approve").Run() })
+	return c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+}
+
+func TestApprovalContinuesFromAStoreThatHasReturned(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{NodesPerZone: 2, ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	voters := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
+	c.waitForArchive(subject.CommitTime)
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), voters[2])...))
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	kept := c.createAccountWithToken("acknowledged")
+	require.NoError(t, c.KillNodes(voters[:2]...))
+	c.startNodes(voters[2])
+	c.startVaultNodes(c.listVaultNodes()...)
+	c.waitUntilLost(1, voters[:2]...)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	plannedEpoch := c.liveRunner.runRecoveryCommand(exitSuccess, "status").Shards[0].Epoch
+
+	c.startNodes(voters[:2]...)
+	c.watchNeverValid(subject.Token)
+	c.waitUntil(func() error {
+		epoch := c.liveRunner.runRecoveryCommand(exitSuccess, "status").Shards[0].Epoch
+		return expectTrue(epoch > plannedEpoch, "epoch=%d, expected a later one with another seed", epoch)
+	})
+	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "recovery", "approve").Run() })
+	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
+	c.requireInvalid(subject.Token, reasonRevoked)
+	c.requireValid(kept.Token)
+}
+
+// rebuildWithoutVaultA loses a revocation that only the stopped vault-a has.
+func rebuildWithoutVaultA(t *testing.T) (c *restoreCluster, revoked client.WriteResult, status recoveryOutput) {
+	c = startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	revoked = c.createAccountWithToken(ledgerAccount)
+	c.waitForArchive(revoked.CommitTime)
+	require.NoError(t, c.KillNodes("vault-b", "vault-c"))
+	c.waitUntilCopyHas("zone-a", c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount}).CommitTime)
+	require.NoError(t, c.KillNodes(append(c.listGateways(), "vault-a")...))
+	c.startVaultNodes("vault-b", "vault-c")
+	return c, revoked, c.rebuildOneShard()
+}
+
+func TestAcceptanceIncludesACopyThatMissedTheApproval(t *testing.T) {
+	c, revoked, status := rebuildWithoutVaultA(t)
+	c.watchNeverValid(revoked.Token)
+	c.startVaultNodes("vault-a")
+	c.waitUntilCopyHas("zone-a", time.Now())
+	c.acceptLoss(status)
+	c.requireInvalid(revoked.Token, reasonRevoked)
+}
+
+func TestCopyThatReturnsAfterTheAcceptanceRevokes(t *testing.T) {
+	c, revoked, status := rebuildWithoutVaultA(t)
+	c.acceptLoss(status)
+	require.Equal(t, []string{"zone-a"}, c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait").Shards[0].PendingCopies)
+	later := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+
+	// Until then the vault itself refuses a restore across the recovery, whichever client asks.
+	job, err := c.operator.GetRestore(c.ctx, c.openRestore(ledgerAccount, revoked.CommitTime))
+	require.NoError(t, err)
+	service := vaultv1.NewRestoreServiceClient(c.dialVault(c.VaultClientConfigFile(), c.getNode("vault-b").GRPCAddress))
+	request := &vaultv1.ApproveRestoreRequest{JobId: job.GetJobId(), Specification: job.GetSpecification(), ValidateOnly: true}
+	approve := func() error {
+		_, err := callUntilAnswered(c.testCluster, func() (*vaultv1.ApproveRestoreResponse, error) { return service.ApproveRestore(c.ctx, request) })
+		return err
+	}
+	require.ErrorContains(t, approve(), "allow_missing_copies")
+
+	c.startVaultNodes("vault-a")
+	c.waitUntilRevoked(revoked.TokenID)
+	c.waitUntil(approve)
+	c.requireInvalid(revoked.Token, reasonRevoked)
+	c.requireValid(later.Token)
+}
+
+func TestRebuildFromACopyThatMissedTwoEpochsStartsAboveThem(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	c.waitForArchive(subject.CommitTime)
+	require.NoError(t, c.KillNodes("vault-b", "vault-c"))
+	for range 2 {
+		c.rebuildOneShard()
+		c.waitUntilCopyHas("zone-a", time.Now())
+	}
+	c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount})
+	abandoned := c.commitWrite(client.CreateAccount{Name: "abandoned"})
+	c.waitUntilCopyHas("zone-a", abandoned.CommitTime)
+	require.NoError(t, c.KillNodes(append(c.listGateways(), "vault-a")...))
+	c.startVaultNodes("vault-c")
+	status := c.rebuildOneShard()
+	later := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	require.Greater(t, later.Revision, abandoned.Revision)
+
+	c.startVaultNodes("vault-a")
+	c.waitUntilCopyHas("zone-a", time.Now())
+	c.acceptLoss(status)
+	c.requireInvalid(subject.Token, reasonRevoked)
+	c.requireValid(later.Token)
+}
+
+// stopC1WithEveryWrite kills c1 once its log has every acknowledged write.
+func (c *restoreCluster) stopC1WithEveryWrite() {
+	require.NoError(c.t, c.KillNodes("b1"))
+	c.commitWrite(client.RevokePrefix{Prefix: "unused/"})
+	require.NoError(c.t, c.KillNodes("c1"))
+	c.startNodes("b1")
+}
+
+// forceRecoveryFromC1 loses every write since stopC1WithEveryWrite.
+func (c *restoreCluster) forceRecoveryFromC1() {
+	c.replaceDisks("a1", "b1")
+	c.startNodes("c1")
+	c.waitUntilLost(1)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
+	c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+}
+
+func TestRestoreWhoseEndARecoveryLostIsCancelled(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	jobID := c.openRestore(ledgerAccount, c.createAccountWithToken(ledgerAccount).CommitTime)
+	c.stopC1WithEveryWrite()
+	c.commitWrite(client.CreateAccount{Name: "lost"})
+	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID, "--wait")
+	for _, name := range c.listVaultNodes() {
+		service := vaultv1.NewRestoreServiceClient(c.dialVault(c.VaultClientConfigFile(), c.getNode(name).GRPCAddress))
+		c.waitUntil(func() error {
+			response, err := service.GetApproval(c.ctx, &vaultv1.RestoreJobRequest{JobId: jobID})
+			return errors.Join(err, expectTrue(response.GetApproval() == nil || response.GetApproval().GetClosed(), "node=%s still runs the job", name))
+		})
+	}
+	c.forceRecoveryFromC1()
+	c.waitUntil(func() error {
+		job, err := c.operator.GetRestore(c.ctx, jobID)
+		return errors.Join(err, expectTrue(job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_CANCELLED, "state=%v, expected cancelled", job.GetState()))
+	})
+}
+
+// A shard cannot tell these repetitions from a new account with a new token.
+func TestQuarantineRefusesARepeatedIssuanceOnARepeatedAccount(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: "older"})
+	c.stopC1WithEveryWrite()
+	issued := map[string]client.WriteResult{"older": c.commitWrite(client.IssueToken{Account: "older"}), "lost": c.createAccountWithToken("lost")}
+	for _, result := range issued {
+		c.commitWrite(client.RevokeToken{TokenID: result.TokenID})
+	}
+	c.forceRecoveryFromC1()
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+
+	c.commitWrite(client.CreateAccount{Name: "lost"})
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("c1"))
+	for account, result := range issued {
+		_, err := callUntilAnswered(c.testCluster, func() (*tessalyv1.WriteResult, error) {
+			return service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: account, TokenId: result.TokenID, RequestId: account})
+		})
+		require.NoError(t, err)
+	}
+	c.requireQuarantined("older", issued["older"].Token)
+	token, err := c.operator.GetToken(c.ctx, issued["lost"].TokenID)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, client.StateActive, token.State) })
+}
+
+func TestRecoveryIsNeverKnownToOneCrashedNodeAlone(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 1})
+	c.createAccountWithToken(ledgerAccount)
+	lost := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()[1:]
+	require.NoError(t, c.KillNodes(lost...))
+	c.waitUntilLost(1, lost...)
+	// The first store by name decides. The delay keeps its probes from spreading the topology before the kill.
+	require.NoError(t, c.SetNetworkDelay("a1", 50*time.Millisecond))
+	decider := c.getNode("a1")
+	path := filepath.Join(decider.DataDirectory, "topology")
+	before, err := os.ReadFile(path)
+	require.NoError(t, err)
+	command := c.liveRunner.buildCommand("--yes", "--timeout", "1m", "recovery", "force", "--endpoint", decider.GRPCAddress)
+	require.NoError(t, command.Start())
+	for current := before; slices.Equal(current, before); time.Sleep(time.Millisecond) {
+		current, err = os.ReadFile(path)
+		require.NoError(t, errors.Join(err, c.ctx.Err()))
+	}
+	require.NoError(t, c.KillNodes("a1"))
+	_ = errors.Join(command.Process.Kill(), command.Wait()) // The command may have ended either way.
+
+	var newestVersion uint64
+	for _, name := range c.listGateways() {
+		status, _ := c.GetNodeStatus(c.ctx, name) // A stopped node counts as zero.
+		newestVersion = max(newestVersion, status.GetTopologyVersion())
+	}
+	require.Greater(t, newestVersion, uint64(math.MaxUint32), "the recovery would start only when a1 restarts")
+}
