@@ -93,3 +93,8 @@ An epoch took its number and its first commit time from one node's clock. Both n
 Two of 3,043 further seeds failed. In the one that was read, the seed asked those stores just after a partition had healed, before it had reconnected. The seed now waits up to 3 s for the absent stores of its placement.
 If the only stores with the newer log stay unreachable, the shard is quarantined, as in a forced recovery.
 After that, 2,500 seeds of this fault and 1,714 of the default mix passed. Without the replacement of the seed, 10 of 100 fail.
+
+## Later changes
+
+The choices under "Evidence" and the 3 s wait were reversed: see [the quarantine](bug-trusted-disk-without-quarantine.md), [the seed's wait](bug-seed-gave-up-on-absent-voters.md)
+and [the vault's backlog](bug-epoch-discarded-vault-backlog.md).

@@ -1,0 +1,14 @@
+# An epoch started below the sequences of earlier ones
+
+**Found by.** An independent model-run test of the operator's tools.
+
+**How it showed.** A rebuild from a copy that had missed two epochs started below the other copies. They stayed in `fork`, and their revocations were never applied.
+
+**Cause.** An epoch started 2³² above the newest known sequence, and each unknown epoch had added as much.
+
+**Fix.** The start depends on the time alone: 65,536 for each second since 2025. No margin above a known position works, since any number of unknown epochs may have added it. Sequences of earlier releases are far below
+that line. Where one has already started too low, the higher copies [merge](bug-returned-machine-kept-its-revocations.md) all the same, [no recovery prefers their state](bug-approval-installed-abandoned-epoch.md), and they resume with the next epoch.
+
+**Test.** `TestRebuildFromACopyThatMissedTwoEpochsStartsAboveThem`, `TestEpochStartsAboveEpochsThatItsSourceHasMissed`.
+
+**Cost.** Revisions after a recovery have 13 digits. The 46 bits of a gateway's index allow recoveries until 2054. A lost history is assumed to average under 65,536 entries/s on a shard; the standard load has 500.
