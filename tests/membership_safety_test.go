@@ -2,6 +2,7 @@ package tests
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -106,4 +107,16 @@ func TestStoreWithTheOnlyUnarchivedLogIsNotRemoved(t *testing.T) {
 	c.changeMembership("drain-node", drained[0])
 	c.changeMembership("remove-node", drained[0])
 	c.waitForCompleteHistory(unarchived.CommitTime)
+}
+
+func TestStoreWithoutItsRaftLogKeepsNoShardThatHasMoved(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2})
+	c.changeMembership("drain-node", "a1")
+	require.NoError(t, c.StopNodes("a1"))
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getNode("a1").DataDirectory, "raft")))
+	c.startNodes("a1")
+	c.waitUntil(func() error {
+		return checkLogMatches(c.getNode("a1").LogFile, `(removing a replica that has moved.* group=1(?s:.*)){2}`)
+	})
+	c.changeMembership("drain-node", "a1")
 }

@@ -35,11 +35,14 @@ func OpenMetadataState(cache *topology.Cache, path string) (multiraft.StateMachi
 	if err != nil {
 		return nil, fmt.Errorf("open metadata state: %w", err)
 	}
-	if err := state.opened.UnmarshalBinary(data); err != nil {
+	if state.opened, err = decodeAppliedFile(data); err != nil {
 		return nil, fmt.Errorf("%w: metadata state %s: %w", multiraft.ErrCorrupt, path, err)
 	}
 	if cache.Get() == nil {
 		return nil, fmt.Errorf("%w: metadata state %s has applied_index=%d, but the topology file is missing", multiraft.ErrCorrupt, path, state.opened.Index)
+	}
+	if _, hasChecksum := cutChecksum(data); !hasChecksum {
+		return state, state.recordApplied(state.opened)
 	}
 	state.appliedIndex.Store(state.opened.Index)
 	return state, nil
@@ -69,7 +72,7 @@ func (s *metadataState) recordApplied(applied multiraft.AppliedState) error {
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Write(s.path, data, 0o600); err != nil {
+	if err := atomicfile.Write(s.path, appendChecksum(data), 0o600); err != nil {
 		return err
 	}
 	s.appliedIndex.Store(applied.Index)

@@ -9,7 +9,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// maxConcurrentMoves bounds the groups of the cluster that copy a replica at one time.
+// maxConcurrentMoves bounds the replicas of the cluster that move at one time.
 const maxConcurrentMoves = 4
 
 // move replaces one store in the placement of a group.
@@ -37,15 +37,33 @@ func planMoves(view *clusterView, replaceAfter time.Duration) []move {
 			planner.replicaCounts[storeID]++
 		}
 	}
-	for group, led := range view.leaders {
-		// A move onto a store that has since failed cannot finish, and must not block its own repair.
-		if !led.Settled && int(group) < len(view.groups) && planner.areStable(view.groups[group].StoreIds) {
-			planner.capacity--
-		}
+	for group := range view.groups {
+		planner.capacity -= planner.countRunningMoves(uint32(group))
 	}
 	planner.planEvacuations()
 	planner.planBalancing()
 	return planner.moves
+}
+
+// countRunningMoves leaves out a move onto a store that has since failed, which cannot finish.
+func (p *movePlanner) countRunningMoves(group uint32) int {
+	led, placed := p.view.leaders[group], p.view.groups[group].StoreIds
+	joining := subtractIDs(placed, led.GetVoterIds())
+	isUnsettled := func(storeID uint64) bool { return p.canReceive(storeID) && !p.view.stores[storeID].hasSettled(group) }
+	switch {
+	// An unknown leader may be changing, or may have reported before it had this topology.
+	case led.GetSettled(), led == nil && !slices.ContainsFunc(placed, isUnsettled):
+		return 0
+	case len(joining) == 0 || len(led.GetVoterIds()) == 0:
+		return 1
+	default:
+		return len(slices.DeleteFunc(joining, func(storeID uint64) bool { return !p.canReceive(storeID) }))
+	}
+}
+
+func (p *movePlanner) canReceive(storeID uint64) bool {
+	store := p.view.stores[storeID]
+	return store.stable && !store.diskStalled
 }
 
 func (p *movePlanner) planEvacuations() {
@@ -89,16 +107,20 @@ func (p *movePlanner) planBalancing() {
 
 func (p *movePlanner) selectTarget(placed *nodepb.GroupPlacement, sourceID uint64) *nodepb.Node {
 	return selectStore(p.view.topology, subtractIDs(placed.StoreIds, []uint64{sourceID}), p.replicaCounts, func(node *nodepb.Node) bool {
-		store := p.view.stores[node.StoreId]
-		return node.StoreId != sourceID && store.stable && !store.lowOnSpace
+		return node.StoreId != sourceID && p.canReceive(node.StoreId) && !p.view.stores[node.StoreId].lowOnSpace
 	})
 }
 
+// addMove needs no capacity to redirect a move that has some, so that moves onto a store cannot block its drain.
 func (p *movePlanner) addMove(planned move) {
-	if p.capacity <= 0 {
+	voters := p.view.leaders[planned.group].GetVoterIds()
+	switch {
+	case len(voters) > 0 && !slices.Contains(voters, planned.from.StoreId) && p.canReceive(planned.from.StoreId):
+	case p.capacity <= 0:
 		return
+	default:
+		p.capacity--
 	}
-	p.capacity--
 	p.moves = append(p.moves, planned)
 	if planned.group != MetadataGroup {
 		p.replicaCounts[planned.from.StoreId]--

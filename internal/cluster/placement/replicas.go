@@ -47,6 +47,14 @@ func planReconfiguration(status multiraft.Status, placed []uint64) *reconfigurat
 	return step
 }
 
+// excludeUnfitSuccessors clears CanLead of the followers that would hand a leadership back. A leader without a successor
+// removes itself, which costs one election.
+func excludeUnfitSuccessors(view *clusterView, followers []multiraft.FollowerStatus) {
+	for index, follower := range followers {
+		followers[index].CanLead = follower.CanLead && !follower.IsLagging && view.stores[follower.StoreID].acceptsLeaders
+	}
+}
+
 // planDemotion returns the step that drops the voters whose data directories have left the topology, or nil. Such a
 // voter never votes again, but a rebooted one would wait for its report for as long as its successor takes to copy.
 // A store that is merely down stays a voter, so that any two zones suffice.
@@ -68,6 +76,7 @@ func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) erro
 	}
 	var errs []error
 	for _, status := range led {
+		excludeUnfitSuccessors(view, status.Followers)
 		step := cmp.Or(planDemotion(status.Configuration, view), planReconfiguration(status, view.groups[status.Group].StoreIds))
 		if step == nil {
 			continue
@@ -117,7 +126,7 @@ func hasMoved(view *clusterView, storeID uint64, status multiraft.Status) bool {
 func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) error {
 	for _, replica := range m.options.Host.Replicas() {
 		group := replica.Group()
-		if !hasMoved(view, m.options.Self.StoreId, replica.Status()) || m.options.DescribeShards()[group].HasUnarchivedLog {
+		if status := replica.Status(); !hasMoved(view, m.options.Self.StoreId, status) || status.HasHistory() && m.options.DescribeShards()[group].HasUnarchivedLog {
 			continue
 		}
 		m.options.Logger.Info("removing a replica that has moved", "group", group)

@@ -28,6 +28,7 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 	}
 	response.AcceptsLeaders = s.manager.acceptsLeaders()
 	response.LowOnSpace = options.Host != nil && options.IsLowOnSpace()
+	response.DiskStalled = options.Host != nil && options.Host.Status().DiskStalled
 	response.OutOfSpace = options.Host != nil && options.IsOutOfSpace()
 	groups := ListGroups(current)
 	for _, status := range s.manager.listLedReplicas() {

@@ -37,6 +37,7 @@ type storeView struct {
 	acceptsLeaders bool
 	lowOnSpace     bool
 	outOfSpace     bool
+	diskStalled    bool
 	// leaderCount excludes the metadata group.
 	leaderCount int
 	// hasTopology means that the store has reported with the view's topology version, to which unsettledGroups refers.
@@ -59,7 +60,7 @@ func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now,
 		case peer.Report.Node.GetStoreId() == node.StoreId:
 			store.stable = now-peer.Since >= minReachableDuration
 			store.acceptsLeaders, store.lowOnSpace = peer.Report.AcceptsLeaders, peer.Report.LowOnSpace
-			store.outOfSpace = peer.Report.OutOfSpace
+			store.outOfSpace, store.diskStalled = peer.Report.OutOfSpace, peer.Report.DiskStalled
 			store.hasTopology, store.unsettledGroups = peer.Report.TopologyVersion == current.Version, peer.Report.UnsettledGroups
 			store.leaderCount = view.addLedGroups(peer.Report)
 		}
@@ -100,6 +101,7 @@ func describeLedGroup(status multiraft.Status, placed []uint64) *nodepb.LedGroup
 		Group:        status.Group,
 		AppliedIndex: status.AppliedIndex,
 		MemberIds:    slices.Compact(members),
+		VoterIds:     configuration.Voters,
 		Settled:      !configuration.IsJoint() && len(configuration.Learners) == 0 && haveSameIDs(configuration.Voters, placed),
 	}
 }

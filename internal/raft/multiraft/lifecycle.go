@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
@@ -22,8 +24,8 @@ var bootstrapPosition = raftlog.Position{Index: 1, Term: 1}
 
 // leaderContact is a heartbeat for a group of which the store has no replica.
 type leaderContact struct {
-	group uint32
-	term  uint64
+	group          uint32
+	term, leaderID uint64
 }
 
 // readRecord returns the group's durable record, which is empty if the store never had a replica.
@@ -124,7 +126,12 @@ func (h *Host) runReplicaCreator() {
 		case contact := <-h.contacts:
 			// A failure has stopped the host.
 			_ = h.changeLifecycle("create replica", contact.group, func(log *raftlog.Group, record *nodepb.ReplicaRecord) error {
-				if h.Replica(contact.group) != nil || contact.term < log.HardState().Term {
+				if h.Replica(contact.group) != nil {
+					return nil
+				}
+				if term := log.HardState().Term; contact.term < term {
+					// A removed replica may have campaigned past its group's term. Like Raft, the store makes the leader step down.
+					h.sendMessage(log, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: &contact.leaderID, Term: &term}, false)
 					return nil
 				}
 				return h.createReplica(log, record, raftlog.Write{})
@@ -188,6 +195,9 @@ func reconcileLog(log *raftlog.Group, applied raftlog.Position) error {
 		return fmt.Errorf("%w: the state machine has applied_index=%d, but the log starts at index=%d", ErrCorrupt, applied.Index, firstIndex)
 	}
 	hardState := log.HardState()
+	if applied.Index <= hardState.Commit {
+		return fmt.Errorf("%w: the state machine has applied_index=%d with term=%d, but the log has committed another entry there", ErrCorrupt, applied.Index, applied.Term)
+	}
 	if hardState.Term < applied.Term {
 		hardState = raftlog.HardState{Term: applied.Term}
 	}

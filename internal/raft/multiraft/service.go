@@ -137,7 +137,7 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 			b.stepped[r] = struct{}{}
 		} else if message.GetType() == raftpb.MsgHeartbeat {
 			select {
-			case b.host.contacts <- leaderContact{group: encoded.Group, term: encoded.Term}:
+			case b.host.contacts <- leaderContact{group: encoded.Group, term: encoded.Term, leaderID: b.header.FromStoreId}:
 			default:
 			}
 		}

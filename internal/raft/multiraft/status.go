@@ -41,6 +41,9 @@ type Status struct {
 // voters can elect a leader, since the newest of their logs meets each of their vote floors.
 func (s Status) HasVerifiedLog() bool { return s.Verified && !s.Recovering }
 
+// HasHistory is false for a replica that has only been created or bootstrapped.
+func (s Status) HasHistory() bool { return s.LastIndex > bootstrapPosition.Index }
+
 // FollowerStatus is a leader's view of another member.
 type FollowerStatus struct {
 	StoreID    uint64

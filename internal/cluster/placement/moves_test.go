@@ -1,0 +1,65 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+)
+
+// startMoves returns the view in which the first moves of current have started, and none has finished.
+func startMoves(t *testing.T, current *nodepb.Topology, downFor map[uint64]time.Duration) (*clusterView, []move) {
+	moves := planMoves(buildSettledView(current, downFor), testReplaceAfter)
+	require.Len(t, moves, maxConcurrentMoves)
+	view := buildSettledView(applyMoves(current, moves), downFor)
+	for _, started := range moves {
+		configuration := multiraft.Configuration{Voters: ListGroups(current)[started.group].StoreIds, Learners: []uint64{started.to.StoreId}}
+		view.leaders[started.group] = describeLedGroup(multiraft.Status{Group: started.group, Configuration: configuration}, view.groups[started.group].StoreIds)
+		target := view.stores[started.to.StoreId]
+		target.unsettledGroups = append(target.unsettledGroups, started.group)
+		view.stores[started.to.StoreId] = target
+	}
+	return view, moves
+}
+
+func TestEveryRunningMoveTakesCapacity(t *testing.T) {
+	current := buildTopology(t, 24, 2, 2, 1)
+	findNode(current, "a1").Draining = true
+	view, moves := startMoves(t, current, nil)
+	findNode(view.topology, "b1").Draining = true
+	require.Empty(t, planMoves(view, testReplaceAfter), "a second drain")
+	delete(view.leaders, moves[0].group)
+	require.Empty(t, planMoves(view, testReplaceAfter), "a leader has not reported")
+	view, _ = startMoves(t, current, map[uint64]time.Duration{301: time.Second})
+	require.Empty(t, planMoves(view, testReplaceAfter), "a voter that stays is down")
+}
+
+func TestMovesOntoAStoreDoNotBlockItsDrain(t *testing.T) {
+	current := buildTopology(t, 12, 1, 1, 1)
+	current.Nodes = buildNodes(2, 1, 1)
+	for _, isStalled := range []bool{false, true} {
+		view, _ := startMoves(t, current, nil)
+		target := view.stores[102]
+		target.diskStalled = isStalled
+		view.stores[102] = target
+		require.Empty(t, planMoves(view, testReplaceAfter))
+		target.node.Draining = true
+		require.Zero(t, countReplicas(applyMoves(view.topology, planMoves(view, testReplaceAfter)))[102])
+	}
+}
+
+func TestLeavingLeaderChoosesNoLaggingSuccessor(t *testing.T) {
+	view, placed := buildSettledView(buildTopology(t, 1, 2, 1, 1), nil), []uint64{102, 201, 301}
+	status := multiraft.Status{
+		Leadership: multiraft.Leadership{LeaderID: 101}, Configuration: multiraft.Configuration{Voters: []uint64{101, 201, 301}, Learners: []uint64{102}},
+		Followers: []multiraft.FollowerStatus{{StoreID: 201, CaughtUp: true, CanLead: true}, {StoreID: 301, CaughtUp: true, CanLead: true, IsLagging: true}},
+	}
+	excludeUnfitSuccessors(view, status.Followers)
+	require.Equal(t, &reconfiguration{voters: placed, transferTo: 201}, planReconfiguration(status, placed))
+	view.stores[201] = storeView{stable: true}
+	excludeUnfitSuccessors(view, status.Followers)
+	require.Equal(t, &reconfiguration{voters: placed}, planReconfiguration(status, placed))
+}
