@@ -280,7 +280,8 @@ type RaftMessage struct {
 	Reject  bool   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
 	// In a pre-vote request, the term of the entry at index commit.
 	RejectHint uint64 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	// In a vote, the nanoseconds since the voter last confirmed a leader, as a signed varint.
+	// In a vote, the nanoseconds since the voter last confirmed a leader, as a signed varint. In a leader's first
+	// append to a follower, the index, term and XXH64 of the proposal before it, as little-endian integers.
 	Context []byte `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
 	// entries[i] has index index + 1 + i.
 	Entries       []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`

@@ -35,6 +35,9 @@ func (b *batchBuilder) addItems(items []outgoing) []outgoing {
 		case item.health != nil:
 			b.batch.Health = item.health
 		default:
+			if item.previousProposal != nil {
+				item.message.Context = encodeDigest(item.log, item.previousProposal)
+			}
 			// After an error the entries were truncated or replaced, or the log has failed and stops the host.
 			if entries, err := item.log.Load(item.message.GetEntries()); err == nil {
 				b.addMessage(item.log.ID(), item.message, entries)

@@ -44,16 +44,13 @@ func TestNewVotersElectALeaderAfterARestartWithoutTheOldOnes(t *testing.T) {
 func TestVoterWithTheLongestLogLearnsTheConfigurationFromAPreVote(t *testing.T) {
 	t.Parallel()
 	c, _ := replaceTwoVoters(t)
-	options := c.stores[4].buildOptions()
-	log, err := raftlog.Open(raftlog.Options{FS: options.FS, Directory: options.Directory, SegmentSize: options.SegmentSize})
-	require.NoError(t, err)
-	group := log.Group(testGroup)
-	record, err := readRecord(group)
-	require.NoError(t, err)
-	record.AppliedVoters = nil
-	last := group.LastPosition()
-	require.NoError(t, commitRecord(group, record, raftlog.Write{Entries: []*raftpb.Entry{{Index: new(last.Index + 1), Term: &last.Term}}}))
-	require.NoError(t, log.Close())
+	c.stores[4].editLog(func(log *raftlog.Group) {
+		record, err := readRecord(log)
+		require.NoError(t, err)
+		record.AppliedVoters = nil
+		last := log.LastPosition()
+		require.NoError(t, commitRecord(log, record, raftlog.Write{Entries: []*raftpb.Entry{{Index: new(last.Index + 1), Term: &last.Term}}}))
+	})
 	c.stores[4].start()
 	c.stores[5].start()
 	c.waitForConvergence(testGroup, 4, 5)

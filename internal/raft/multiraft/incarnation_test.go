@@ -31,6 +31,7 @@ func TestNewVoterKnowsTheIncarnationOfAStoreThatItNeverReached(t *testing.T) {
 			moved, joined := c.stores[2], c.stores[4]
 			joined.unreachableID.Store(moved.id)
 			moved.cannotLead.Store(true)
+			joined.cannotLead.Store(true)
 			addLearner := func() {
 				c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
 				c.waitForConvergence(testGroup, 1, 2, 3, 4)

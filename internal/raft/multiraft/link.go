@@ -75,7 +75,7 @@ func (l *link) enqueue(item outgoing) {
 	}
 	l.queue = append(l.queue, item)
 	l.queueBytes += item.estimateSize()
-	l.needsLoad = l.needsLoad || raftlog.NeedsLoad(item.message.GetEntries())
+	l.needsLoad = l.needsLoad || raftlog.NeedsLoad(item.message.GetEntries()) || raftlog.NeedsLoad(item.previousProposal)
 	switch {
 	case l.isStaged:
 	case !item.isDeferrable || !l.isBusy:

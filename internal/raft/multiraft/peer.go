@@ -56,14 +56,9 @@ func (h *Host) getPeer(storeID uint64) *peer {
 	return h.peers[storeID]
 }
 
-// sendMessage stages a message for the next Flush. Appends keep their order, and so do all other messages.
+// sendMessage stages a message other than an append for the next Flush. Such messages keep their order.
 func (h *Host) sendMessage(log *raftlog.Group, message *raftpb.Message, isDeferrable bool) {
-	p, item := h.getPeer(message.GetTo()), outgoing{log: log, message: message, isDeferrable: isDeferrable}
-	if message.GetType() == raftpb.MsgApp {
-		p.appendLink.enqueue(item)
-	} else {
-		p.controlLink.enqueue(item)
-	}
+	h.getPeer(message.GetTo()).controlLink.enqueue(outgoing{log: log, message: message, isDeferrable: isDeferrable})
 }
 
 func (h *Host) dialPeer(storeID uint64, lane transport.Lane) (nodepb.RaftServiceClient, error) {
@@ -82,6 +77,8 @@ type outgoing struct {
 	response *nodepb.ConfirmationResponse
 	health   *nodepb.StoreHealth
 
+	// previousProposal has at most one entry, whose digest an append carries.
+	previousProposal []*raftpb.Entry
 	// isDeferrable lets the item wait up to deferralTimeout for a batch that is sent anyway.
 	isDeferrable bool
 }

@@ -84,6 +84,7 @@ type Replica struct {
 
 	verifier         diskVerifier
 	elector          elector
+	comparer         logComparer
 	writer           logWriter
 	applier          applier
 	snapshotSender   snapshotSender
@@ -100,6 +101,7 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 	}
 	r.verifier.replica, r.elector.replica, r.writer.replica, r.applier.replica = r, r, r, r
 	r.snapshotSender.replica, r.snapshotReceiver.replica = r, r
+	r.comparer = logComparer{replica: r, hasAccepted: map[uint64]bool{}}
 	r.ctx, r.cancel = context.WithCancel(h.ctx)
 	return r
 }

@@ -18,9 +18,17 @@ func (r *Replica) receiveMessage(message *raftpb.Message) {
 	if r.verifier.verification != nil {
 		r.verifier.verification.addContact(message.GetFrom())
 	}
-	if r.node != nil && !r.detectDivergence(message) && r.admitMessage(message) {
+	switch {
+	case !r.mayStep(message):
+	case message.GetType() == raftpb.MsgApp:
+		r.comparer.receiveAppend(message)
+	default:
 		r.stepMessage(message)
 	}
+}
+
+func (r *Replica) mayStep(message *raftpb.Message) bool {
+	return r.node != nil && !r.detectDivergence(message) && r.admitMessage(message)
 }
 
 func (r *Replica) flushLocking() {
@@ -65,6 +73,9 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if message.GetTerm() == r.leadership.Term {
 			r.elector.responseTicks[message.GetFrom()] = r.elector.tickCount
+			if message.GetType() == raftpb.MsgAppResp {
+				r.comparer.hasAccepted[message.GetFrom()] = !message.GetReject()
+			}
 		}
 		if r.writer.unsyncedWriteCount > 0 && message.GetIndex() > r.log.LastPosition().Index {
 			r.host.output.requireLogWrite()
@@ -154,6 +165,7 @@ func (r *Replica) changeLeadership(next Leadership) {
 	r.publishView()
 	r.elector.observeLeadership(next)
 	clear(r.holds.byFollower)
+	clear(r.comparer.hasAccepted)
 	r.signalConfigurationWaiters()
 	if next.LeaderID != 0 {
 		r.host.metrics.leaderChanges.Inc()
@@ -184,9 +196,13 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		r.host.sendMessage(r.log, message, false)
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
 		r.sendAcknowledgement(message)
-	default:
+	case message.GetType() == raftpb.MsgApp:
 		// No write waits for an append that only carries a new commit index.
-		r.host.sendMessage(r.log, message, message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0)
+		r.host.getPeer(message.GetTo()).appendLink.enqueue(outgoing{
+			log: r.log, message: message, previousProposal: r.comparer.findPreviousProposal(message), isDeferrable: len(message.GetEntries()) == 0,
+		})
+	default:
+		r.host.sendMessage(r.log, message, false)
 	}
 }
 

@@ -30,6 +30,7 @@ func decodeMessage(header *nodepb.RaftHeader, encoded *nodepb.RaftMessage) (*raf
 	case raftpb.MsgVote, raftpb.MsgVoteResp:
 		message.Context = encoded.Context
 	case raftpb.MsgApp:
+		message.Context = encoded.Context
 		return message, decodeEntries(encoded, message)
 	case raftpb.MsgAppResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
 		raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow:
