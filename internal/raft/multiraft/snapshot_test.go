@@ -120,6 +120,27 @@ func TestLogIsHeldForASlowSnapshotUnlessSpaceIsLow(t *testing.T) {
 	}
 }
 
+func TestLogIsHeldForAReader(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, retainLittle)
+	c.keepLeader()
+	source := c.stores[1].getReplica()
+	heldIndex := source.Status().LastIndex
+	setDeadline := func(remaining time.Duration) {
+		source.mutex.Lock()
+		defer source.mutex.Unlock()
+		require.Contains(t, source.holds.readerDeadlines, heldIndex)
+		source.holds.readerDeadlines[heldIndex] = time.Now().Add(remaining)
+	}
+	source.HoldLog(heldIndex)
+	setDeadline(time.Hour)
+	c.commitMany(testGroup, "v", 40)
+	require.NoError(t, c.stores[1].host.truncateLogs())
+	require.LessOrEqual(t, source.FirstIndex(), heldIndex+1)
+	setDeadline(0)
+	waitUntil(t, "the hold has ended", func() bool { return source.FirstIndex() > heldIndex+10 })
+}
+
 func shortenSnapshotTimeout(options *Options) { options.SnapshotTimeout = 200 * time.Millisecond }
 
 func TestStalledReceiversDoNotBlockOtherSnapshots(t *testing.T) {

@@ -1,0 +1,15 @@
+# A power loss after two drains left a shard without a leader
+
+**Found by** an independent model-run test of the core, on real processes.
+
+**How it showed.** All nodes stopped just after two drained stores had deleted their replicas. The shard never elected a leader again, and both recovery commands refused.
+
+**Cause.** A commit index is stored only with a later write, and the state database is not synced. The new voters restarted in the joint configuration, which needs a majority of the deleted replicas.
+
+**Fix.** There are three parts. A replica already recorded each applied configuration in the log, and now starts with that index as committed, which also repairs a group that is in this state. An old voter deletes its replica, and `remove-node` accepts it, only once a majority of the new voters reports that record as durable. And a pre-vote carries the candidate's applied position, from which a voter with a longer log and an older commit index learns the change.
+
+**Other options.** Waiting for all new voters needs no pre-vote field, but one stalled disk would then block every drain. Letting deleted replicas vote does not help once their machines are gone.
+
+**Tests.** `TestNewVotersElectALeaderAfterARestartWithoutTheOldOnes`, `TestVoterWithTheLongestLogLearnsTheConfigurationFromAPreVote`, `TestVotersAreNotDurableBeforeTheirRecordIs` and `TestEarlierVoterStaysUntilAMajorityHasRecordedTheChange`. `TestPowerLossAfterTwoDrainsNeedsNoOperator` runs it on processes, where it races with the shard's next entry and can pass without the fix.
+
+**Cost.** A deletion waits for one more fsync and probe.
