@@ -61,7 +61,7 @@ func (c *testCluster) startOnAnotherHost(node *config.Node) (logPath string) {
 	require.NoError(t, config.Write(filepath.Join(directory, "node.toml"), node))
 	logFile, err := os.Create(filepath.Join(directory, "node.log"))
 	require.NoError(t, err)
-	defer logFile.Close()
+	defer func() { require.NoError(t, logFile.Close()) }()
 	command := c.newRunner().buildCommand("serve", "--config", filepath.Join(directory, "node.toml"))
 	command.Stderr = logFile
 	exited, err := devcluster.StartChild(command, false)
