@@ -105,7 +105,7 @@ func parseBearerToken(authorization string) string {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}
-	return strings.TrimSpace(credential)
+	return strings.Trim(credential, " \t")
 }
 
 // shareAsString does not copy text, which must not change while the result is in use.

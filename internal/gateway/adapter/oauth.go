@@ -87,6 +87,12 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 // revokeToken commits a revocation even for a token that is invalid now, since a restore could make it
 // valid, or an import. Only a string that can never be valid needs none.
 func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
+	// Such text would pass for another system's secret, whose revocation succeeds and leaves the token valid.
+	if found, isFound := findNativeToken(tokenString); isFound && found == strings.TrimSpace(strings.TrimPrefix(tokenString, "\uFEFF")) {
+		tokenString = found
+	} else if isFound || strings.ContainsAny(tokenString, "\r\n") {
+		return newArgumentError("the token parameter has a line break or other text around the token, expected only the token")
+	}
 	if id, isPossible := token.IdentifySecret(tokenString); isPossible {
 		_, err := s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
 		return err
@@ -97,6 +103,16 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 	}
 	access := registry.NewAccess(principal)
 	return access.RequireAny(registry.PermissionRevoke)
+}
+
+// findNativeToken returns the well-formed token that starts at the first token.Prefix of text.
+func findNativeToken(text string) (found string, isFound bool) {
+	start := strings.Index(text, token.Prefix)
+	if start < 0 || len(text) < start+token.Length {
+		return "", false
+	}
+	_, err := token.Parse(text[start : start+token.Length])
+	return text[start : start+token.Length], err == nil
 }
 
 // parseOAuthRequest returns the caller's credentials and the token parameter. It never takes a token from the

@@ -2,6 +2,7 @@ package adapter
 
 import (
 	"cmp"
+	"encoding/hex"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -13,6 +14,8 @@ import (
 const (
 	scopeParameter    = "scope"
 	audienceParameter = "audience"
+	// hexSuffix follows either name if the value is hexadecimal. kube-apiserver undoes any percent-encoding of its webhook's path.
+	hexSuffix = "_hex"
 	// trustSendTimeParameter is the caller's statement that it sets sendTimeHeader itself. Proxies forward an
 	// end user's headers by default, but the URL that they call comes from their configuration.
 	trustSendTimeParameter = "trust_send_time"
@@ -52,6 +55,8 @@ func (p *checkParameters) addQuery(query, ignoredName string) error {
 		case parameter == "" || (name == ignoredName && name != ""):
 		case name == scopeParameter || name == audienceParameter:
 			err = p.addRequirement(name, value)
+		case name == scopeParameter+hexSuffix || name == audienceParameter+hexSuffix:
+			err = p.addHexRequirement(name, value)
 		case name != trustSendTimeParameter:
 			err = newArgumentError("unknown query parameter %.40q, expected %s, %s or %s", name, scopeParameter, audienceParameter, trustSendTimeParameter)
 		case p.trustSendTime != "" || (value != "true" && value != "false"):
@@ -89,6 +94,14 @@ func (p *checkParameters) addRequirement(name, value string) error {
 		p.audience = value
 	}
 	return nil
+}
+
+func (p *checkParameters) addHexRequirement(name, value string) error {
+	decoded, err := hex.DecodeString(value)
+	if err != nil {
+		return newArgumentError("%s: %v", name, err)
+	}
+	return p.addRequirement(strings.TrimSuffix(name, hexSuffix), string(decoded))
 }
 
 // readSendTime returns the caller's send time in Unix nanoseconds, or zero, which selects the barrier path.

@@ -60,6 +60,10 @@ func handleTokenReview(response http.ResponseWriter, request *http.Request) {
 func addTokenReviewParameters(parameters *checkParameters, target *url.URL) error {
 	if target.Path != tokenReviewPath {
 		query := strings.TrimPrefix(target.EscapedPath(), tokenReviewPath+"/")
+		if strings.Contains(query, ":/") {
+			return newArgumentError(`the path has ":/", to which kube-apiserver shortens "://": send that value in hexadecimal, as %s or %s`,
+				scopeParameter+hexSuffix, audienceParameter+hexSuffix)
+		}
 		if err := parameters.addQuery(query, ""); err != nil {
 			return err
 		}

@@ -1,0 +1,31 @@
+package adapter
+
+import (
+	"encoding/hex"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestTokenReviewRequiresNoScopeThatKubernetesHasAltered(t *testing.T) {
+	const scope = "api://kubernetes/a+b&c/../"
+	for rest, expected := range map[string]string{
+		"scope=api:/kubernetes/login": "", "audience=https:/kubernetes": "", "scope_hex=zz": "", "scope_hex=": "",
+		"scope=kubernetes/login": "kubernetes/login", "scope=api%3A%2F%2Fx": "api://x", "scope_hex=" + hex.EncodeToString([]byte(scope)): scope,
+	} {
+		gateway := new(mockGateway)
+		actual := gateway.serve(t, http.MethodPost, tokenReviewPath+"/"+rest, strings.NewReader(reviewBody))
+		assert.Equal(t, expected == "", actual.Code == http.StatusBadRequest, rest)
+		assert.Equal(t, expected, gateway.lastCheck.GetScope())
+	}
+}
+
+func TestSubrequestTrimsOnlyTheWhiteSpaceOfHTTP(t *testing.T) {
+	for authorization, expected := range map[string]string{"Bearer  secret\t": "secret", "Bearer secret\u00a0": "secret\u00a0", "Bearer \u2003secret": "\u2003secret"} {
+		gateway := new(mockGateway)
+		gateway.serve(t, http.MethodGet, subrequestPath, nil, "Authorization", authorization)
+		assert.Equal(t, expected, gateway.lastCheck.GetToken())
+	}
+}
