@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ func (p *prober) takeScheduled(spare []*shard) []*shard {
 // run sends rounds until ctx ends.
 func (p *prober) run(ctx context.Context, routes *router) {
 	var shards []*shard
+	var storeIDs []uint64
 	probesByStore := make(map[uint64][]*nodepb.LogProbe)
 	// The runtime would round a sleep up to a millisecond whenever the process is idle.
 	spacingEnded := make(chan struct{}, 1)
@@ -56,8 +58,10 @@ func (p *prober) run(ctx context.Context, routes *router) {
 		startTime, placements := time.Now(), routes.options.Topology.Get().GetShards()
 		for _, scheduled := range shards {
 			// The topology only says whom to ask. The replies say who counts.
-			if probe := scheduled.createProbe(routes); probe != nil {
-				for _, storeID := range placements[scheduled.number].GetStoreIds() {
+			storeIDs = append(storeIDs[:0], placements[scheduled.number].GetStoreIds()...)
+			if probe := scheduled.createProbe(routes, &storeIDs); probe != nil {
+				slices.Sort(storeIDs)
+				for _, storeID := range slices.Compact(storeIDs) {
 					probesByStore[storeID] = append(probesByStore[storeID], probe)
 				}
 			}

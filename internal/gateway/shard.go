@@ -47,6 +47,8 @@ type shard struct {
 	// messageTime is the time at the last message. It keeps a check that waited, or
 	// that arrived while the machine was frozen, from using the time of its arrival.
 	messageTime clock.Interval
+	// voters and outgoingVoters are those of the last probe reply. During a move they differ from the placement.
+	voters, outgoingVoters []uint64
 	// leaderFound is closed, and replaced, whenever leader is set.
 	leaderFound chan struct{}
 }

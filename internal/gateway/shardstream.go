@@ -84,7 +84,11 @@ func (s *shard) receiveGrant(source *session, message *nodepb.Grant, messageTime
 func (s *shard) receiveProbeReply(source *session, message *nodepb.ProbeReply, messageTime clock.Interval) {
 	changes, err := decodeChanges(message.GetChanges())
 	s.updateHolder(func() {
-		s.observeTime(messageTime)
+		// A store that refuses may not know the majority's time yet.
+		if len(message.GetVoters()) > 0 {
+			s.observeTime(messageTime)
+			s.voters, s.outgoingVoters = message.GetVoters(), message.GetOutgoingVoters()
+		}
 		s.holder.ReceiveProbeReply(freshness.ProbeReply[*index.Change]{
 			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(), Voter: source.storeID,
 			IsRefused: err != nil || len(message.GetVoters()) == 0, Voters: message.GetVoters(), OutgoingVoters: message.GetOutgoingVoters(),
@@ -95,10 +99,14 @@ func (s *shard) receiveProbeReply(source *session, message *nodepb.ProbeReply, m
 }
 
 // createProbe returns nil unless a probe is due. It reads the clocks under the lock, so that the probe also counts for every
-// query whose PrefetchProof it has consumed.
-func (s *shard) createProbe(clocks *router) (message *nodepb.LogProbe) {
+// query whose PrefetchProof it has consumed. It appends the stores that it knows as voters to storeIDs.
+func (s *shard) createProbe(clocks *router, storeIDs *[]uint64) (message *nodepb.LogProbe) {
 	s.updateHolder(func() {
 		if s.holder.NeedsProbe() {
+			*storeIDs = append(append(*storeIDs, s.voters...), s.outgoingVoters...)
+			if leader := s.leader.Load(); leader != nil {
+				*storeIDs = append(*storeIDs, leader.session.storeID)
+			}
 			probe := s.holder.CreateProbe(clocks.readClocks())
 			message = &nodepb.LogProbe{
 				Shard: s.number, HolderId: uint64(probe.Holder), Number: probe.Number,

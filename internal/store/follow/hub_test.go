@@ -69,7 +69,10 @@ func (c *fakeCall) receiveUpdate(t *testing.T) *nodepb.ShardUpdate {
 }
 
 func newHub() *Hub {
-	return NewHub(Options{Clock: new(clock.Clock), MajorityTime: clock.NewMajority(new(clock.Clock)), Logger: slog.New(slog.DiscardHandler)})
+	ownClock := new(clock.Clock)
+	majority, origin := clock.NewMajority(ownClock), ownClock.ReadOrigin()
+	majority.SetOrigin(clock.Interval{Earliest: origin, Latest: origin})
+	return NewHub(Options{Clock: ownClock, MajorityTime: majority, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func startPublisher(t *testing.T, hub *Hub, term Term) *Publisher {

@@ -51,7 +51,8 @@ func (r *probeResponder) answerProbe(message *nodepb.LogProbe, reply *nodepb.Pro
 		probe.Received = max(probe.Received, end.sequence)
 	}
 	log, logTail := r.hub.options.ReadLog(shard)
-	if logTail == nil || !logTail.AnswerProbe(probe, log, reply) {
+	// A gateway whose clocks were paused decides expiry by the time of the replies that it counts.
+	if logTail == nil || !r.hub.options.MajorityTime.IsKnown() || !logTail.AnswerProbe(probe, log, reply) {
 		reply.Voters, reply.Changes = nil, nil
 		return
 	}
