@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -59,7 +60,7 @@ func (n *node) newHTTPServer() (*http.Server, error) {
 		// Load balancers that probe the port would otherwise fill the log with handshake errors.
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
-	return server, n.newAdapterServices().RegisterHTTP(server, mux)
+	return server, errors.Join(applyHeaderTimeoutToHTTP2(server), n.newAdapterServices().RegisterHTTP(server, mux))
 }
 
 func (n *node) handleReadiness(response http.ResponseWriter, _ *http.Request) {
