@@ -1,30 +1,25 @@
 package node
 
 import (
-	"fmt"
-	"syscall"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/base/openfiles"
+	"github.com/tessaly/registry/internal/config"
 )
 
-const (
-	// maxAnonymousBytes admits about 28,000 connections that have not presented a credential yet.
-	maxAnonymousBytes = 512 << 20
-	// reservedFileCount, or a quarter of the limit on open files if that is less, is kept for storage and other nodes.
-	reservedFileCount = 2048
-)
+// maxAnonymousBytes admits about 28,000 connections that have not presented a credential yet.
+const maxAnonymousBytes = 512 << 20
 
 // createConnectionLimiter creates the limiter that both public listeners share.
 func (n *node) createConnectionLimiter() error {
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return fmt.Errorf("read the limit on open files: %w", err)
+	files := openfiles.ReadShares()
+	if !n.config.HasRole(config.RoleStore) {
+		files.Connections += files.Database
 	}
-	maxConnections := int(min(uint64(n.config.MaxConnections), files.Cur-min(files.Cur/4, reservedFileCount)))
+	maxConnections := min(n.config.MaxConnections, files.Connections)
 	if maxConnections < n.config.MaxConnections {
-		n.logger.Info("the limit on open files lowers max_connections", "open_file_limit", files.Cur, "max_connections", maxConnections)
+		n.logger.Info("the limit on open files lowers max_connections", "open_file_limit", files.Limit, "max_connections", maxConnections)
 	}
 	limiter := connlimit.NewLimiter(maxConnections, maxAnonymousBytes)
 	n.connections = limiter

@@ -52,7 +52,7 @@ func NewNodeServer(credentials *pki.Credentials) *NodeServer {
 	config := credentials.NodeServerConfig()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{directProtocol}, true // gRPC adds HTTP/2.
 	options := append(newServerOptions(),
-		grpc.Creds(dispatchingCredentials{credentials.TransportCredentials(config), server}),
+		grpc.Creds(LimitHandshakes(dispatchingCredentials{credentials.TransportCredentials(config), server})),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Second, Timeout: 3 * time.Second}),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 			if err := authorizeNodeCall(ctx, credentials, info.FullMethod); err != nil {

@@ -50,7 +50,7 @@ func DialWithConfig(credentials *pki.Credentials, tlsConfig *tls.Config, address
 // newGRPCServer returns a server whose handshake accepts only certificates of the vault CA.
 func newGRPCServer(credentials *pki.Credentials) *grpc.Server {
 	return grpc.NewServer(
-		grpc.Creds(credentials.TransportCredentials(credentials.VaultServerConfig())),
+		grpc.Creds(transport.LimitHandshakes(credentials.TransportCredentials(credentials.VaultServerConfig()))),
 		grpc.ForceServerCodecV2(codec.Codec{}),
 		grpc.WaitForHandlers(true),
 		grpc.ConnectionTimeout(keepaliveInterval),

@@ -15,7 +15,9 @@ import (
 	"google.golang.org/grpc"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/base/buildinfo"
+	"github.com/tessaly/registry/internal/base/openfiles"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/ingest"
@@ -27,6 +29,9 @@ import (
 // HeapHeadroomBytes is the allocation between two garbage collections of a vault process. Nearly all of it is
 // short-lived buffers, so a smaller heap is returned to the system and faulted in again many times a second.
 const HeapHeadroomBytes = 128 << 20
+
+// maxMonitoringBytes admits about 4,000 connections to the HTTP listener.
+const maxMonitoringBytes = 64 << 20
 
 // Server is one vault node.
 type Server struct {
@@ -79,7 +84,9 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() error { s.ingester.Run(ctx); return nil })
 	group.Go(func() error { restores.manager.Run(ctx); return nil })
 	group.Go(func() error { return ignoreError(grpcServer.Serve(s.grpcListener), grpc.ErrServerStopped) })
-	group.Go(func() error { return ignoreError(httpServer.ServeTLS(s.httpListener, "", ""), http.ErrServerClosed) })
+	// Half of the share stays free for segments and for the object store.
+	httpListener := connlimit.Listener{Listener: s.httpListener, Limiter: connlimit.NewLimiter(openfiles.ReadShares().Connections/2, maxMonitoringBytes)}
+	group.Go(func() error { return ignoreError(httpServer.ServeTLS(httpListener, "", ""), http.ErrServerClosed) })
 	group.Go(func() error {
 		<-ctx.Done()
 		grpcServer.Stop()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tessaly/registry/internal/base/fatal"
+	"github.com/tessaly/registry/internal/base/openfiles"
 	"github.com/tessaly/registry/internal/base/yieldfs"
 )
 
@@ -37,7 +38,7 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		L0CompactionThreshold:       2 * compactedSublevelCount,
 		L0StopWritesThreshold:       36,
 		LBaseMaxBytes:               256 << 20,
-		MaxOpenFiles:                10_000,
+		MaxOpenFiles:                openfiles.ReadShares().Database,
 		CompactionConcurrencyRange: func() (lower, upper int) {
 			return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
 		},

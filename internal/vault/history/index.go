@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tessaly/registry/internal/base/fatal"
+	"github.com/tessaly/registry/internal/base/openfiles"
 	"github.com/tessaly/registry/internal/base/yieldfs"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -105,7 +106,7 @@ func openIndex(options Options) (*index, error) {
 	opened.usable, opened.fail = context.WithCancelCause(context.Background())
 	pacer := newCompactionPacer(opened.disk)
 	pebbleOptions := &pebble.Options{
-		FS: yieldfs.Wrap(pacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize,
+		FS: yieldfs.Wrap(pacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize, MaxOpenFiles: openfiles.ReadShares().Database,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger}, EventListener: opened.newFailureListener(),
 		L0CompactionThreshold: 2 * compactedSublevelCount, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
