@@ -52,6 +52,9 @@ func (n *node) listProblems() []string {
 	if n.store != nil && n.isLowOnSpace() {
 		problems = append(problems, fmt.Sprintf("the disk has less than store.minimum_free_space=%s", n.config.Store.MinimumFreeSpace))
 	}
+	if n.credentials.Status().ReloadFailed {
+		problems = append(problems, "the TLS files are invalid, so the previous ones are in effect and a restart would fail; see the node's log")
+	}
 	if bounds := n.monitor.GetMajority().Read(); bounds.Earliest != bounds.Latest {
 		problems = append(problems, "the zones' clocks do not establish the time, so checks of tokens that expire between their times are refused")
 	} else if n.monitor.GetMajority().MeasureOffset().Abs() > clock.MaxSkew {
