@@ -77,6 +77,8 @@ type Gateway struct {
 	health       *healthPublisher
 	writeWorkers workerPool
 	accessCache  accessCache
+	// draining is closed by DrainWriteStreams.
+	draining chan struct{}
 }
 
 // New returns a gateway that refuses every request until Run has loaded the index.
@@ -87,6 +89,7 @@ func New(options Options) *Gateway {
 		health:     newHealthPublisher(),
 		prober:     prober{signal: make(chan struct{}, 1)},
 		admission:  newAdmission(),
+		draining:   make(chan struct{}),
 	}
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))

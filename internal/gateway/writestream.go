@@ -53,6 +53,9 @@ func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStrea
 	})
 	go func() {
 		select {
+		case <-s.gateway.draining:
+			served.finishCalls()
+			cancel(errStopping)
 		case <-s.gateway.stopped:
 			cancel(errStopping)
 		case <-ctx.Done():
@@ -73,6 +76,35 @@ type writeStream struct {
 	slots   *semaphore.Weighted
 	// running counts the calls that have no reply yet.
 	running sync.WaitGroup
+	// startMutex orders each increase of running before the wait of finishCalls.
+	startMutex  sync.Mutex
+	isFinishing bool
+}
+
+// DrainWriteStreams ends each write stream once its running writes have their replies. It may be called once.
+func (g *Gateway) DrainWriteStreams() { close(g.draining) }
+
+// finishCalls refuses further calls, and returns when the replies of the running ones are sent or the stream has ended.
+func (s *writeStream) finishCalls() {
+	s.startMutex.Lock()
+	s.isFinishing = true
+	s.startMutex.Unlock()
+	s.running.Wait()
+	s.replies.WaitUntilSent(s.ctx)
+}
+
+// admitCall counts a call as running and charges it, or returns the error that refuses it.
+func (s *writeStream) admitCall(byteCount int) error {
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	if s.isFinishing {
+		return errStopping
+	}
+	if err := s.charge.Add(byteCount); err != nil {
+		return err
+	}
+	s.running.Add(1)
+	return nil
 }
 
 // receiveCalls starts the calls of one message. It returns io.EOF once the caller has closed its side and every reply is sent.
@@ -85,8 +117,7 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 	message, err := stream.Recv()
 	if errors.Is(err, io.EOF) {
 		grpcserver.ReleaseReader(s.ctx)
-		s.running.Wait()
-		s.replies.WaitUntilSent(s.ctx)
+		s.finishCalls()
 	}
 	if err != nil {
 		return err
@@ -100,12 +131,11 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 			}
 		}
 		byteCount := connlimit.CallOverheadBytes + call.SizeVT()
-		if err := s.charge.Add(byteCount); err != nil {
+		if err := s.admitCall(byteCount); err != nil {
 			s.slots.Release(1)
 			s.replies.Add(&tessalyv1.WriteReply{CallId: call.GetCallId(), Result: &tessalyv1.WriteResult{Error: apierror.ToProto(err)}})
 			continue
 		}
-		s.running.Add(1)
 		g := s.caller.gateway
 		received := &streamedWrite{stream: s, call: call, chargedBytes: byteCount, arrival: g.stampWrite(call.GetAttemptTimeUnixNanos())}
 		received.ctx, received.cancel = context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, leaderTimeout))

@@ -27,8 +27,6 @@ const (
 	// maxLameDuckPeriod. In that time a load balancer sees /readyz fail.
 	httpQuietPeriod   = 700 * time.Millisecond
 	maxLameDuckPeriod = 3 * time.Second
-	// httpShutdownTimeout exceeds a check's wait for proof of freshness.
-	httpShutdownTimeout = 2500 * time.Millisecond
 )
 
 // drainer ends the public connections of a node that is not ready, each after its requests in progress.
@@ -67,8 +65,6 @@ func newDrainer(isReady func() bool, grpcServer *grpcserver.Server, httpServer *
 func (d *drainer) run(ctx context.Context) {
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
-	// A node that has never been ready has no callers of a load balancer.
-	wasEverReady := false
 	var interval time.Duration
 	for {
 		select {
@@ -83,9 +79,9 @@ func (d *drainer) run(ctx context.Context) {
 		}
 		switch roundTime := d.roundTime.Load(); {
 		case d.isReady():
-			wasEverReady, interval = true, 0
+			interval = 0
 			d.roundTime.Store(nil)
-		case wasEverReady && (roundTime == nil || now.Sub(*roundTime) >= interval):
+		case roundTime == nil || now.Sub(*roundTime) >= interval:
 			d.roundTime.Store(&now)
 			if interval = min(max(2*interval, minDrainInterval), maxDrainInterval); interval >= minGRPCDrainInterval {
 				d.grpcServer.DrainConnections()
@@ -94,16 +90,14 @@ func (d *drainer) run(ctx context.Context) {
 	}
 }
 
-// stopHTTP returns when the callers have moved away and their requests have ended, or after a timeout. It needs run,
+// stopHTTP returns when the callers have moved away and their requests have ended, or soon after ctx ends. It needs run,
 // and a node that is no longer ready.
-func (d *drainer) stopHTTP(listener net.Listener) {
+func (d *drainer) stopHTTP(ctx context.Context, listener net.Listener) {
 	d.waitForQuiet(maxLameDuckPeriod)
 	// A caller that has not moved finds the port closed before it loses its connections, so it can connect elsewhere.
 	_ = listener.Close() // It fails only if it is closed already.
 	d.isClosing.Store(true)
 	d.waitForQuiet(httpQuietPeriod)
-	ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
-	defer cancel()
 	_ = d.httpServer.Shutdown(ctx) // The caller closes what is left.
 }
 

@@ -24,7 +24,9 @@ import (
 const (
 	// handoverTimeout bounds the wait for other stores to take over this store's leaderships.
 	handoverTimeout = 2 * time.Second
-	// callDrainTimeout bounds the wait for public calls in progress. Check streams never end by themselves,
+	// requestDrainTimeout bounds the wait for the public requests in progress.
+	requestDrainTimeout = 20 * time.Second
+	// callDrainTimeout is the time for gRPC callers to move away. Their streams never end by themselves,
 	// so a gateway with connected clients always waits this long.
 	callDrainTimeout = 250 * time.Millisecond
 	// closeTimeout bounds the wait for the last responses after the gateway has stopped.
@@ -112,12 +114,10 @@ func (n *node) serve(ctx context.Context) (err error) {
 		publicServer.GracefulStop()
 	})
 	if err == nil {
-		var httpDrain sync.WaitGroup
-		httpDrain.Go(func() { drainer.stopHTTP(n.httpListener) })
-		n.waitForHandover()
-		httpDrain.Wait()
+		n.finishRequests(drainer, drained)
+	} else {
+		waitForClose(drained, callDrainTimeout)
 	}
-	waitForClose(drained, callDrainTimeout)
 	front.stop()
 	waitForClose(drained, closeTimeout)
 	publicServer.Stop()
@@ -127,6 +127,24 @@ func (n *node) serve(ctx context.Context) (err error) {
 	storage.stop()
 	servers.stop()
 	return err
+}
+
+// finishRequests hands over the leaderships, and returns when no public request is in progress, or after requestDrainTimeout.
+// drained is closed once the gRPC server has no connection.
+func (n *node) finishRequests(drainer *drainer, drained <-chan struct{}) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestDrainTimeout)
+	defer cancel()
+	var httpDrain sync.WaitGroup
+	defer httpDrain.Wait()
+	httpDrain.Go(func() { drainer.stopHTTP(ctx, n.httpListener) })
+	n.waitForHandover()
+	waitForClose(drained, callDrainTimeout)
+	if n.gateway != nil {
+		n.gateway.DrainWriteStreams()
+	}
+	for ctx.Err() == nil && drainer.grpcServer.HasCalls(tessalyv1.RegistryService_WriteStream_FullMethodName) {
+		time.Sleep(drainPollInterval)
+	}
 }
 
 func (n *node) waitForHandover() {

@@ -221,7 +221,7 @@ func (s *Server) GracefulStop() {
 }
 
 // DrainConnections asks the clients of the open connections to reconnect, and closes the connections that an earlier call has
-// asked, since a stream may never end by itself. The server keeps accepting. It has no effect on a stopping server.
+// asked and that have only streams left, which may never end by themselves. The server keeps accepting. It has no effect on a stopping server.
 func (s *Server) DrainConnections() {
 	select {
 	case <-s.workers.stopped:
@@ -230,14 +230,33 @@ func (s *Server) DrainConnections() {
 	}
 	for _, open := range s.listConnections() {
 		open.mutex.Lock()
-		state := open.state
+		state, hasUnaryCall := open.state, open.hasCall(nil)
 		open.mutex.Unlock()
 		if state == stateOpen {
 			open.startDraining()
-		} else if state != stateHandshaking {
+		} else if state != stateHandshaking && !hasUnaryCall {
 			open.close()
 		}
 	}
+}
+
+// HasCalls reports whether a unary call, or a call of the streaming method with that full name, is in progress.
+func (s *Server) HasCalls(streamingMethod string) bool {
+	return slices.ContainsFunc(s.listConnections(), func(open *connection) bool {
+		open.mutex.Lock()
+		defer open.mutex.Unlock()
+		return open.hasCall(s.methods[streamingMethod])
+	})
+}
+
+// hasCall requires the mutex. streamingMethod may be nil.
+func (c *connection) hasCall(streamingMethod *method) bool {
+	for _, call := range c.streams {
+		if !call.isClosed && (call.method.handleUnary != nil || call.method == streamingMethod) {
+			return true
+		}
+	}
+	return false
 }
 
 // Stop closes the listener and every connection, which cancels the calls. It does not wait for their handlers.

@@ -1,0 +1,25 @@
+package tests
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+)
+
+func TestOAuthRevocationOfASavedTokenTakesEffectOrFails(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	secret, caller := c.createAccountWithToken(ledgerAccount).Token, c.openProtocolCaller("a1", c.getOperatorFiles())
+	revokeToken := func(text string) (statusCode int) {
+		return caller.sendUntilAnswered(http.MethodPost, "/oauth2/revoke", encodeTokenForm(text), "Content-Type", formContentType).statusCode
+	}
+	for index, text := range []string{`"` + secret + `"`, "Bearer " + secret, secret + "\n" + secret, "imported-secret\n"} {
+		assert.Equal(t, http.StatusBadRequest, revokeToken(text), "index=%d", index)
+	}
+	c.requireValid(secret)
+	assert.Equal(t, http.StatusOK, revokeToken("\uFEFF"+secret+"\r\n"))
+	c.requireInvalid(secret, tessalyv1.InvalidReason_INVALID_REASON_REVOKED)
+}
