@@ -187,6 +187,10 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 	}
 	results, _ := r.client.WriteBatch(ctx, operations) // Each result has its own error.
 	for index, result := range results {
+		// One lifetime above the cluster's limit rejects its whole batch.
+		if client.ReasonOf(result.Err) == client.ReasonInvalidArgument {
+			_, result.Err = r.client.Write(ctx, operations[index])
+		}
 		switch reason := client.ReasonOf(result.Err); {
 		case result.Err == nil || reason == client.ReasonAlreadyExists:
 			r.output.TokenCount++
