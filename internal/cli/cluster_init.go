@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,7 +25,8 @@ const (
 	defaultPort = 7400
 
 	nodeSpecificationHelp = `A node is described as name=NAME,zone=ZONE,host=HOST, optionally followed by roles=gateway or roles=store
-(default both) and port=PORT (default 7400). It serves gRPC on PORT, HTTPS on PORT+1 and other nodes on PORT+2.`
+(default both) and port=PORT (default 7400). It serves gRPC on PORT, HTTPS on PORT+1 and other nodes on PORT+2.
+listen=GRPC_IP+HTTP_IP+NODE_IP binds them to other interfaces than the host's.`
 )
 
 // nodeFlags are the flags that describe new nodes.
@@ -66,11 +68,11 @@ func (f *nodeFlags) parseNodes() (err error) {
 
 func (f *nodeFlags) parseNode(specification string) (config.Node, error) {
 	node := config.DefaultNode()
-	values := map[string]string{"name": "", "zone": "", "host": "", "roles": "", "port": ""}
+	values := map[string]string{"name": "", "zone": "", "host": "", "roles": "", "port": "", "listen": ""}
 	for pair := range strings.SplitSeq(specification, ",") {
 		key, value, _ := strings.Cut(pair, "=")
 		if previous, isKnown := values[key]; !isKnown || previous != "" || value == "" {
-			return node, fmt.Errorf("%q, expected one KEY=VALUE for each of name, zone and host, and optionally roles and port", pair)
+			return node, fmt.Errorf("%q, expected one KEY=VALUE for each of name, zone and host, and optionally roles, port and listen", pair)
 		}
 		values[key] = value
 	}
@@ -91,6 +93,16 @@ func (f *nodeFlags) parseNode(specification string) (config.Node, error) {
 	if net.ParseIP(host) == nil && host != "localhost" {
 		// A machine often resolves its own name to a loopback address.
 		node.Listen, node.Advertise = buildAddresses("", port), node.Listen
+	}
+	if values["listen"] != "" {
+		hosts := strings.Split(values["listen"], "+")
+		if len(hosts) != 3 || slices.ContainsFunc(hosts, func(host string) bool { return net.ParseIP(host) == nil }) {
+			return node, fmt.Errorf("listen=%q, expected GRPC_IP+HTTP_IP+NODE_IP", values["listen"])
+		}
+		node.Advertise, f.cluster.ExplicitListeners = buildAddresses(host, port), append(f.cluster.ExplicitListeners, node.Name)
+		node.Listen = config.Addresses{
+			GRPCAddress: buildAddresses(hosts[0], port).GRPCAddress, HTTPAddress: buildAddresses(hosts[1], port).HTTPAddress, NodeAddress: buildAddresses(hosts[2], port).NodeAddress,
+		}
 	}
 	return node, nil
 }

@@ -3,6 +3,7 @@ package provision
 import (
 	"cmp"
 	"fmt"
+	"net"
 
 	"github.com/tessaly/registry/internal/config"
 )
@@ -37,6 +38,36 @@ func inheritValue[T comparable](node *config.Node, existing []config.Node, role,
 		} else if *getField(other) != *getField(node) {
 			return fmt.Errorf("inherit %s: the file of node %q has %v and that of %q has %v, expected one value", key, sourceName, *getField(node), other.Name, *getField(other))
 		}
+	}
+	return nil
+}
+
+// inheritListeners keeps a new node from listening on a network that an existing node's file excludes.
+func inheritListeners(node *config.Node, existing []config.Node) error {
+	for _, other := range existing {
+		if err := cmp.Or(
+			inheritListener(&node.Listen.GRPCAddress, &other, "listen.grpc_address", other.Listen.GRPCAddress),
+			inheritListener(&node.Listen.HTTPAddress, &other, "listen.http_address", other.Listen.HTTPAddress),
+			inheritListener(&node.Listen.NodeAddress, &other, "listen.node_address", other.Listen.NodeAddress),
+		); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inheritListener copies a loopback host. Any other host that is not the node's own has no known equivalent on the new machine.
+func inheritListener(address *string, other *config.Node, key, otherAddress string) error {
+	// Validate reports malformed addresses.
+	host, _, _ := net.SplitHostPort(otherAddress)
+	ownHost, _, _ := net.SplitHostPort(other.AdvertisedAddresses().NodeAddress)
+	_, port, _ := net.SplitHostPort(*address)
+	switch ip := net.ParseIP(host); {
+	case host == "" || host == ownHost || ip.IsUnspecified():
+	case host == "localhost" || ip.IsLoopback():
+		*address = net.JoinHostPort(host, port)
+	default:
+		return fmt.Errorf("node %q has %s=%q; add listen=GRPC_IP+HTTP_IP+NODE_IP to the description of the new node", other.Name, key, otherAddress)
 	}
 	return nil
 }

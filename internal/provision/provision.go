@@ -74,6 +74,8 @@ type Cluster struct {
 	Hosts []string
 	// VaultCAFile, if set, is copied to each store, which then expects a vault.
 	VaultCAFile string
+	// ExplicitListeners names the nodes whose listen addresses are not derived from their host.
+	ExplicitListeners []string
 }
 
 // InitializeCluster writes a new CA, a directory for each node, and an operator's certificate and
@@ -187,6 +189,11 @@ func completeNodes(cluster Cluster, existing []config.Node) ([]config.Node, erro
 		node := &nodes[index]
 		if err := inheritSettings(node, existing); err != nil {
 			return nil, err
+		}
+		if !slices.Contains(cluster.ExplicitListeners, node.Name) {
+			if err := inheritListeners(node, existing); err != nil {
+				return nil, fmt.Errorf("%w %q: %w", ErrInvalidNode, node.Name, err)
+			}
 		}
 		node.TLS.CertificateFile, node.TLS.KeyFile = "node.crt", "node.key"
 		node.TLS.CAFile, node.TLS.DenyListFile = caFileName, denyListFileName

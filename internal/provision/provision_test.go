@@ -67,3 +67,23 @@ func TestPreparedNodeInheritsClusterWideSettings(t *testing.T) {
 	require.ErrorContains(t, err, `inherit store.max_token_lifetime: the file of node "a1" has 1h`)
 	require.NoDirExists(t, directory.NodeDirectory("a3"))
 }
+
+func TestPreparedNodeWidensNoListener(t *testing.T) {
+	for host, expected := range map[string]string{"127.0.0.9": "127.0.0.9:7411", "192.0.2.1": ""} {
+		directory, cluster := provision.Directory(t.TempDir()), describeNode("a1", 7400)
+		cluster.Nodes[0].Listen.HTTPAddress = host + ":7401"
+		_, err := provision.InitializeCluster(directory, cluster)
+		require.NoError(t, err)
+		added := describeNode("a2", 7410)
+		if expected == "" {
+			_, err = provision.PrepareNodes(directory, added)
+			require.ErrorContains(t, err, "listen.http_address")
+			added.ExplicitListeners, expected = []string{"a2"}, "127.0.0.1:7411"
+		}
+		_, err = provision.PrepareNodes(directory, added)
+		require.NoError(t, err)
+		node, err := config.LoadNode(directory.NodeConfigFile("a2"))
+		require.NoError(t, err)
+		require.Equal(t, expected, node.Listen.HTTPAddress)
+	}
+}
