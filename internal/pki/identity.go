@@ -132,3 +132,8 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	return identity, identity.validate()
 }
+
+// ReadUnverifiedIdentity returns the identity that the caller's own certificate states. Use Credentials.Identify for a peer's.
+func ReadUnverifiedIdentity(certificate *x509.Certificate) (Identity, error) {
+	return parseIdentity(certificate)
+}
