@@ -122,6 +122,8 @@ type pendingCheck struct {
 	isComplete *atomic.Bool
 	// triedGateways has the bit of each gateway that has failed or delayed the check.
 	triedGateways uint64
+	// rejectingGateways is the parameter of gateway.isFinal.
+	rejectingGateways uint64
 	// resendCount is the number of earlier attempts.
 	resendCount uint8
 	// isSuperseded marks a copy that may still deliver an answer, while a newer copy is responsible

@@ -41,7 +41,7 @@ func (s *checkStream) run() {
 			s.lastError.Store(failure)
 		}
 		// A gateway that refuses a further connection may still serve the first.
-		if failure.isRetryable() && s.gateway.checkStreams.isPrimary(s) {
+		if (failure.isRetryable() || failure.isCertificateRejected) && s.gateway.checkStreams.isPrimary(s) {
 			s.gateway.markUnhealthy(disconnected)
 		}
 		s.evictChecks(failure)
@@ -190,7 +190,8 @@ func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []*tessalyv1
 	}
 	s.client.backlog.ObserveAnswers(completedCount, now-(latestDeadline-s.client.options.CheckTimeout))
 	s.client.hedgeBudget.addAnswers(completedCount)
-	if completedCount > 0 && !s.gateway.hasChecks.Load() {
+	if completedCount > 0 && !s.gateway.hasNewChecks.Load() {
+		s.gateway.hasNewChecks.Store(true)
 		s.gateway.hasChecks.Store(true)
 	}
 	// Capacity is released first, because a handler may start the next check.

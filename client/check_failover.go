@@ -87,7 +87,7 @@ func (c *Client) retryCheck(check *pendingCheck, failedStream *checkStream, now 
 	}
 }
 
-// selectNextGateway prefers a gateway that the check has not tried, then any but the previous one.
+// selectNextGateway prefers a gateway that the check has not tried, in a zone that it has not tried, then any but the previous one.
 func (c *Client) selectNextGateway(check *pendingCheck, previous *gateway) *gateway {
 	return c.routing.Load().selectGateway(func(g *gateway) int {
 		switch {
@@ -96,7 +96,7 @@ func (c *Client) selectNextGateway(check *pendingCheck, previous *gateway) *gate
 		case check.triedGateways&g.bit != 0:
 			return rankPenalty + g.computeRank()
 		default:
-			return g.computeRank()
+			return g.computeRetryRank(check.triedGateways)
 		}
 	})
 }
@@ -122,6 +122,7 @@ func (c *Client) runScanner() {
 		if c.isHedgeDelayAdaptive {
 			c.updateHedgeDelays(current.gateways)
 			c.openStandby(current)
+			c.refreshStandbyLatency(current, now)
 		}
 		for _, g := range current.gateways {
 			for _, stream := range g.checkStreams.streams {

@@ -238,7 +238,7 @@ func (s *checkStream) evictChecks(failure *Error) {
 
 	now := s.client.readElapsed()
 	for index := range checks {
-		if failure.isRetryable() {
+		if !s.gateway.isFinal(failure, &checks[index].rejectingGateways) {
 			s.client.retryCheck(&checks[index], s, now)
 		} else {
 			s.client.failCheck(&checks[index], failure)

@@ -46,6 +46,8 @@ type Error struct {
 	cause error
 	// isShardOverloaded is set if the reason is ReasonOverloaded and concerns only one shard.
 	isShardOverloaded bool
+	// isCertificateRejected is set if the reason is ReasonUnauthenticated because of a TLS alert.
+	isCertificateRejected bool
 }
 
 func (e *Error) Error() string {
@@ -123,7 +125,7 @@ func convertError(err error) *Error {
 	failure := &Error{Reason: apierror.ReasonOf(err), Message: callStatus.Message(), isShardOverloaded: apierror.FindOverloadedShard(err) != nil}
 	switch {
 	case isCertificateRejected(callStatus):
-		failure.Reason = ReasonUnauthenticated
+		failure.Reason, failure.isCertificateRejected = ReasonUnauthenticated, true
 	case isMessageTooLarge(callStatus):
 		failure.Reason = ReasonInvalidArgument
 	case failure.Reason == reasonUnspecified, isExhaustedWithoutReason(callStatus):

@@ -70,9 +70,11 @@ type gateway struct {
 	// checkLatency runs from the sending of a batch, and requestLatency from the start of an attempt.
 	checkLatency, requestLatency latencyEstimate
 	hedgeDelay                   atomic.Int64
-	// hasChecks is set once the gateway has answered a caller's check. isStandby belongs to the scanner's goroutine.
-	hasChecks atomic.Bool
-	isStandby bool
+	// hasChecks is set once the gateway has answered a caller's check, and hasNewChecks if it has since standbyProbeTime.
+	// isStandby and standbyProbeTime belong to the scanner's goroutine.
+	hasChecks, hasNewChecks atomic.Bool
+	isStandby               bool
+	standbyProbeTime        time.Duration
 	// avoidRequestsUntil is the elapsed time until which writes and reads prefer other gateways.
 	avoidRequestsUntil atomic.Int64
 	// lastReplyTime is the elapsed time at which an attempt that was sent last ended before its timeout.

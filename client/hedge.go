@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 	// hedgeTimerResolution is the shortest wait of a stream's hedge timer.
 	hedgeTimerResolution = time.Millisecond
 	// minOpenGatewayCount gateways have an open stream, so that a hedge waits for no handshake.
-	minOpenGatewayCount = 2
+	minOpenGatewayCount  = 2
+	standbyProbeInterval = time.Second
 )
 
 // latencyEstimate follows the lower part of a latency distribution: a few answers that wait for an election hardly raise it.
@@ -106,6 +108,29 @@ func (c *Client) openStandby(current *routing) {
 	if !isOpen(standby) {
 		standby.isStandby = true
 		wakeup.Signal(standby.probeSignal)
+	}
+}
+
+// refreshStandbyLatency probes an unused gateway again while a used one is slow enough to be compared with it. One slow sample
+// would otherwise keep the checks on the slower gateway for good.
+func (c *Client) refreshStandbyLatency(current *routing, now time.Duration) {
+	for _, used := range current.preferredGateways {
+		if now-used.standbyProbeTime < standbyProbeInterval || used.checkLatency.load() < minHedgeDelay || !used.hasNewChecks.Swap(false) {
+			continue
+		}
+		used.standbyProbeTime = now
+		isStandby := func(g *gateway) bool {
+			return g.checkLatency.load() > 0 && !slices.Contains(current.preferredGateways, g)
+		}
+		standby := current.selectGateway(func(g *gateway) int {
+			if !isStandby(g) {
+				return rankPenalty
+			}
+			return g.computeRank()
+		})
+		if isStandby(standby) {
+			wakeup.Signal(standby.probeSignal)
+		}
 	}
 }
 

@@ -27,13 +27,8 @@ func TestFirstCheckOpensOneStandbyStream(t *testing.T) {
 func TestChecksLeaveAGatewayThatIsSlowerThanAnother(t *testing.T) {
 	cluster := startMockCluster(t, "a", "b")
 	c, local := cluster.openClient(t), cluster.gateways[0]
-	// The client would otherwise know the other gateway's latency from one probe, which a busy machine can delay.
-	local.setMode(modeUnavailable)
-	for range 100 {
-		require.Equal(t, "b", checkZone(t, c))
-	}
-	local.setMode(modeAnswer)
-	waitUntil(t, func() bool { return checkZone(t, c) == "a" })
+	// The first sample of the other gateway is slow, as on a busy machine.
+	cluster.gateways[1].firstAnswerDelay.Store(int64(client.DefaultHedgeDelay / 2))
 	local.answerDelay.Store(int64(client.DefaultHedgeDelay / 2))
 	remoteCount := 0
 	waitUntil(t, func() bool {

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"net"
 	"strings"
 	"sync"
@@ -52,10 +54,11 @@ type mockGateway struct {
 	batchCount   atomic.Int64
 	streamCount  atomic.Int64
 	lastSendTime atomic.Int64
-	// answerDelay precedes the answer to each batch.
-	answerDelay atomic.Int64
+	// answerDelay precedes the answer to each batch, and firstAnswerDelay the next one.
+	answerDelay, firstAnswerDelay atomic.Int64
 	// refusesStreams fails new check streams and leaves the open ones.
-	refusesStreams atomic.Bool
+	refusesStreams      atomic.Bool
+	rejectsCertificates atomic.Bool
 }
 
 // mockCluster holds gateways whose calls, except checks, all go to one handler.
@@ -75,7 +78,15 @@ func startMockCluster(t testing.TB, zones ...string) *mockCluster {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		g := &mockGateway{endpoint: client.Endpoint{Address: listener.Addr().String(), Zone: zone}, health: health.NewServer()}
-		g.server = grpc.NewServer(grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())), grpc.ChainUnaryInterceptor(cluster.interceptCall))
+		serverConfig := credentials.PublicServerConfig()
+		verifyConnection := serverConfig.VerifyConnection
+		serverConfig.VerifyConnection = func(state tls.ConnectionState) error {
+			if g.rejectsCertificates.Load() {
+				return errors.New("unknown authority")
+			}
+			return verifyConnection(state)
+		}
+		g.server = grpc.NewServer(grpc.Creds(credentials.TransportCredentials(serverConfig)), grpc.ChainUnaryInterceptor(cluster.interceptCall))
 		tessalyv1.RegisterCheckServiceServer(g.server, g)
 		tessalyv1.RegisterRegistryServiceServer(g.server, callstreamtest.Registry{Intercept: cluster.interceptCall})
 		tessalyv1.RegisterClusterServiceServer(g.server, tessalyv1.UnimplementedClusterServiceServer{})
@@ -197,7 +208,7 @@ func (g *mockGateway) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 			response.CheckIds = append(response.CheckIds, request.FirstCheckId+uint64(index))
 			response.Results = append(response.Results, &results[index])
 		}
-		time.Sleep(time.Duration(g.answerDelay.Load()))
+		time.Sleep(time.Duration(g.answerDelay.Load() + g.firstAnswerDelay.Swap(0)))
 		if err := stream.Send(&response); err != nil {
 			return err
 		}

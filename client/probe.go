@@ -55,7 +55,7 @@ func (g *gateway) probeUntilHealthy() {
 }
 
 // sendProbe checks a random token that was never issued, because a gateway can call it invalid only with the same
-// proof of freshness that a real check needs. A rejection of the caller counts as a prompt answer.
+// proof of freshness that a real check needs. A rejection of the caller counts as a prompt answer, except in the handshake.
 func (g *gateway) sendProbe() (isAnswered, isPrompt bool) {
 	secret, _ := token.Generate(token.Slot(rand.Uint32()), token.ExpiryAt(time.Now().Add(DefaultTTL)))
 	startTime, errs := g.client.readElapsed(), make(chan error, 1)
@@ -64,7 +64,8 @@ func (g *gateway) sendProbe() (isAnswered, isPrompt bool) {
 		handler: CheckHandlerFunc(func(_ CheckResult, err error) { errs <- err }),
 	}, startTime)
 	if err := <-errs; err != nil {
-		isRejected := !convertError(err).isRetryable()
+		failure := convertError(err)
+		isRejected := !failure.isRetryable() && !failure.isCertificateRejected
 		return isRejected, isRejected
 	}
 	return true, g.client.readElapsed()-startTime < g.loadHedgeDelay()

@@ -55,7 +55,7 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 	defer cancel()
 	attemptTimeout, retryDelay := firstAttemptTimeout, minRetryDelay
 	var failure *Error
-	var triedGateways uint64
+	var triedGateways, rejectingGateways uint64
 	attemptCount, hasReachedGateway := 0, false
 	for c.lifetime.Err() == nil {
 		g := c.selectRequestGateway(triedGateways)
@@ -75,8 +75,10 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 			return nil
 		}
 		latest := convertError(err)
-		if !latest.isRetryable() {
+		if g.isFinal(latest, &rejectingGateways) {
 			return latest
+		} else if latest.isCertificateRejected {
+			latest = newError(ReasonUnavailable, "%s", latest.Message)
 		}
 		if latest.Reason == ReasonAttemptExpired {
 			c.suspendAttemptTimes(latest)
@@ -136,7 +138,7 @@ func (g *gateway) runAttempt(
 func (c *Client) selectRequestGateway(triedGateways uint64) *gateway {
 	now := int64(c.readElapsed())
 	return c.routing.Load().selectGateway(func(g *gateway) int {
-		rank := g.computeRank()
+		rank := g.computeRetryRank(triedGateways)
 		if now < g.avoidRequestsUntil.Load() {
 			rank += rankPenalty
 		}

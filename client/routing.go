@@ -35,8 +35,34 @@ func (g *gateway) computeRank() int {
 	return rank
 }
 
-// rankPenalty exceeds every result of computeRank.
-const rankPenalty = 2 * (int(disconnected) + 1)
+// computeRetryRank lowers the health of a gateway by one level if its zone has one of triedGateways, since zones fail as a whole.
+func (g *gateway) computeRetryRank(triedGateways uint64) int {
+	if triedGateways != 0 && slices.ContainsFunc(g.client.routing.Load().gateways, func(other *gateway) bool {
+		return triedGateways&other.bit != 0 && other.endpoint.Zone == g.endpoint.Zone
+	}) {
+		return g.computeRank() + 2
+	}
+	return g.computeRank()
+}
+
+// rankPenalty exceeds every result of computeRank and computeRetryRank.
+const rankPenalty = 2 * (int(disconnected) + 2)
+
+// isFinal reports whether no other gateway should be tried after failure. A certificate is rejected only once most gateways have
+// done so, because one may have an outdated CA or a wrong clock. rejectingGateways collects their bits.
+func (g *gateway) isFinal(failure *Error, rejectingGateways *uint64) bool {
+	if !failure.isCertificateRejected {
+		return !failure.isRetryable()
+	}
+	*rejectingGateways |= g.bit
+	gateways, rejectingCount := g.client.routing.Load().gateways, 0
+	for _, other := range gateways {
+		if *rejectingGateways&other.bit != 0 {
+			rejectingCount++
+		}
+	}
+	return 2*rejectingCount > len(gateways)
+}
 
 // selectGateway returns a random one of the gateways for which computeRank is lowest.
 func (r *routing) selectGateway(computeRank func(*gateway) int) *gateway {

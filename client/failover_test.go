@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+)
+
+func TestHedgeLeavesASilentZone(t *testing.T) {
+	cluster := startMockCluster(t, append(slices.Repeat([]string{"a"}, 8), "b")...)
+	for _, g := range cluster.gateways[:8] {
+		g.setMode(modeSilent)
+	}
+	// Doubling from this delay, the timeout allows four hedges.
+	c := cluster.openClient(t, func(options *client.Options) { options.HedgeDelay = testTimeout / 30 })
+	require.Equal(t, "b", checkZone(t, c))
+}
+
+func TestCertificateIsRejectedOnlyByMostGateways(t *testing.T) {
+	cluster := startMockCluster(t, "a", "b", "c")
+	cluster.setReplies(&tessalyv1.Account{})
+	for index, expected := range []client.ErrorReason{0, client.ReasonUnauthenticated} {
+		for _, g := range cluster.gateways[:1+2*index] {
+			g.rejectsCertificates.Store(true)
+		}
+		_, err := cluster.openClient(t).Check(t.Context(), "valid")
+		require.Equal(t, expected, client.ReasonOf(err))
+		_, err = cluster.openClient(t).GetAccount(t.Context(), "account")
+		require.Equal(t, expected, client.ReasonOf(err))
+	}
+}
