@@ -178,15 +178,12 @@ No restore undoes it. Tokens issued later are valid. --prefix requires an operat
 			if len(args) == 0 {
 				return app.runWrite(command, &flags, planBulkRevocation(account, prefix))
 			}
-			tokenID, sha256Text, err := app.readTokenArgument(command.Context(), args[0])
+			tokenID, digests, err := app.readTokenArgument(command.Context(), args[0])
 			if err != nil {
 				return err
 			}
-			if sha256Text != "" {
-				return app.runWrite(command, &flags, writePlan{
-					operation: client.RevokeImportedToken{SHA256: sha256Text}, summary: "Revoked the imported token",
-					summaryWithoutAccount: "No token has this secret, and now none can be imported with it",
-				})
+			if len(digests) > 0 {
+				return app.runWrite(command, &flags, writePlan{revokedDigests: digests, summary: "Revoked the imported token"})
 			}
 			return app.runWrite(command, &flags, writePlan{
 				operation: client.RevokeToken{TokenID: tokenID}, summary: "Revoked token " + tokenID, output: writeOutput{TokenID: tokenID},

@@ -156,7 +156,7 @@ type tokenBatch struct {
 func (i *tokenImporter) importLines(ctx context.Context, lines iter.Seq[tokenLine]) {
 	progress, batch, seed := newCountProgress(i.app, "processed", "tokens"), new(tokenBatch), maphash.MakeSeed()
 	for line := range lines {
-		if line.number < i.startLine && line.err == nil {
+		if line.number < i.startLine && line.isRecord {
 			continue
 		}
 		if i.output.DryRun && line.err == nil && !line.isRevoked {

@@ -23,6 +23,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // The fields of a token file, which are its JSON keys or CSV columns.
@@ -60,8 +61,10 @@ type tokenLine struct {
 	isRevoked bool
 	// size is the encoded size of token.
 	size int
-	// err is set if the record is bad. The records after it can still be read.
+	// err is set if the record is bad.
 	err error
+	// isRecord is false for an error after which nothing more is read.
+	isRecord bool
 }
 
 // tokenFields holds the text of a record's fields. An absent or null one is empty.
@@ -106,8 +109,6 @@ type lineReader struct {
 	number  int
 	// lineEnd is the byte that ends the first line, and so every line. It is zero until that is known.
 	lineEnd byte
-	// unread is the part of the current line that Read has not returned.
-	unread []byte
 }
 
 func newLineReader(input io.Reader) *lineReader {
@@ -158,22 +159,6 @@ func (r *lineReader) getError() error {
 		return fmt.Errorf("length exceeds the limit of %d bytes", maxImportLineSize)
 	}
 	return r.scanner.Err()
-}
-
-// Read returns the lines after the current one.
-func (r *lineReader) Read(buffer []byte) (int, error) {
-	if len(r.unread) == 0 {
-		if !r.scan() {
-			if err := r.getError(); err != nil {
-				return 0, err
-			}
-			return 0, io.EOF
-		}
-		r.unread = r.getLine()
-	}
-	count := copy(buffer, r.unread)
-	r.unread = r.unread[count:]
-	return count, nil
 }
 
 // readJSONTokens starts with the current line.
@@ -272,10 +257,14 @@ func readCSVTokens(lines *lineReader, separator rune, header []string, yield fun
 			return
 		}
 	}
-	for reader := newCSVReader(lines, separator); ; {
-		cells, err := reader.Read()
+	for reader := newCSVRecordReader(lines, separator, slices.Index(fieldIndexes, fieldDocument)); ; {
+		cells, err := reader.readRecord()
 		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
-			yield(tokenLine{number: headerNumber + parseErr.StartLine, err: parseErr.Err})
+			// The next line starts a record, unless a document follows the cell with the error.
+			isRecord := errors.Is(err, csv.ErrBareQuote) && len(cells) >= reader.documentColumn
+			if yield(tokenLine{number: headerNumber + parseErr.StartLine, err: parseErr.Err, isRecord: isRecord}) && isRecord {
+				continue
+			}
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			yield(tokenLine{number: lines.number + 1, err: err})
 		}
@@ -286,8 +275,11 @@ func readCSVTokens(lines *lineReader, separator rune, header []string, yield fun
 		if isBlank || slices.EqualFunc(cells, header, func(cell, name string) bool { return len(cell) < 32 && normalizeColumnName(cell) == name }) {
 			continue
 		}
-		number, _ := reader.FieldPos(0)
+		number, _ := reader.parser.FieldPos(0)
 		fields, err := selectCSVFields(cells, fieldIndexes)
+		if last := len(cells) - 1; err == nil && !reader.hasLineEnd() && last < len(header) && header[last] != "" && strings.TrimSpace(cells[last]) == "" {
+			err = fmt.Errorf("the file ends where a value of column %q would begin, so it may be truncated; if it is complete, add a line end", header[last])
+		}
 		if !yield(buildTokenLine(headerNumber+number, &fields, err)) {
 			return
 		}
@@ -313,7 +305,7 @@ func selectCSVFields(cells []string, fieldIndexes []int) (fields tokenFields, er
 
 // buildTokenLine applies the server's validation, because the server rejects a whole batch for one malformed token.
 func buildTokenLine(number int, fields *tokenFields, err error) tokenLine {
-	line := tokenLine{number: number, err: err}
+	line := tokenLine{number: number, err: err, isRecord: true}
 	for index, text := range fields {
 		if line.err == nil && !utf8.ValidString(text) {
 			line.err = fmt.Errorf("%s is not UTF-8", tokenFieldNames[index])
@@ -406,6 +398,10 @@ func parseExpireTime(text string) (time.Time, error) {
 	for _, layout := range timeLayouts {
 		// An earlier time is often a program's zero value, which means no expiry to some and expired to others.
 		if instant, err := time.Parse(layout, text); err == nil && instant.Unix() > 0 {
+			// The server does the same, but no message holds a time after the year 9999 in UTC.
+			if latest := token.NoExpiry.Time(); instant.After(latest) {
+				return latest, nil
+			}
 			return instant, nil
 		}
 	}

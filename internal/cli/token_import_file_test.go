@@ -40,6 +40,21 @@ func TestTokenFilesAsPeopleSaveThemGiveTheSameRecords(t *testing.T) {
 	}
 }
 
+func TestCSVDocumentsAreExact(t *testing.T) {
+	for content, expected := range map[string]string{
+		"account,sha256,document\na,$1,  owner: a \n":                         "  owner: a ",
+		"document,account,sha256\n  owner: a,a,$1\n":                          "  owner: a",
+		"account,sha256,document\na,$1,\"a\r\n\"\"b\"\"\r\r\n\ufeffc\n\"\r\n": "a\r\n\"b\"\r\r\n\ufeffc\n",
+		"account, sha256, document\na, $1, owner: a\n":                        "owner: a",
+		"account,sha256,document\na, $1, \" owner: a\"\n":                     " owner: a",
+	} {
+		lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(content))))
+		require.Len(t, lines, 1, content)
+		require.NoError(t, lines[0].err, content)
+		require.Equal(t, expected, string(lines[0].token.Document), content)
+	}
+}
+
 func TestBadTokenRecordIsReportedWithItsLine(t *testing.T) {
 	for _, example := range []struct {
 		content, expectedError string
@@ -51,6 +66,7 @@ func TestBadTokenRecordIsReportedWithItsLine(t *testing.T) {
 		{"\naccount,sha256,expires_at\n", `unknown column "expires_at"`, 2},
 		{"account,sha256,account\n", "repeated", 1},
 		{"account,sha256,expire_time\n\na,$1\n", `none for column "expire_time"`, 3},
+		{"account,sha256,revoked\na,$1,f\na,$2,", "may be truncated", 3},
 		{"account,sha256\na,$1,extra\n", "cell 3", 2},
 		{"account,sha256,document\na,$1,\"two\nlines\"\na,sk_live_secret,\n", "sha256: length=14", 4},
 		{"account,sha256\na,\"$1\n", "quoted-field", 2},

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -88,14 +91,21 @@ type writeOutput struct {
 // writePlan describes one write of a command.
 type writePlan struct {
 	operation client.Operation
+	// revokedDigests, instead of operation, are the argument of revokeSecrets.
+	revokedDigests []string
 	// question is the confirmation to ask for, if any.
 	question string
 	// summary is the first line of the text result.
 	summary string
-	// summaryWithoutAccount, if set, replaces summary when the write concerned no account.
-	summaryWithoutAccount string
 	// output has the fields of the result that the command line determines.
 	output writeOutput
+}
+
+func (p writePlan) commit(ctx context.Context, registryClient *client.Client, options ...client.WriteOption) (client.WriteResult, error) {
+	if p.operation == nil {
+		return revokeSecrets(ctx, registryClient, p.revokedDigests, options...)
+	}
+	return registryClient.Write(ctx, p.operation, options...)
 }
 
 // runWrite confirms, commits and reports one write. If the write issues a token, the text result on
@@ -107,15 +117,12 @@ func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan
 				return err
 			}
 		}
-		result, err := registryClient.Write(command.Context(), plan.operation, client.WithRequestID(flags.requestID))
+		result, err := plan.commit(command.Context(), registryClient, client.WithRequestID(flags.requestID))
 		if err != nil {
 			if result.TokenID != "" {
 				return fmt.Errorf("token_id=%s may have been issued: %w", result.TokenID, err)
 			}
 			return err
-		}
-		if result.AccountUID == 0 && plan.summaryWithoutAccount != "" {
-			plan.summary = plan.summaryWithoutAccount
 		}
 		output := plan.output
 		output.AccountUID, output.Revision, output.CommitTime = formatUID(result.AccountUID), result.Revision, timestamp(result.CommitTime)
@@ -123,7 +130,9 @@ func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan
 			output.Token, output.TokenID, output.ExpireTime = result.Token, result.TokenID, getExpireTime(result.TokenID)
 			app.protectOutputFile()
 		}
-		return app.printResult(output, func(text io.Writer) {
+		// A closed pipe would otherwise end the process without a word about the commit.
+		signal.Ignore(syscall.SIGPIPE)
+		err = app.printResult(output, func(text io.Writer) {
 			if output.Token != "" {
 				_, _ = fmt.Fprintln(text, output.Token)
 				text = app.stderr
@@ -133,7 +142,20 @@ func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan
 				field{"token_id", result.TokenID}, field{"expire_time", output.ExpireTime.String()},
 				field{"revision", formatNonzero(output.Revision)}, field{"commit_time", output.CommitTime.String()})
 		})
+		return describeLostResult(result, err)
 	})
+}
+
+// describeLostResult keeps a committed write whose result was not printed from passing for a rejected one.
+func describeLostResult(result client.WriteResult, printErr error) error {
+	if printErr == nil {
+		return nil
+	}
+	err := fmt.Errorf("the write has committed, with commit_time=%s, but its result was not printed: %w", timestamp(result.CommitTime), printErr)
+	if result.Token != "" {
+		err = fmt.Errorf("%w; the new token's secret is lost, so run 'tessaly token rotate %s'", err, result.TokenID)
+	}
+	return withExitCode(exitUnavailable, err)
 }
 
 // protectOutputFile precedes a secret on stdout. With the usual umask, a shell creates a file that every user can read.

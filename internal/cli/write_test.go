@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+)
+
+type fullDiskWriter struct{}
+
+func (fullDiskWriter) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestCommittedRotationWhoseSecretIsLostIsNotReportedAsRejected(t *testing.T) {
+	mock := startMockRegistry(t)
+	_, id := client.GenerateToken("a", time.Now().Add(time.Hour))
+	var stderr strings.Builder
+	require.Equal(t, exitUnavailable, Run(t.Context(), []string{"token", "rotate", id, "--config", mock.profilePath}, nil, fullDiskWriter{}, &stderr))
+	mock.runLocked(func() {
+		require.Contains(t, stderr.String(), "tessaly token rotate "+mock.lastWrite.(*tessalyv1.RotateTokenRequest).GetNewTokenId())
+	})
+	require.NotContains(t, stderr.String(), "tsr_")
+}

@@ -1,0 +1,17 @@
+# `token import` misread some files
+
+**Found by** independent model-run tests of the operator's tools and of the clients.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A CSV document lost its leading spaces. | The parser trims every cell or none, and files with a space after each separator need it. | The document's cell is parsed again without trimming, unless the header has such a space. |
+| It lost the carriage return of each CRLF. | `encoding/csv` drops those, inside quotes too. | Inside quotes, the parser gets one more to drop. |
+| An expiry of `9999-12-31 23:59:59-05` failed all 121 records of its batch. | In UTC it is beyond a protobuf timestamp. | It is capped at 2106 before it is sent, as the server does. |
+| `--start-line` stopped at a bad record above it. | No error was skipped, since some end the file. | Errors of one record are skipped. A stray quote is now one, unless a document follows it. |
+| A file that was cut after its last comma imported a revoked token as valid. | The row had all of its cells. | A last row with an empty last cell needs a line end. |
+
+**Not covered.** A file that is cut between rows, or inside an unquoted last cell, looks complete. Requiring a line end in every file would refuse what many editors save.
+
+**Tests.** `TestTokenCommandsWithInputAsPeopleHaveIt`, on processes, `TestCSVDocumentsAreExact` and `TestBadTokenRecordIsReportedWithItsLine`. All failed before the fix.
+
+**Cost.** A CSV file with documents is parsed twice.

@@ -1,0 +1,64 @@
+package tests
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+)
+
+func TestTokenCommandsWithInputAsPeopleHaveIt(t *testing.T) {
+	cluster := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	cluster.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	files := cluster.issueClientCertificate("rotator", "tessaly:write:payments/", "tessaly:revoke:payments/")
+	rotatorProfile := filepath.Join(t.TempDir(), "rotator.toml")
+	require.NoError(t, os.WriteFile(rotatorProfile, fmt.Appendf(nil, "ca_file = %q\ncertificate_file = %q\nkey_file = %q\n[[endpoints]]\naddress = %q\n",
+		files.LiveCAFile, files.CertificateFile, files.KeyFile, cluster.getNode("a1").GRPCAddress), 0o600))
+	formatRow := func(secret, cell string) string {
+		return ledgerAccount + "," + client.ComputeSHA256(secret) + "," + cell + "\n"
+	}
+
+	for name, scenario := range map[string]func(c *testCluster, runner commandRunner){
+		"a secret with quotes or spaces is revoked": func(c *testCluster, runner commandRunner) {
+			for secret, input := range map[string]string{"first": `"first"`, "with space": "with space", "third": "Bearer third", `'own quotes'`: `'own quotes'`} {
+				c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
+				runner.withProfile(rotatorProfile).withStdin(input+"\n").runJSON(exitSuccess, "token", "revoke", "-")
+				c.requireInvalid(secret, client.InvalidRevoked)
+			}
+		},
+		"an ID in quotes is revoked": func(c *testCluster, runner commandRunner) {
+			issued := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+			runner.withStdin(`"`+issued.TokenID+`"`).runJSON(exitSuccess, "token", "revoke", "-")
+			c.requireInvalid(issued.Token, client.InvalidRevoked)
+		},
+		"a revocation that matches no token fails": func(c *testCluster, runner commandRunner) {
+			_, stderr := runner.withStdin("API_KEY=secret").runText(exitFailure, "token", "revoke", "-")
+			require.Contains(c.t, stderr, "no token was revoked")
+			c.requireImport(client.ImportRevoked, describeImport(ledgerAccount, "API_KEY=secret"))
+		},
+		"a rotation needs no permission to read": func(c *testCluster, runner commandRunner) {
+			c.requireImport(client.ImportImported, describeImport(ledgerAccount, "rotated"))
+			c.requireValid(runner.withProfile(rotatorProfile).withStdin("rotated").runJSON(exitSuccess, "token", "rotate", "-").Token)
+		},
+		"an expiry after the year 9999 in UTC is imported": func(c *testCluster, runner commandRunner) {
+			runner.withStdin("account,sha256,expire_time\n"+formatRow("far", "9999-12-31 23:59:59-05")).runText(exitSuccess, "token", "import", "-")
+			c.requireValid("far")
+		},
+		"the start line skips bad records, but no bad header": func(c *testCluster, runner commandRunner) {
+			rows := formatRow("skipped", "soon") + formatRow("skipped", `so"on`) + formatRow("next", "")
+			runner.withStdin("account,sha256,expires_at\n"+rows).runText(exitFailure, "token", "import", "-", "--start-line", "4")
+			runner.withStdin("account,sha256,expire_time\n"+rows).runText(exitSuccess, "token", "import", "-", "--start-line", "4")
+			c.requireValid("next")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := cluster.withTest(t)
+			scenario(c, c.newRunner())
+		})
+	}
+}
