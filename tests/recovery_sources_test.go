@@ -158,6 +158,23 @@ func (c *restoreCluster) forceRecoveryFromC1() {
 	c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
 }
 
+func TestReplacedDiskThatReturnsAfterTheAcceptanceRevokes(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	revoked := c.createAccountWithToken(ledgerAccount)
+	c.stopC1WithEveryWrite()
+	c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount})
+	c.forceRecoveryFromC1()
+	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
+	later := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	c.waitUntilSafeToStopAZone()
+
+	require.NoError(t, c.KillNodes("a1"))
+	require.NoError(t, c.RestoreData("a1"))
+	c.startNodes("a1")
+	c.waitUntilRevoked(revoked.TokenID)
+	require.True(t, c.checkUntilAnswered(c.openGatewayClient("c1"), later.Token).Valid)
+}
+
 func TestRestoreWhoseEndARecoveryLostIsCancelled(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	jobID := c.openRestore(ledgerAccount, c.createAccountWithToken(ledgerAccount).CommitTime)

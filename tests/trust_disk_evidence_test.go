@@ -86,6 +86,9 @@ func TestCopyWithAnOpenGapContradictsAnOlderDisk(t *testing.T) {
 	c.startVaultNodes("vault-a")
 	c.waitUntilCopyHas("zone-a", time.Now())
 	c.loseWritesOfA1(lost)
+	// A copy acknowledges only the entries before its gap to a store that cannot say which ones it has.
+	require.NoError(t, errors.Join(c.KillNodes("c1"), c.ClearRuntimeDirectory("c1")))
+	c.startNodes("c1")
 	require.True(t, slices.ContainsFunc(c.runVaultCommand(exitSuccess, "status", "--copy", "zone-a")[0].Gaps, func(gap gapReport) bool { return gap.LastSequence != 0 && !gap.Permanent }))
 	c.watchNeverValid(lost.Token)
 	require.Contains(t, c.trustOneShard().Shards[0].ContradictedBy, "vault:zone-a")
