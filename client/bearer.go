@@ -12,10 +12,10 @@ import (
 // pinnedTokenKey is the context key of the admin token that a request began with.
 type pinnedTokenKey struct{}
 
-// pinAdminToken makes every call under the returned context use the current admin token. A shard remembers a request
-// ID for one principal, so a write that was retried with another token would take effect twice.
+// pinAdminToken makes every call under the returned context use the current admin token, unless ctx has one. A shard
+// remembers a request ID for one principal, so a write that was retried with another token would take effect twice.
 func (c *Client) pinAdminToken(ctx context.Context) context.Context {
-	if c.options.AdminToken == "" {
+	if c.options.AdminToken == "" || getPinnedToken(ctx) != nil {
 		return ctx
 	}
 	return context.WithValue(ctx, pinnedTokenKey{}, c.adminToken.Load())

@@ -163,6 +163,16 @@ func (e *Error) isRecorded() bool {
 	}
 }
 
+// isRefusal reports whether a rejection concerns only one attempt, and not the request's content or the registry's records.
+func (e *Error) isRefusal() bool {
+	switch e.Reason {
+	case ReasonUnauthenticated, ReasonPermissionDenied, ReasonLimitExceeded, ReasonOverloaded, ReasonAttemptExpired:
+		return true
+	default:
+		return false
+	}
+}
+
 // isRetryable reports whether another attempt may succeed.
 func (e *Error) isRetryable() bool {
 	return e.Reason == ReasonUnavailable || e.Reason == ReasonOverloaded || e.Reason == ReasonAttemptExpired

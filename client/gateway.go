@@ -113,9 +113,8 @@ func (c *Client) startGateway(endpoint Endpoint, index int) (*gateway, error) {
 	}
 	g.hedgeDelay.Store(int64(c.options.HedgeDelay))
 	g.lifetime, g.endLifetime = context.WithCancel(c.lifetime)
-	for _, connection := range connections[:2] {
-		g.writeStreams[connection] = c.newWriteStream(connection)
-	}
+	g.writeStreams[g.requestConnection] = c.newWriteStream(g.requestConnection, maxSendWait)
+	g.writeStreams[g.revocationConnection] = c.newWriteStream(g.revocationConnection, 0)
 	g.checkStreams.createStreams(g)
 	for _, stream := range g.checkStreams.streams {
 		c.goroutines.Go(stream.run)

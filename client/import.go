@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -19,7 +20,8 @@ type ImportedToken struct {
 	Account string
 	// SHA256 is the digest of the secret exactly as callers present it, in hexadecimal or Base64.
 	SHA256 string
-	// Scopes is a subset of the account's, without a reserved one. If empty, the token has all but the reserved ones.
+	// Scopes is a subset of the account's, without a reserved one. If nil, the token has all but the reserved ones. An
+	// empty list is an error.
 	Scopes    []string
 	Audiences []string
 	// ExpireTime is rounded down to a second. Zero means no expiry.
@@ -97,7 +99,7 @@ func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, optio
 	messages, states := make([]*tessalyv1.ImportedToken, len(tokens)), make([]writeState, len(tokens))
 	var failure *Error
 	for index, imported := range tokens {
-		if err := validateSHA256(imported.SHA256); err != nil && failure == nil {
+		if err := cmp.Or(validateSHA256(imported.SHA256), validateTokenScopes(imported.Scopes)); err != nil && failure == nil {
 			failure = newError(ReasonInvalidArgument, "tokens[%d]: %v", index, err)
 		}
 		messages[index] = &tessalyv1.ImportedToken{
@@ -120,7 +122,7 @@ func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, optio
 	var firstErr error
 	for index := range results {
 		result, state := &results[index], &states[index]
-		result.WriteResult, result.Err = state.buildResult("", failure)
+		result.WriteResult, result.Err = state.buildResult(writeIdentity{}, failure)
 		result.TokenID, result.Outcome = state.committed.GetTokenId(), state.committed.GetImportOutcome()
 		if firstErr == nil && result.Err != nil {
 			firstErr = fmt.Errorf("tokens[%d]: %w", index, result.Err)

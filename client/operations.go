@@ -60,7 +60,7 @@ type IssueToken struct {
 	// TokenID, instead of TTL, names a token that the caller created with GenerateToken. A caller
 	// that stores the secret first can repeat the write even after its own restart.
 	TokenID string
-	// Scopes is a subset of the account's. If empty, the token has all but the reserved ones.
+	// Scopes is a subset of the account's. If nil, the token has all but the reserved ones. An empty list is an error.
 	Scopes    []string
 	Audiences []string
 	Document  []byte
@@ -191,7 +191,15 @@ func (o IssueToken) prepare() (preparedOperation, error) {
 		Account: o.Account, TokenId: prepared.tokenID, Scopes: o.Scopes, Audiences: o.Audiences,
 		Document: o.Document, RevocationsPerMinute: o.RevocationsPerMinute, WriteBytesPerMinute: o.WriteBytesPerMinute,
 	}}}
-	return prepared, err
+	return prepared, cmp.Or(err, validateTokenScopes(o.Scopes))
+}
+
+// validateTokenScopes refuses an empty list, such as an empty intersection. On the wire it equals an omitted one, which grants every scope.
+func validateTokenScopes(scopes []string) error {
+	if scopes != nil && len(scopes) == 0 {
+		return newError(ReasonInvalidArgument, "scopes is an empty list, but a token without scopes gets all of its account's: pass nil for that")
+	}
+	return nil
 }
 
 func (o RotateToken) prepare() (preparedOperation, error) {

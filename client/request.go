@@ -70,7 +70,12 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		startTime := c.readElapsed()
 		// If every gateway seems silent, they or this process are busy, and further attempts would add load.
 		mayAbandon := attemptCount < len(c.routing.Load().gateways)
-		mayHaveArrived, err := g.runAttempt(ctx, attemptTimeout, mayAbandon, send)
+		isRevocation := false
+		mayHaveArrived, err := g.runAttempt(ctx, attemptTimeout, mayAbandon, func(ctx context.Context, connection *attempt) error {
+			err := send(ctx, connection)
+			isRevocation = connection.ClientConn == g.revocationConnection
+			return err
+		})
 		if err == nil {
 			return nil
 		}
@@ -95,7 +100,7 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		if now-startTime >= attemptTimeout {
 			attemptTimeout *= 2
 		}
-		if latest.Reason == ReasonOverloaded && !c.waitForOverloadRetry(ctx) || !wakeup.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
+		if latest.Reason == ReasonOverloaded && !isRevocation && !c.waitForOverloadRetry(ctx) || !wakeup.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
 			return failure.withContextError(ctx)
 		}
 		retryDelay = min(2*retryDelay, maxRetryDelay)

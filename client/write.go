@@ -10,7 +10,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/core/requestid"
 )
 
 // WriteResult describes a committed write.
@@ -45,37 +44,29 @@ func WithRequestID(requestID string) WriteOption {
 	return func(settings *writeSettings) { settings.requestID = requestID }
 }
 
-func selectRequestID(options []WriteOption, operations ...*tessalyv1.Operation) string {
-	var settings writeSettings
-	for _, option := range options {
-		option(&settings)
-	}
-	if settings.requestID == "" {
-		return requestid.Generate(operations...)
-	}
-	return settings.requestID
-}
-
 // Write runs one operation. It retries across gateways until the end of ctx or of
 // Options.RequestTimeout. OutcomeOf classifies the error.
 func (c *Client) Write(ctx context.Context, operation Operation, options ...WriteOption) (WriteResult, error) {
-	operation, err := c.fillLifetime(ctx, operation, nil)
+	filled, err := c.fillLifetime(ctx, operation, nil)
+	if err != nil {
+		return WriteResult{}, c.reportUnsentWrite(options, []Operation{operation}, err)
+	}
+	prepared, err := filled.prepare()
 	if err != nil {
 		return WriteResult{}, err
 	}
-	prepared, err := operation.prepare()
-	if err != nil {
-		return WriteResult{}, err
+	identity, failure := c.identifyWrite(options, prepared.message)
+	if failure != nil {
+		return WriteResult{}, failure
 	}
-	requestID := selectRequestID(options, prepared.message)
-	setRequestID(prepared.message, requestID)
+	setRequestID(prepared.message, identity.requestID)
 	// Sizes are checked before the first attempt. A large one is the likeliest to be abandoned as slow, and no
 	// gateway's rejection could settle the outcome after that.
 	if size := prepared.message.SizeVT(); size > registry.MaxRequestSize {
 		return WriteResult{}, newError(ReasonInvalidArgument, "operation: size=%d bytes, expected at most %d", size, registry.MaxRequestSize)
 	}
 	state := writeState{prepared: prepared}
-	failure := c.runWrite(ctx, []*tessalyv1.Operation{prepared.message}, func(ctx context.Context, connection *attempt) error {
+	failure = c.runWrite(identity.pinAdminToken(ctx), []*tessalyv1.Operation{prepared.message}, func(ctx context.Context, connection *attempt) error {
 		result, err := sendOperation(ctx, connection, prepared.message)
 		if err != nil {
 			state.recordFailure(convertError(err), connection.mayHaveArrived())
@@ -84,7 +75,9 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 		state.committed = result
 		return nil
 	})
-	return state.buildResult(requestID, failure)
+	result, err := state.buildResult(identity, failure)
+	c.recordOutcome(identity, err)
+	return result, err
 }
 
 // WriteBatch runs up to 10,000 independent operations, of at most 8 MiB in total. Those of one
@@ -98,13 +91,13 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 		}
 		return results, failure
 	}
-	operations, err := c.fillLifetimes(ctx, operations)
+	filled, err := c.fillLifetimes(ctx, operations)
 	if err != nil {
-		return failAll(err)
+		return failAll(c.reportUnsentWrite(options, operations, err))
 	}
 	states := make([]writeState, len(operations))
 	request := new(tessalyv1.BatchWriteRequest)
-	for index, operation := range operations {
+	for index, operation := range filled {
 		prepared, err := operation.prepare()
 		if err != nil {
 			return failAll(newError(ReasonInvalidArgument, "operations[%d]: %v", index, err))
@@ -115,17 +108,22 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 	if len(operations) == 0 {
 		return results, nil
 	}
-	request.RequestId = selectRequestID(options, request.Operations...)
+	identity, failure := c.identifyWrite(options, request.Operations...)
+	if failure != nil {
+		return failAll(failure)
+	}
+	request.RequestId = identity.requestID
 	if err := registry.ValidateBatch(request); err != nil {
 		return failAll(convertError(err))
 	}
-	failure := c.runWrite(ctx, request.Operations, func(ctx context.Context, connection *attempt) error {
+	failure = c.runWrite(identity.pinAdminToken(ctx), request.Operations, func(ctx context.Context, connection *attempt) error {
 		return sendBatch(ctx, connection, request, states)
 	})
 	var firstErr error
 	for index := range results {
 		result := &results[index]
-		result.WriteResult, result.Err = states[index].buildResult(request.RequestId, failure)
+		result.WriteResult, result.Err = states[index].buildResult(identity, failure)
+		c.recordOutcome(identity, result.Err)
 		if firstErr == nil && result.Err != nil {
 			firstErr = fmt.Errorf("operations[%d]: %w", index, result.Err)
 		}
@@ -188,7 +186,7 @@ type writeState struct {
 func (s *writeState) recordFailure(failure *Error, mayHaveArrived bool) {
 	if failure.Reason == ReasonUnavailable {
 		s.hasUnknownAttempt = s.hasUnknownAttempt || mayHaveArrived
-	} else if !failure.isRetryable() && (s.rejection == nil || !s.rejection.isRecorded()) {
+	} else if !failure.isRetryable() && !failure.isCertificateRejected && (s.rejection == nil || !s.rejection.isRecorded()) {
 		s.rejection = failure
 	}
 }
@@ -196,14 +194,17 @@ func (s *writeState) recordFailure(failure *Error, mayHaveArrived bool) {
 // buildResult decides the outcome, given the error of the last attempt. Only a recorded rejection
 // settles an attempt without an answer. After any other the outcome stays unknown: that attempt may
 // have committed before the caller lost its permission or reached its rate limit.
-func (s *writeState) buildResult(requestID string, lastFailure *Error) (WriteResult, error) {
+func (s *writeState) buildResult(identity writeIdentity, lastFailure *Error) (WriteResult, error) {
 	result := WriteResult{TokenID: s.prepared.tokenID, Token: s.prepared.secret}
 	if s.committed != nil {
 		result.CommitTime, result.Revision, result.AccountUID = convertTime(s.committed.CommitTime), s.committed.Revision, s.committed.AccountUid
 		return result, nil
 	}
 	failure := *cmp.Or(s.rejection, lastFailure)
-	failure.RequestID = requestID
+	failure.RequestID = identity.requestID
+	if identity.isRepeat && failure.isRefusal() {
+		failure.Reason, failure.Message = ReasonUnavailable, "the repeat was refused, which says nothing about the first call: "+failure.Message
+	}
 	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable && (s.lacksRequestID || !failure.isRecorded()) {
 		failure.Reason, failure.Message = ReasonUnavailable, "an attempt got no answer, and another was rejected: "+failure.Message
 	}

@@ -28,10 +28,11 @@ type writeStream struct {
 	adminToken *string
 }
 
-func (c *Client) newWriteStream(connection *grpc.ClientConn) *writeStream {
+// newWriteStream takes a sendTimeout of zero for writes that wait until their deadline.
+func (c *Client) newWriteStream(connection *grpc.ClientConn, sendTimeout time.Duration) *writeStream {
 	adminToken := getPinnedToken(c.pinAdminToken(context.Background()))
 	calls := callstream.NewClient(writeInterval, buildStreamOpener(connection, adminToken))
-	calls.MaxSendWait = maxSendWait
+	calls.MaxSendWait = sendTimeout
 	return &writeStream{adminToken: adminToken, Client: calls}
 }
 

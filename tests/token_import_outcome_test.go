@@ -2,6 +2,7 @@ package tests
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +86,15 @@ func TestImportThatAFullIndexRefusesBindsNothing(t *testing.T) {
 	}
 	_, err := c.operator.ImportTokens(c.ctx, refused, client.ImportOptions{})
 	require.NoError(t, err)
+}
+
+// The Go client, and so the agent, cannot send such a secret.
+func TestSecretThatIsNotUTF8IsInvalidEverywhere(t *testing.T) {
+	const secret = "caf\xe9-secret"
+	c := startCluster(t, devcluster.Options{})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
+	require.Equal(t, client.InvalidMalformed, c.checkUntilAnswered(c.operator, secret).Reason)
+	result := c.openProtocolCaller("a1", c.getOperatorFiles()).sendUntilAnswered(http.MethodGet, "/v1/auth", "", "Authorization", "Bearer "+secret)
+	require.Equal(t, http.StatusUnauthorized, result.statusCode)
 }

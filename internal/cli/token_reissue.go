@@ -238,7 +238,8 @@ func (r *tokenReissuer) buildIssuance(line *reissueLine, scopes []string) client
 	expireTime := time.Unix(min(int64(line.id.Expiry()), time.Now().Add(r.maxTTL).Unix()), 0)
 	issuance := client.IssueToken{
 		Account: line.Account, TokenID: r.secrets.findOrGenerate(line.Account, line.TokenID, expireTime),
-		Scopes: scopes, Audiences: line.Audiences, Document: line.document,
+		// The client takes only nil for a token that names no scope.
+		Scopes: append([]string(nil), scopes...), Audiences: line.Audiences, Document: line.document,
 	}
 	if registry.HasReservedScope(scopes) {
 		issuance.RevocationsPerMinute, issuance.WriteBytesPerMinute = line.RevocationsPerMinute, line.WriteBytesPerMinute

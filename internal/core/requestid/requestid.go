@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/base32"
 	"encoding/binary"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,6 +21,7 @@ const (
 	randomOffset = 6
 	hashOffset   = 16
 	idSize       = 20
+	tagSeparator = "."
 )
 
 // encoding preserves the order of bytes.
@@ -39,8 +41,20 @@ func Generate(operations ...*tessalyv1.Operation) string {
 // IsGeneratedFor reports whether Generate returned requestID for operations on the same records. Those went to the same
 // shards, so no other shard has the ID.
 func IsGeneratedFor(requestID string, operations ...*tessalyv1.Operation) bool {
+	requestID, _, _ = strings.Cut(requestID, tagSeparator)
 	id, err := encoding.DecodeString(requestID)
 	return err == nil && len(id) == idSize && binary.BigEndian.Uint32(id[hashOffset:]) == hashTargets(operations)
+}
+
+// AddTag appends a tag, which may be empty, to a result of Generate.
+func AddTag(requestID, tag string) string {
+	return strings.TrimSuffix(requestID+tagSeparator+tag, tagSeparator)
+}
+
+// GetTag returns the tag of a result of AddTag.
+func GetTag(requestID string) string {
+	_, tag, _ := strings.Cut(requestID, tagSeparator)
+	return tag
 }
 
 // GetTarget returns the account name or the ID of the existing token that an operation names, if any.

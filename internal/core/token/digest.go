@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"unicode/utf8"
 	"unsafe"
 )
 
@@ -31,9 +32,9 @@ var emptyDigest = computeDigest("")
 func HasNativePrefix(text string) bool { return strings.HasPrefix(text, Prefix) }
 
 // ComputeImportedDigest returns the digest of a text that Parse rejects. isImportable is false if the text is never
-// valid: it is empty, too long, or starts with Prefix.
+// valid: it is empty, too long, not UTF-8, or starts with Prefix.
 func ComputeImportedDigest(text string) (digest Digest, isImportable bool) {
-	if text == "" || len(text) > MaxImportedLength || HasNativePrefix(text) {
+	if !hasImportedForm(text) || !utf8.ValidString(text) {
 		return Digest{}, false
 	}
 	return computeDigest(text), true
@@ -45,8 +46,12 @@ func IdentifySecret(text string) (id ID, isPossible bool) {
 	if id, err := Parse(text); err == nil {
 		return id, true
 	}
-	digest, isImportable := ComputeImportedDigest(text)
-	return digest.ID(), isImportable
+	// A gateway of an earlier release accepts a secret that is not UTF-8, so it must remain revocable.
+	return computeDigest(text).ID(), hasImportedForm(text)
+}
+
+func hasImportedForm(text string) bool {
+	return text != "" && len(text) <= MaxImportedLength && !HasNativePrefix(text)
 }
 
 func computeDigest(text string) Digest {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -157,7 +158,7 @@ func buildClientOperation(kind history.Kind, request history.Request) client.Ope
 	case history.IssueToken:
 		return client.IssueToken{
 			Account: request.Account, TokenID: request.NewTokenID, Document: buildDocument(request),
-			Scopes: strings.Fields(request.Scope), Audiences: strings.Fields(request.Audience),
+			Scopes: slices.Collect(strings.FieldsSeq(request.Scope)), Audiences: strings.Fields(request.Audience),
 		}
 	case history.RotateToken:
 		return client.RotateToken{TokenID: request.TokenID, NewTokenID: request.NewTokenID}

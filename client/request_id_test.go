@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/pki"
+)
+
+// writeWithoutAnswer returns the request ID of a write whose first call to a gateway ends it with an unknown outcome.
+func (c *mockCluster) writeWithoutAnswer(t *testing.T, writer *client.Client, operation client.Operation, options ...client.WriteOption) string {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.setHandler(func(context.Context, int, proto.Message) (proto.Message, error) {
+		cancel()
+		return nil, errUnavailable
+	})
+	_, err := writer.Write(ctx, operation, options...)
+	require.Equal(t, client.OutcomeUnknown, client.OutcomeOf(err))
+	failure, _ := errors.AsType[*client.Error](err)
+	return failure.RequestID
+}
+
+func generateSecret() string {
+	secret, _ := client.GenerateToken("admin", time.Now().Add(time.Hour))
+	return secret
+}
+
+func TestRotationWhoseReadFailsHasARequestID(t *testing.T) {
+	cluster := startMockCluster(t, "a")
+	_, tokenID := client.GenerateToken("a", time.Now().Add(time.Hour))
+	writer, rotation := cluster.openClient(t), client.RotateToken{TokenID: tokenID}
+	require.NotEmpty(t, cluster.writeWithoutAnswer(t, writer, rotation))
+	require.Equal(t, "chosen", cluster.writeWithoutAnswer(t, writer, rotation, client.WithRequestID("chosen")))
+}
+
+func TestRefusedRepeatLeavesTheOutcomeUnknown(t *testing.T) {
+	cluster, deletion := startMockCluster(t, "a"), client.DeleteAccount{Name: "a"}
+	writer, otherProcess := cluster.openClient(t), cluster.openClient(t)
+	generatedID := cluster.writeWithoutAnswer(t, writer, deletion)
+	cluster.writeWithoutAnswer(t, writer, deletion, client.WithRequestID("chosen"))
+	cluster.setReplies(errDenied)
+	repeat := func(sender *client.Client, requestID string) client.Outcome {
+		_, err := sender.Write(t.Context(), deletion, client.WithRequestID(requestID))
+		return client.OutcomeOf(err)
+	}
+	require.Equal(t, client.OutcomeUnknown, repeat(otherProcess, generatedID))
+	require.Equal(t, client.OutcomeUnknown, repeat(writer, "chosen"))
+	require.Equal(t, client.OutcomeRejected, repeat(writer, "new"))
+}
+
+func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
+	cluster, deletion := startMockCluster(t, "a"), client.DeleteAccount{Name: "a"}
+	first, renewed, path := generateSecret(), generateSecret(), filepath.Join(t.TempDir(), "admin.token")
+	require.NoError(t, os.WriteFile(path, []byte(first), 0o600))
+	profile := fmt.Sprintf("ca_file = %q\ntoken_file = %q\n[[endpoints]]\naddress = %q\n",
+		cluster.certificates.IssueFiles(t, pki.Identity{Role: pki.RoleOperator, Name: "unused"}).LiveCAFile, path, cluster.gateways[0].endpoint.Address)
+	require.NoError(t, os.WriteFile(path+".toml", []byte(profile), 0o600))
+	loaded, err := client.LoadProfile(path + ".toml")
+	require.NoError(t, err)
+	writer := cluster.openClient(t, func(options *client.Options) { *options = loaded })
+	generatedID := cluster.writeWithoutAnswer(t, writer, deletion)
+
+	var lastAuthorization atomic.Value
+	cluster.setHandler(func(ctx context.Context, _ int, request proto.Message) (proto.Message, error) {
+		lastAuthorization.Store(metadata.ValueFromIncomingContext(ctx, "authorization")[0])
+		if _, isRead := request.(*tessalyv1.GetAccountRequest); isRead {
+			return nil, errNotFound
+		}
+		return committed, nil
+	})
+	require.NoError(t, os.WriteFile(path, []byte(renewed), 0o600))
+	for ; lastAuthorization.Load() != "Bearer "+renewed; time.Sleep(pollInterval) {
+		_, err := writer.GetAccount(t.Context(), "a")
+		require.Equal(t, client.ReasonNotFound, client.ReasonOf(err))
+	}
+	_, err = writer.Write(t.Context(), deletion, client.WithRequestID(generatedID))
+	require.NoError(t, err)
+	require.Equal(t, "Bearer "+first, lastAuthorization.Load())
+
+	otherProcess := cluster.openClient(t, func(options *client.Options) { options.AdminToken = renewed })
+	_, err = otherProcess.Write(t.Context(), deletion, client.WithRequestID(generatedID))
+	require.Equal(t, client.OutcomeUnknown, client.OutcomeOf(err))
+	require.Equal(t, "Bearer "+first, lastAuthorization.Load())
+}
