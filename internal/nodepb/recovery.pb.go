@@ -1147,9 +1147,11 @@ type MergeRevocationsRequest struct {
 	VaultCopies []string             `protobuf:"bytes,6,rep,name=vault_copies,json=vaultCopies,proto3" json:"vault_copies,omitempty"`
 	ReplicaEnd  *logentry.HistoryEnd `protobuf:"bytes,7,opt,name=replica_end,json=replicaEnd,proto3" json:"replica_end,omitempty"`
 	// The ID of the data directory that holds the replica.
-	StoreId       uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreId uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// With complete: the copy's storage is newer than the lost writes, so a former storage of the copy may have more of them.
+	HasReplacedStorage bool `protobuf:"varint,9,opt,name=has_replaced_storage,json=hasReplacedStorage,proto3" json:"has_replaced_storage,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MergeRevocationsRequest) Reset() {
@@ -1236,6 +1238,13 @@ func (x *MergeRevocationsRequest) GetStoreId() uint64 {
 		return x.StoreId
 	}
 	return 0
+}
+
+func (x *MergeRevocationsRequest) GetHasReplacedStorage() bool {
+	if x != nil {
+		return x.HasReplacedStorage
+	}
+	return false
 }
 
 var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
@@ -1333,7 +1342,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"stateEpoch\x88\x01\x01B\x0e\n" +
 	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xcd\x02\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xff\x02\n" +
 	"\x17MergeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1343,7 +1352,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\fvault_copies\x18\x06 \x03(\tR\vvaultCopies\x12@\n" +
 	"\vreplica_end\x18\a \x01(\v2\x1f.tessaly.logentry.v1.HistoryEndR\n" +
 	"replicaEnd\x12\x19\n" +
-	"\bstore_id\x18\b \x01(\x06R\astoreId2\xbf\x05\n" +
+	"\bstore_id\x18\b \x01(\x06R\astoreId\x120\n" +
+	"\x14has_replaced_storage\x18\t \x01(\bR\x12hasReplacedStorage2\xbf\x05\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
 	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +

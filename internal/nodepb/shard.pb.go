@@ -124,8 +124,11 @@ type WriteRequest struct {
 	// The time until which the gateway's check of an admin token authorizes an evaluation, in Unix nanoseconds. After it
 	// the call fails with UNAVAILABLE. Zero sets no limit.
 	AuthorizationDeadline int64 `protobuf:"fixed64,12,opt,name=authorization_deadline,json=authorizationDeadline,proto3" json:"authorization_deadline,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The version of the gateway's topology when the write reached it. If the shard's epoch is higher, the call fails with
+	// DEADLINE_EXCEEDED. Zero sets no limit.
+	ArrivalTopologyVersion uint64 `protobuf:"varint,15,opt,name=arrival_topology_version,json=arrivalTopologyVersion,proto3" json:"arrival_topology_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -224,6 +227,13 @@ func (x *WriteRequest) GetIndexUsage() *IndexUsage {
 func (x *WriteRequest) GetAuthorizationDeadline() int64 {
 	if x != nil {
 		return x.AuthorizationDeadline
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetArrivalTopologyVersion() uint64 {
+	if x != nil {
+		return x.ArrivalTopologyVersion
 	}
 	return 0
 }
@@ -2635,7 +2645,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x124\n" +
 	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\x123\n" +
-	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\"\xc5\x03\n" +
+	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\"\xff\x03\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -2650,7 +2660,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rfirst_attempt\x18\b \x01(\bR\ffirstAttempt\x12<\n" +
 	"\vindex_usage\x18\t \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\n" +
 	"indexUsage\x125\n" +
-	"\x16authorization_deadline\x18\f \x01(\x10R\x15authorizationDeadline\"G\n" +
+	"\x16authorization_deadline\x18\f \x01(\x10R\x15authorizationDeadline\x128\n" +
+	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +

@@ -123,6 +123,11 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArrivalTopologyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivalTopologyVersion))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.AuthorizationDeadline != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AuthorizationDeadline))
@@ -2594,6 +2599,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.AuthorizationDeadline != 0 {
 		n += 9
 	}
+	if m.ArrivalTopologyVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArrivalTopologyVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3960,6 +3968,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AuthorizationDeadline = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalTopologyVersion", wireType)
+			}
+			m.ArrivalTopologyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivalTopologyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9634,6 +9661,25 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AuthorizationDeadline = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalTopologyVersion", wireType)
+			}
+			m.ArrivalTopologyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivalTopologyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

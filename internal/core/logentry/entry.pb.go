@@ -883,8 +883,10 @@ type RecoveryRow struct {
 	UnconfirmedVoters []uint64 `protobuf:"fixed64,15,rep,packed,name=unconfirmed_voters,json=unconfirmedVoters,proto3" json:"unconfirmed_voters,omitempty"`
 	// The latest recoveries that led to the source, oldest first. Their own lists are empty.
 	EarlierRecoveries []*RecoveryRow `protobuf:"bytes,16,rep,name=earlier_recoveries,json=earlierRecoveries,proto3" json:"earlier_recoveries,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of merged_copies that have sent only from a replacement's storage, and may send again. Sorted.
+	ReplacedCopies []string `protobuf:"bytes,17,rep,name=replaced_copies,json=replacedCopies,proto3" json:"replaced_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryRow) Reset() {
@@ -1025,6 +1027,13 @@ func (x *RecoveryRow) GetUnconfirmedVoters() []uint64 {
 func (x *RecoveryRow) GetEarlierRecoveries() []*RecoveryRow {
 	if x != nil {
 		return x.EarlierRecoveries
+	}
+	return nil
+}
+
+func (x *RecoveryRow) GetReplacedCopies() []string {
+	if x != nil {
+		return x.ReplacedCopies
 	}
 	return nil
 }
@@ -1563,7 +1572,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\rRevocationRow\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
-	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\x92\x05\n" +
+	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xbb\x05\n" +
 	"\vRecoveryRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\x12#\n" +
@@ -1585,7 +1594,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"start_time\x18\r \x01(\x03R\tstartTime\x12\x18\n" +
 	"\atrusted\x18\x0e \x01(\bR\atrusted\x12-\n" +
 	"\x12unconfirmed_voters\x18\x0f \x03(\x06R\x11unconfirmedVoters\x12O\n" +
-	"\x12earlier_recoveries\x18\x10 \x03(\v2 .tessaly.logentry.v1.RecoveryRowR\x11earlierRecoveries\"\xc0\x01\n" +
+	"\x12earlier_recoveries\x18\x10 \x03(\v2 .tessaly.logentry.v1.RecoveryRowR\x11earlierRecoveries\x12'\n" +
+	"\x0freplaced_copies\x18\x11 \x03(\tR\x0ereplacedCopies\"\xc0\x01\n" +
 	"\n" +
 	"HistoryEnd\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +

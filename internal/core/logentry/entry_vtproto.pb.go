@@ -633,6 +633,17 @@ func (m *RecoveryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReplacedCopies) > 0 {
+		for iNdEx := len(m.ReplacedCopies) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReplacedCopies[iNdEx])
+			copy(dAtA[i:], m.ReplacedCopies[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedCopies[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.EarlierRecoveries) > 0 {
 		for iNdEx := len(m.EarlierRecoveries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EarlierRecoveries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1468,6 +1479,12 @@ func (m *RecoveryRow) SizeVT() (n int) {
 	if len(m.EarlierRecoveries) > 0 {
 		for _, e := range m.EarlierRecoveries {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReplacedCopies) > 0 {
+		for _, s := range m.ReplacedCopies {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3527,6 +3544,38 @@ func (m *RecoveryRow) UnmarshalVT(dAtA []byte) error {
 			if err := m.EarlierRecoveries[len(m.EarlierRecoveries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedCopies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedCopies = append(m.ReplacedCopies, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6486,6 +6535,42 @@ func (m *RecoveryRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.EarlierRecoveries[len(m.EarlierRecoveries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedCopies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ReplacedCopies = append(m.ReplacedCopies, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
