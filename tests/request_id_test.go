@@ -2,15 +2,19 @@ package tests
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // createAccountOnEveryShard returns names under "app/", by shard.
@@ -112,4 +116,22 @@ func TestRepeatOfAPartlyRefusedBatchKeepsItsOrder(t *testing.T) {
 	}
 	require.NoError(t, results[issuanceCount+1].Err)
 	c.requireLedgerDisabled()
+}
+
+func TestConcurrentRequestsWithOneIDAreNotBothExecuted(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 2})
+	names, duplicateCount := c.createAccountOnEveryShard(), 0
+	for round := range 20 {
+		var writes sync.WaitGroup
+		errs := make([]error, len(names))
+		for index, name := range names {
+			writes.Go(func() {
+				_, errs[index] = c.operator.Write(c.ctx, client.IssueToken{Account: name}, client.WithRequestID(fmt.Sprint("round-", round)))
+			})
+		}
+		if writes.Wait(); errors.Join(errs...) == nil {
+			duplicateCount++
+		}
+	}
+	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Zero(t, duplicateCount) })
 }

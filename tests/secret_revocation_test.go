@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestRejectedRequestWritesNoTombstone(t *testing.T) {
@@ -66,4 +68,27 @@ func TestRevokerOfAPrefixCannotBlockAnImport(t *testing.T) {
 	_, err := revoker.Write(c.ctx, client.RevokeToken{TokenID: id})
 	require.NoError(t, err)
 	c.requireInvalid(secret, client.InvalidRevoked)
+}
+
+func TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	imported, expiry := describeImport(ledgerAccount, "secret"), token.ExpiryAt(time.Now().Add(day))
+	imported.ExpireTime = expiry.Time()
+	digest, _ := token.ComputeImportedDigest("secret")
+	_, err := c.openWriter("other/", client.IssueToken{}).Write(c.ctx, client.RevokeToken{TokenID: digest.BuildID(token.SlotOf(ledgerAccount), expiry).String()})
+	result := c.importToken(imported)
+	require.NoError(t, result.Err)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
+		assert.Equal(t, client.ImportImported, result.Outcome)
+	})
+}
+
+func TestRevocationByTheDigestOfANativeTokenTakesEffectOrFails(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	secret := c.createAccountWithToken(ledgerAccount).Token
+	_, err := c.operator.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)})
+	isValid := c.checkUntilAnswered(c.operator, secret).Valid
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, err == nil && isValid) })
 }
