@@ -15,3 +15,5 @@ version's entry point options.
 matchers; encoded slashes, backslashes and fragments there rest on Envoy's documented normalization.
 
 **Cost.** Those paths get 400 on every route, and through Traefik every `%2F` in a path does.
+
+An independent model-run test of the fix tried 3,863 spellings, and got one kind through nginx: `%25%36%31`, a double encoding whose digits are encoded too. That is now refused.

@@ -17,7 +17,7 @@ import (
 // requireUnambiguousPaths needs a valid token without the scope of the route /admin.
 func (c *testCluster) requireUnambiguousPaths(user protocolCaller, secret string) {
 	for _, target := range slices.Concat(normalizedAdminPaths, []string{
-		"/%2Fadmin/x", "/orders/..%2fadmin/x", `/orders\..\admin/x`, "/orders%5C..%5Cadmin/x", `/\admin`, "http://host/Admin",
+		"/%2Fadmin/x", "/orders/..%2fadmin/x", `/orders\..\admin/x`, "/orders%5C..%5Cadmin/x", `/\admin`, "http://host/Admin", "/%25%36%31dmin",
 	}) {
 		assert.Contains(c.t, []int{http.StatusBadRequest, http.StatusForbidden}, user.sendRawTarget(target, secret).statusCode, target)
 	}
