@@ -70,8 +70,10 @@ func Initialize(directory Directory, deployment Deployment) error {
 			return fmt.Errorf("vault node %q: %w", deployment.Nodes[index].Name, err)
 		}
 	}
-	if _, err := os.Lstat(directory.CAKeyFile()); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("initialize vault: %s: %w", directory.CAKeyFile(), cmp.Or(err, fs.ErrExist))
+	for _, path := range []string{directory.CAKeyFile(), directory.CAFile()} {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("initialize vault: %s: %w", path, cmp.Or(err, fs.ErrExist))
+		}
 	}
 	if _, err := pki.Load(pki.Files{LiveCAFile: deployment.LiveCAFile}); err != nil {
 		return err
