@@ -36,6 +36,8 @@ type Account struct {
 	UpdateTime time.Time
 	// Disabled is also set if State is StateRevoked.
 	Disabled bool
+	// RevocationSequence increases with each revocation that covers the record, and is zero without one.
+	RevocationSequence uint64
 }
 
 // Token is a token record, which never includes the secret. Listings omit Document.
@@ -56,6 +58,8 @@ type Token struct {
 	WriteBytesPerMinute uint64
 	// Imported is true if another system generated the secret.
 	Imported bool
+	// RevocationSequence increases with each revocation that covers the record, and is zero without one.
+	RevocationSequence uint64
 }
 
 // KeyRange is a bytewise range of account names: Prefix, or [Start, End). An empty End is unbounded,
@@ -160,6 +164,7 @@ func convertAccount(account *tessalyv1.Account) Account {
 	return Account{
 		Name: account.Name, UID: account.Uid, Scopes: account.Scopes, State: account.State, Document: account.Document,
 		Revision: account.Revision, CreateTime: convertTime(account.CreateTime), UpdateTime: convertTime(account.UpdateTime), Disabled: account.Disabled,
+		RevocationSequence: account.RevocationSequence,
 	}
 }
 
@@ -169,6 +174,6 @@ func convertToken(record *tessalyv1.Token) Token {
 		Audiences: record.Audiences, State: record.State, Document: record.Document, Revision: record.Revision,
 		CreateTime: convertTime(record.CreateTime), ExpireTime: convertTime(record.ExpireTime),
 		RevocationsPerMinute: record.RevocationsPerMinute,
-		WriteBytesPerMinute:  record.WriteBytesPerMinute, Imported: record.Imported,
+		WriteBytesPerMinute:  record.WriteBytesPerMinute, Imported: record.Imported, RevocationSequence: record.RevocationSequence,
 	}
 }

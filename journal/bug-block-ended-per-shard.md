@@ -17,3 +17,7 @@ one shard has no leader, the job is again open with some shards unblocked. A blo
 **Tests.** `TestBlockLastsUntilEveryShardHasFinished` (processes), `TestFinishedShardKeepsTheBlockUntilItIsEnded`.
 
 **Cost.** One more entry per shard for a job with `--block`. A store leader or vault node of an earlier release behaves as before.
+
+**Two regressions** were found by an independent model-run test of the first fix. It reported the job as finished while the blocks were ending, so a program's next write was refused for up to 0.4 s; the job
+now stays applying, which also made a new API field unnecessary. And in a rolling upgrade an old leader answered the call without ending the block, which then stayed for good; the vault now reads the
+returned row (`TestIgnoredEndOfABlockIsRepeated`).

@@ -12,7 +12,8 @@ no regained access.
 has no step. If it was and is enabled now, the token stays deleted and is reported as a kept write. The plan's count is then right.
 Overriding the enable instead would also have stopped the replacement tokens.
 
-A scope that is added after the fence does not keep a token deleted. That token was valid at the target time, and the plan lists it.
+The first fix ignored scopes. An independent model-run test of it then revived an admin token whose account got its scope back after the fence. So a step also has
+the scopes that the token names and its account lacked (`TestKeptScopeRevivesNoCredential`). A token that names none is still recreated: it follows its account by design.
 
 **Test.** `TestKeptEnableRevivesNoCredential` (processes). The reference model of the property test had the same omission.
 

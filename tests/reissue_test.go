@@ -76,7 +76,7 @@ func TestReissueKeepsLaterWithdrawalsOfAccess(t *testing.T) {
 	runLongSubtests(t, []string{"before the list", "after the list"}, func(t *testing.T, name string) {
 		s := startReissueScenario(t, devcluster.Options{})
 		var last client.WriteResult
-		for _, account := range []string{"disabled", "disabled-twice", "narrowed", "deleted", "token-deleted"} {
+		for _, account := range []string{"disabled", "disabled-twice", "narrowed", "deleted", "revoked", "tokens-revoked", "token-deleted"} {
 			last = s.createAccountWithToken(account, "read", "write")
 			s.writeAsSuspect(client.RevokeAccount{Name: account})
 		}
@@ -90,6 +90,8 @@ func TestReissueKeepsLaterWithdrawalsOfAccess(t *testing.T) {
 		s.commitWrite(client.UpdateAccount{Name: "disabled-twice", Disabled: new(true)})
 		s.commitWrite(client.UpdateAccount{Name: "narrowed", Scopes: &[]string{"read"}})
 		s.commitWrite(client.DeleteAccount{Name: "deleted"})
+		s.commitWrite(client.RevokeAccount{Name: "revoked"})
+		s.commitWrite(client.RevokeAccountTokens{Account: "tokens-revoked"})
 		s.commitWrite(client.DeleteToken{TokenID: last.TokenID})
 		if name == "before the list" {
 			s.listRevocations()
@@ -118,4 +120,24 @@ func TestRepeatedReissueUsesACorrectedMaxTTL(t *testing.T) {
 	require.Equal(t, first[native.TokenID], second[native.TokenID])
 	s.requireValid(second[native.TokenID].Token)
 	s.requireValid(second[imported.TokenID].Token)
+}
+
+func TestPartialReissueContinues(t *testing.T) {
+	runLongSubtests(t, []string{"new list", "old token removed"}, func(t *testing.T, name string) {
+		s := startReissueScenario(t, devcluster.Options{})
+		victim := s.createAccountWithToken(ledgerAccount, "read")
+		s.commitWrite(client.UpdateAccount{Name: ledgerAccount, Disabled: new(true)})
+		s.writeAsSuspect(client.RevokeAccount{Name: ledgerAccount})
+		s.listRevocations()
+		s.reissueTokens(exitFailure)
+		s.commitWrite(client.UpdateAccount{Name: ledgerAccount, Disabled: new(false)})
+		if name == "new list" {
+			s.listPath += ".new"
+			s.listRevocations()
+		} else {
+			// The sweep does this a day after the reissue has deleted the old account.
+			s.commitWrite(client.DeleteToken{TokenID: victim.TokenID})
+		}
+		s.requireValid(s.reissueTokens(exitSuccess)[victim.TokenID].Token)
+	})
 }

@@ -47,7 +47,7 @@ func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, appro
 		case err != nil && getExitCode(err) != exitUnavailable:
 			progress.erase()
 			return nil, err
-		case job.GetCloseTime() != nil && job.GetBlockingShardCount() == 0 || checkNotCancelled(job) != nil:
+		case job.GetCloseTime() != nil || checkNotCancelled(job) != nil:
 			progress.erase()
 			return job, nil
 		case err == nil:

@@ -37,7 +37,8 @@ func newTokenReissueCommand(app *application) *cobra.Command {
 		Short: "Replace the accounts and tokens of a list of revocations",
 		Long: `Issue a new token for each one in LIST, the result of 'tessaly vault revocations', with the same account, scopes,
 audiences, document and expiry. A revoked account is deleted and created again under a new UID. Lines with a
-skip_reason, and tokens that have expired or were deleted since, are skipped. The revoked secrets stay invalid.
+skip_reason, and tokens that have expired since, are skipped. A line fails if its record was
+deleted, changed or revoked again after the list was made. The revoked secrets stay invalid.
 
 The new secrets go to FILE as JSON Lines, before they are issued. Only its owner can read it. To continue after
 an interruption or a failed line, repeat the command with the same FILE: no token is replaced twice.`,
@@ -101,8 +102,13 @@ type reissueLine struct {
 	number   int
 	document []byte
 	id       token.ID
-	// isDeleted means that the token was deleted after the list was made.
-	isDeleted bool
+	// isDeleted and isRevokedAgain describe what happened to the token after the list was made.
+	isDeleted, isRevokedAgain bool
+}
+
+// lacksRevocation reports whether the list was made before the revocation with this sequence.
+func (l *reissueLine) lacksRevocation(sequence uint64) bool {
+	return l.ArchivedSequence != 0 && sequence > l.ArchivedSequence
 }
 
 func (r *tokenReissuer) reissueLines(ctx context.Context, lines *lineReader) error {
@@ -152,7 +158,7 @@ func parseReissueLine(text []byte, number int) (line *reissueLine, err error) {
 
 // reissueBatch returns an error only if no further line can succeed.
 func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) error {
-	if err := r.markDeletedTokens(ctx, batch); err != nil {
+	if err := r.markWithdrawnTokens(ctx, batch); err != nil {
 		return err
 	}
 	if err := r.prepareAccounts(ctx, batch); err != nil {
@@ -166,14 +172,17 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 		if err == nil && line.AccountUID != account.uid && line.AccountUID != account.replacedUID {
 			err = newRejection("account=%q has uid=%s, expected %s; restore it first", line.Account, account.uid, line.AccountUID)
 		}
+		// The sweep removes the tokens of an account that an earlier run has replaced.
+		isSwept := line.AccountUID == account.replacedUID && r.secrets.newIDs[line.TokenID] != ""
+		if line.isRevokedAgain || line.isDeleted && !isSwept {
+			err = newRejection("token_id=%s was deleted or revoked again after the list was made; to replace it anyway, remove the revision from its line", line.TokenID)
+		}
 		// A token grants only the scopes that its account still has, but one that names none grants all.
 		scopes := slices.DeleteFunc(slices.Clone(line.Scopes), func(scope string) bool { return !slices.Contains(account.scopes, scope) })
 		if err == nil && line.TokenID != "" && len(scopes) == 0 && len(line.Scopes) > 0 {
 			err = newRejection("account=%q has none of the token's scopes", line.Account)
 		}
 		switch {
-		case line.isDeleted:
-			r.output.SkippedCount++
 		case err != nil:
 			r.output.addProblem(line.number, err)
 		case line.TokenID == "":
@@ -216,7 +225,7 @@ func (r *tokenReissuer) isUnissued(ctx context.Context, idText string) bool {
 	return client.ReasonOf(err) == client.ReasonNotFound
 }
 
-func (r *tokenReissuer) markDeletedTokens(ctx context.Context, batch []*reissueLine) error {
+func (r *tokenReissuer) markWithdrawnTokens(ctx context.Context, batch []*reissueLine) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentAccounts)
 	for _, line := range batch {
@@ -224,8 +233,9 @@ func (r *tokenReissuer) markDeletedTokens(ctx context.Context, batch []*reissueL
 			continue
 		}
 		group.Go(func() error {
-			_, err := r.client.GetToken(ctx, line.TokenID)
-			if line.isDeleted = client.ReasonOf(err) == client.ReasonNotFound; err != nil && !line.isDeleted {
+			live, err := r.client.GetToken(ctx, line.TokenID)
+			line.isDeleted, line.isRevokedAgain = client.ReasonOf(err) == client.ReasonNotFound, line.lacksRevocation(live.RevocationSequence)
+			if err != nil && !line.isDeleted {
 				return fmt.Errorf("line %d: %w", line.number, err)
 			}
 			return nil
@@ -285,8 +295,8 @@ func (r *tokenReissuer) recreateAccount(ctx context.Context, line *reissueLine, 
 		return live, newRejection("account=%q was deleted after the list was made; to recreate it anyway, remove the revision from its line", line.Account)
 	case live.UID == 0:
 	case live.State == client.StateRevoked && formatUID(live.UID) == line.AccountUID:
-		if live.Revision != line.Revision && (!matchesLine || live.Disabled != line.Disabled) {
-			return live, newRejection("account=%q was changed after the list was made; run 'tessaly vault revocations' again", live.Name)
+		if line.lacksRevocation(live.RevocationSequence) || live.Revision != line.Revision && (!matchesLine || live.Disabled != line.Disabled) {
+			return live, newRejection("account=%q was changed or revoked again after the list was made; run 'tessaly vault revocations' again", live.Name)
 		}
 		operations = append(operations, client.DeleteAccount{Name: live.Name, ExpectedRevision: live.Revision})
 	case live.State != client.StateRevoked && matchesLine:

@@ -26,6 +26,7 @@ type revokedLine struct {
 	AccountUID           string   `json:"account_uid,omitempty"`
 	TokenID              string   `json:"token_id,omitempty"`
 	Revision             uint64   `json:"revision,omitempty,string"`
+	ArchivedSequence     uint64   `json:"archived_sequence,omitempty,string"`
 	SkipReason           string   `json:"skip_reason,omitempty"`
 	Scopes               []string `json:"scopes,omitempty"`
 	Audiences            []string `json:"audiences,omitempty"`
@@ -101,10 +102,13 @@ func writeRevocationList(ctx context.Context, app *application, request *vaultv1
 	return nil
 }
 
-// copyPages reads every shard from the copy that is newest for the first.
+// copyPages reads each shard from the copy that is newest for it. Copy then names the one that was read last.
 func (r *revocationListOutput) copyPages(ctx context.Context, app *application, request *vaultv1.ListRevocationsRequest, encoder *json.Encoder) error {
 	progress := newCountProgress(app, "listed", "records")
-	for shardCount := uint32(1); request.GetShard() < shardCount; {
+	for shardCount, selectedCopy := uint32(1), r.Copy; request.GetShard() < shardCount; {
+		if len(request.GetPageToken()) == 0 {
+			r.Copy = selectedCopy
+		}
 		answer, err := queryNewestCopy(ctx, app, r.Copy, func(ctx context.Context, audit vaultv1.AuditServiceClient) (*vaultv1.RevocationPage, error) {
 			return audit.ListRevocations(ctx, request)
 		})
@@ -142,7 +146,8 @@ func (r *revocationListOutput) countRecord(record *vaultv1.RevokedRecord) revoke
 		RevokeTime: convertTimestamp(record.GetRevokeTime()).String(), Operation: record.GetOperation(), Account: record.GetAccount(),
 		AccountUID: formatUID(record.GetAccountUid()), TokenID: record.GetTokenId(), SkipReason: record.GetSkipReason(),
 		Scopes: record.GetScopes(), Audiences: record.GetAudiences(), Disabled: record.GetDisabled(), documentFields: encodeDocument(record.GetDocument()),
-		RevocationsPerMinute: record.GetRevocationsPerMinute(), WriteBytesPerMinute: record.GetWriteBytesPerMinute(), Revision: record.GetRevision(),
+		RevocationsPerMinute: record.GetRevocationsPerMinute(), WriteBytesPerMinute: record.GetWriteBytesPerMinute(),
+		Revision: record.GetRevision(), ArchivedSequence: record.GetArchivedSequence(),
 	}
 }
 

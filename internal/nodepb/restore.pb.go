@@ -780,8 +780,10 @@ type TokenRestoration struct {
 	AccountUid uint64 `protobuf:"fixed64,4,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
 	// The account of target_uid was disabled at the target time.
 	TargetDisabled bool `protobuf:"varint,5,opt,name=target_disabled,json=targetDisabled,proto3" json:"target_disabled,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The scopes that the token names, and that this account lacked at the target time.
+	WithdrawnScopes []string `protobuf:"bytes,6,rep,name=withdrawn_scopes,json=withdrawnScopes,proto3" json:"withdrawn_scopes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TokenRestoration) Reset() {
@@ -849,6 +851,13 @@ func (x *TokenRestoration) GetTargetDisabled() bool {
 	return false
 }
 
+func (x *TokenRestoration) GetWithdrawnScopes() []string {
+	if x != nil {
+		return x.WithdrawnScopes
+	}
+	return nil
+}
+
 var File_internal_nodepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_restore_proto_rawDesc = "" +
@@ -905,14 +914,15 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x12AccountRestoration\x121\n" +
 	"\x03row\x18\x01 \x01(\v2\x1f.tessaly.logentry.v1.AccountRowR\x03row\x12\x1f\n" +
 	"\bdocument\x18\x02 \x01(\fH\x00R\bdocument\x88\x01\x01B\v\n" +
-	"\t_document\"\xd6\x01\n" +
+	"\t_document\"\x81\x02\n" +
 	"\x10TokenRestoration\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.TokenRowR\x03row\x12\x1f\n" +
 	"\bdocument\x18\x03 \x01(\fH\x00R\bdocument\x88\x01\x01\x12\x1f\n" +
 	"\vaccount_uid\x18\x04 \x01(\x06R\n" +
 	"accountUid\x12'\n" +
-	"\x0ftarget_disabled\x18\x05 \x01(\bR\x0etargetDisabledB\v\n" +
+	"\x0ftarget_disabled\x18\x05 \x01(\bR\x0etargetDisabled\x12)\n" +
+	"\x10withdrawn_scopes\x18\x06 \x03(\tR\x0fwithdrawnScopesB\v\n" +
 	"\t_document2\xbb\x02\n" +
 	"\x15RestoreControlService\x12^\n" +
 	"\x0eOpenRestoreJob\x12&.tessaly.node.v1.OpenRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12^\n" +

@@ -807,6 +807,15 @@ func (m *TokenRestoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WithdrawnScopes) > 0 {
+		for iNdEx := len(m.WithdrawnScopes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WithdrawnScopes[iNdEx])
+			copy(dAtA[i:], m.WithdrawnScopes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithdrawnScopes[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.TargetDisabled {
 		i--
 		if m.TargetDisabled {
@@ -1204,6 +1213,12 @@ func (m *TokenRestoration) SizeVT() (n int) {
 	}
 	if m.TargetDisabled {
 		n += 2
+	}
+	if len(m.WithdrawnScopes) > 0 {
+		for _, s := range m.WithdrawnScopes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3048,6 +3063,38 @@ func (m *TokenRestoration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TargetDisabled = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnScopes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithdrawnScopes = append(m.WithdrawnScopes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4923,6 +4970,42 @@ func (m *TokenRestoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TargetDisabled = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnScopes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.WithdrawnScopes = append(m.WithdrawnScopes, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

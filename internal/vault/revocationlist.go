@@ -65,6 +65,8 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 type revocationLister struct {
 	shard   *history.Shard
 	request *vaultv1.ListRevocationsRequest
+	// archivedSequence is the head from before any row was read.
+	archivedSequence uint64
 	// byKey has every version of every revocation of a name or prefix.
 	byKey map[string][]revocationVersion
 	// ranges holds the names that the listed ones among them cover.
@@ -84,7 +86,7 @@ type revocationVersion struct {
 }
 
 func listRevocations(ctx context.Context, shard *history.Shard, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
-	l := &revocationLister{shard: shard, request: request, byKey: map[string][]revocationVersion{}}
+	l := &revocationLister{shard: shard, request: request, archivedSequence: shard.GetHead().GetSequence(), byKey: map[string][]revocationVersion{}}
 	l.page = &vaultv1.RevocationPage{ArchivedThrough: convertTime(shard.GetHead().GetCommitTime()), HasGap: l.hasGap()}
 	phase, after := byte(phaseNames), request.GetPageToken()
 	if len(after) > 0 {
@@ -283,9 +285,25 @@ func (l *revocationLister) addAccount(ctx context.Context, versions []*history.V
 	return l.addRecord(ctx, record, revocation, &account.trustedRecord, logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()))
 }
 
+// replayAccounts does not count it as a deletion that a reissue, which may be incomplete, has replaced a revoked account.
+func (l *revocationLister) replayAccounts(versions []*history.Version) ([]*trustedAccount, error) {
+	accounts, err := replayAccounts(versions, l.isSuspect)
+	for _, account := range accounts {
+		if account.successor == nil || account.isStored {
+			continue
+		}
+		for _, revocation := range l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, string(versions[0].Name)))] {
+			if l.isSuspect(revocation.Version) && account.sequences[0] <= revocation.Sequence && revocation.Sequence < account.successor.sequences[0] {
+				account.skipReason = account.successor.skipReason
+			}
+		}
+	}
+	return accounts, err
+}
+
 // findRevokedAccount returns the result of selectRevokedAccount, with its trusted fields.
 func (l *revocationLister) findRevokedAccount(ctx context.Context, versions []*history.Version, revocation *history.Version) (*trustedAccount, error) {
-	accounts, err := replayAccounts(versions, l.isSuspect)
+	accounts, err := l.replayAccounts(versions)
 	account := selectRevokedAccount(accounts, revocation)
 	if account == nil {
 		return nil, err
@@ -354,7 +372,7 @@ func (l *revocationLister) findAccountSkipReason(ctx context.Context, tokenKey l
 		versions, err := l.readHistory(ctx, logentry.NameKey(logentry.KindAccount, name))
 		if err == nil {
 			l.replayedName = name
-			l.replayedAccounts, err = replayAccounts(versions, l.isSuspect)
+			l.replayedAccounts, err = l.replayAccounts(versions)
 		}
 		if err != nil {
 			return "", err
@@ -371,6 +389,7 @@ func (l *revocationLister) findAccountSkipReason(ctx context.Context, tokenKey l
 // addRecord completes a record with the document of trusted, unless that is nil.
 func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation *history.Version, trusted *trustedRecord, documentKey []byte) error {
 	record.RevokeTime, record.Operation = convertTime(revocation.CommitTime), formatOperation(revocation.Operation)
+	record.ArchivedSequence = l.archivedSequence
 	if trusted != nil {
 		documents, err := l.readHistory(ctx, documentKey)
 		if document := trusted.findDocument(documents); document != nil && !document.Deleted {

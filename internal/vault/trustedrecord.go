@@ -60,7 +60,9 @@ type trustedAccount struct {
 	trustedRecord
 	// row is the first version until applyUpdates has run, and lastRow the newest.
 	row, lastRow *logentry.AccountRow
-	updates      []accountUpdate
+	// successor is the account that a trusted write created together with its deletion of this one, or nil.
+	successor *trustedAccount
+	updates   []accountUpdate
 }
 
 // accountUpdate is a trusted write, with the row before and after it.
@@ -106,6 +108,7 @@ func replayAccounts(versions []*history.Version, isSuspect func(*history.Version
 		if err := row.UnmarshalVT(version.Value); err != nil {
 			return nil, fmt.Errorf("decode account=%q: %w", version.Name, err)
 		}
+		previous, isReplaced := current, current != nil && current.isStored && row.GetUid() != current.row.GetUid()
 		if current != nil && (version.Deleted || row.GetUid() != current.row.GetUid()) {
 			current.applyVersion(version, false, isSuspect(version))
 		}
@@ -119,7 +122,9 @@ func replayAccounts(versions []*history.Version, isSuspect func(*history.Version
 		if current.applyVersion(version, true, isSuspect(version)) {
 			current.updates = append(current.updates, accountUpdate{version, current.lastRow, row})
 		}
-		current.lastRow = row
+		if current.lastRow = row; isReplaced && previous.skipReason == skipDeleted {
+			previous.successor = current
+		}
 	}
 	return accounts, nil
 }

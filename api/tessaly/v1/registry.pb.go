@@ -315,9 +315,11 @@ type Account struct {
 	CreateTime *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	UpdateTime *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
 	// Also set if state is revoked.
-	Disabled      bool `protobuf:"varint,9,opt,name=disabled,proto3" json:"disabled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disabled bool `protobuf:"varint,9,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// The sequence of the newest revocation that covers the record, or zero. Omitted from stale reads.
+	RevocationSequence uint64 `protobuf:"varint,10,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -413,6 +415,13 @@ func (x *Account) GetDisabled() bool {
 	return false
 }
 
+func (x *Account) GetRevocationSequence() uint64 {
+	if x != nil {
+		return x.RevocationSequence
+	}
+	return 0
+}
+
 type Token struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TokenId    string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
@@ -433,9 +442,11 @@ type Token struct {
 	// Another system generated the secret.
 	Imported bool `protobuf:"varint,13,opt,name=imported,proto3" json:"imported,omitempty"`
 	// The lifetime that a rotation gives the new token by default. Set only with times_only.
-	RotationTtl   *durationpb.Duration `protobuf:"bytes,14,opt,name=rotation_ttl,json=rotationTtl,proto3" json:"rotation_ttl,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RotationTtl *durationpb.Duration `protobuf:"bytes,14,opt,name=rotation_ttl,json=rotationTtl,proto3" json:"rotation_ttl,omitempty"`
+	// The sequence of the newest revocation that covers the record, or zero. Omitted from stale reads.
+	RevocationSequence uint64 `protobuf:"varint,15,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -564,6 +575,13 @@ func (x *Token) GetRotationTtl() *durationpb.Duration {
 		return x.RotationTtl
 	}
 	return nil
+}
+
+func (x *Token) GetRevocationSequence() uint64 {
+	if x != nil {
+		return x.RevocationSequence
+	}
+	return 0
 }
 
 type ScopeList struct {
@@ -2800,7 +2818,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.tessaly.v1.ErrorReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"\xc4\x02\n" +
+	"\x06_shard\"\xf5\x02\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\x06R\x03uid\x12\x16\n" +
@@ -2812,7 +2830,9 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"createTime\x12;\n" +
 	"\vupdate_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"updateTime\x12\x1a\n" +
-	"\bdisabled\x18\t \x01(\bR\bdisabled\"\xb9\x04\n" +
+	"\bdisabled\x18\t \x01(\bR\bdisabled\x12/\n" +
+	"\x13revocation_sequence\x18\n" +
+	" \x01(\x04R\x12revocationSequence\"\xea\x04\n" +
 	"\x05Token\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1f\n" +
@@ -2831,7 +2851,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x16revocations_per_minute\x18\v \x01(\rR\x14revocationsPerMinute\x123\n" +
 	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
 	"\bimported\x18\r \x01(\bR\bimported\x12<\n" +
-	"\frotation_ttl\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\vrotationTtl\"#\n" +
+	"\frotation_ttl\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\vrotationTtl\x12/\n" +
+	"\x13revocation_sequence\x18\x0f \x01(\x04R\x12revocationSequence\"#\n" +
 	"\tScopeList\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\"\x99\x01\n" +
 	"\x14CreateAccountRequest\x12\x1d\n" +

@@ -104,6 +104,11 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationSequence))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Disabled {
 		i--
 		if m.Disabled {
@@ -205,6 +210,11 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RevocationSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationSequence))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.RotationTtl != nil {
 		size, err := (*durationpb.Duration)(m.RotationTtl).MarshalToSizedBufferVT(dAtA[:i])
@@ -2511,6 +2521,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.Disabled {
 		n += 2
 	}
+	if m.RevocationSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2574,6 +2587,9 @@ func (m *Token) SizeVT() (n int) {
 	if m.RotationTtl != nil {
 		l = (*durationpb.Duration)(m.RotationTtl).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RevocationSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3865,6 +3881,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Disabled = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSequence", wireType)
+			}
+			m.RevocationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4292,6 +4327,25 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSequence", wireType)
+			}
+			m.RevocationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9776,6 +9830,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Disabled = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSequence", wireType)
+			}
+			m.RevocationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10216,6 +10289,25 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSequence", wireType)
+			}
+			m.RevocationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -399,12 +399,9 @@ type RestoreStatus struct {
 	FinishedShardCount uint32                 `protobuf:"varint,8,opt,name=finished_shard_count,json=finishedShardCount,proto3" json:"finished_shard_count,omitempty"`
 	Report             *RestoreReport         `protobuf:"bytes,9,opt,name=report,proto3" json:"report,omitempty"`
 	// Who cancelled the job, and why.
-	CancelReason string `protobuf:"bytes,10,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
-	// The finished shards that still refuse the blocked principals. The vault ends those blocks after close_time, and so
-	// does CancelRestore.
-	BlockingShardCount uint32 `protobuf:"varint,11,opt,name=blocking_shard_count,json=blockingShardCount,proto3" json:"blocking_shard_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	CancelReason  string `protobuf:"bytes,10,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -505,13 +502,6 @@ func (x *RestoreStatus) GetCancelReason() string {
 		return x.CancelReason
 	}
 	return ""
-}
-
-func (x *RestoreStatus) GetBlockingShardCount() uint32 {
-	if x != nil {
-		return x.BlockingShardCount
-	}
-	return 0
 }
 
 type OpenRestoreRequest struct {
@@ -777,7 +767,7 @@ const file_api_tessaly_v1_restore_proto_rawDesc = "" +
 	"\tKeptWrite\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x14\n" +
-	"\x05field\x18\x03 \x01(\tR\x05field\"\x8c\x04\n" +
+	"\x05field\x18\x03 \x01(\tR\x05field\"\xda\x03\n" +
 	"\rRestoreStatus\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12.\n" +
@@ -791,8 +781,7 @@ const file_api_tessaly_v1_restore_proto_rawDesc = "" +
 	"\x14finished_shard_count\x18\b \x01(\rR\x12finishedShardCount\x121\n" +
 	"\x06report\x18\t \x01(\v2\x19.tessaly.v1.RestoreReportR\x06report\x12#\n" +
 	"\rcancel_reason\x18\n" +
-	" \x01(\tR\fcancelReason\x120\n" +
-	"\x14blocking_shard_count\x18\v \x01(\rR\x12blockingShardCount\"\xa7\x01\n" +
+	" \x01(\tR\fcancelReason\"\xa7\x01\n" +
 	"\x12OpenRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x122\n" +

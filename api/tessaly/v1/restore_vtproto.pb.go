@@ -300,11 +300,6 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BlockingShardCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockingShardCount))
-		i--
-		dAtA[i] = 0x58
-	}
 	if len(m.CancelReason) > 0 {
 		i -= len(m.CancelReason)
 		copy(dAtA[i:], m.CancelReason)
@@ -758,9 +753,6 @@ func (m *RestoreStatus) SizeVT() (n int) {
 	l = len(m.CancelReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.BlockingShardCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockingShardCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1880,25 +1872,6 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CancelReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BlockingShardCount", wireType)
-			}
-			m.BlockingShardCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BlockingShardCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3437,25 +3410,6 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CancelReason = stringValue
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BlockingShardCount", wireType)
-			}
-			m.BlockingShardCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BlockingShardCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -120,7 +120,7 @@ func (r *recordReader) appendAccount(name string, row *logentry.AccountRow) *tes
 	}
 	switch facts := r.collectAccountFacts(name, row.GetUid(), row); {
 	case facts.IsRevoked():
-		account.State = tessalyv1.RecordState_RECORD_STATE_REVOKED
+		account.State, account.RevocationSequence = tessalyv1.RecordState_RECORD_STATE_REVOKED, facts.RevokedThrough
 	case facts.Disabled:
 		account.State = tessalyv1.RecordState_RECORD_STATE_DISABLED
 	default:
@@ -182,6 +182,11 @@ func (r *recordReader) appendToken(ownerFacts TokenFacts, record *tokenRecord) *
 		return message
 	}
 	facts := r.collectTokenFacts(ownerFacts, record)
+	if facts.IsRevoked() {
+		var byID logentry.RevocationRow
+		r.getRow(logentry.IDKey(logentry.KindTokenRevocation, record.id), &byID)
+		message.RevocationSequence = max(byID.GetSequence(), facts.RevokedThrough, facts.Account.RevokedThrough)
+	}
 	if result, _ := Decide(facts, r.request.GetNow()); result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		message.State = tessalyv1.RecordState_RECORD_STATE_ACTIVE
 	} else {

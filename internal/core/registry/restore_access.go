@@ -32,6 +32,11 @@ func (a AccountAccess) lacksScope(scope string) bool {
 	return !found
 }
 
+// ListMissingScopes returns those of scopes that a lacks.
+func (a AccountAccess) ListMissingScopes(scopes []string) []string {
+	return slices.DeleteFunc(slices.Clone(scopes), func(scope string) bool { return !a.lacksScope(scope) })
+}
+
 // RestrictTo returns a with the one field changed that makes it grant more than limit.
 func (a AccountAccess) RestrictTo(limit AccountAccess) AccountAccess {
 	switch {

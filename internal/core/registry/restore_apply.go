@@ -282,8 +282,9 @@ func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestora
 func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRestoration) {
 	key := record.buildKey(logentry.KindToken)
 	_, isDeleted := a.getValue(logentry.FencedWriteKey(a.fence.GetSequence(), key))
-	// The token was invalid at the target time, and absent when a kept write enabled its account.
-	isEnabledByKeptWrite := action.GetTargetDisabled() && !GetAccountAccess(a.live, record.uid).Disabled
+	// The token had lost access at the target time, and was absent when a kept write gave that back to its account.
+	live, withdrawn := GetAccountAccess(a.live, record.uid), action.GetWithdrawnScopes()
+	isEnabledByKeptWrite := action.GetTargetDisabled() && !live.Disabled || len(live.ListMissingScopes(withdrawn)) < len(withdrawn)
 	if isDeleted || isEnabledByKeptWrite || a.ownsBlockedToken(record.uid) {
 		a.reportKeptWrite(record.id.String(), keptDeletion)
 		return

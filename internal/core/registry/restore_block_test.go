@@ -31,7 +31,7 @@ func TestFinishedShardKeepsTheBlockUntilItIsEnded(t *testing.T) {
 	f.advanceTime(2 * registry.ClosedJobRetention)
 	f.sweep()
 	f.requireOutcome(permissionDenied, admin, deleteAccount("pay/a"))
-	require.EqualValues(t, 1, registry.SummarizeRestoreJobs(f.getJobs("")).GetBlockingShardCount())
+	require.Nil(t, registry.SummarizeRestoreJobs(f.getJobs("")).GetCloseTime())
 
 	require.Equal(t, jobFinished, f.cancelJob("job").GetJobs()[0].GetState())
 	f.requireOutcome(committed, admin, deleteAccount("pay/a"))

@@ -22,9 +22,6 @@ func SummarizeRestoreJobs(jobs []*logentry.RestoreJobRow) *tessalyv1.RestoreStat
 		if fenceTime := job.GetFenceTime(); fenceTime != 0 && (openTime == 0 || fenceTime < openTime) {
 			openTime = fenceTime
 		}
-		if job.GetBlocking() {
-			status.BlockingShardCount++
-		}
 		closeTime = max(closeTime, job.GetCloseTime())
 		AddRestoreReport(status.GetReport(), job.GetReport())
 	}
@@ -35,12 +32,13 @@ func SummarizeRestoreJobs(jobs []*logentry.RestoreJobRow) *tessalyv1.RestoreStat
 
 	finishedCount, cancelledCount := counts[tessalyv1.RestoreState_RESTORE_STATE_FINISHED], counts[tessalyv1.RestoreState_RESTORE_STATE_CANCELLED]
 	status.FinishedShardCount = uint32(finishedCount)
+	isBlocking := slices.ContainsFunc(jobs, (*logentry.RestoreJobRow).GetBlocking)
 	switch {
 	case cancelledCount > 0:
 		status.State = tessalyv1.RestoreState_RESTORE_STATE_CANCELLED
 	case counts[tessalyv1.RestoreState_RESTORE_STATE_UNSPECIFIED] > 0:
 		status.State = tessalyv1.RestoreState_RESTORE_STATE_OPENING
-	case finishedCount == len(jobs):
+	case finishedCount == len(jobs) && !isBlocking:
 		status.State = tessalyv1.RestoreState_RESTORE_STATE_FINISHED
 	case counts[tessalyv1.RestoreState_RESTORE_STATE_OPEN] == len(jobs):
 		status.State = tessalyv1.RestoreState_RESTORE_STATE_OPEN
@@ -50,7 +48,7 @@ func SummarizeRestoreJobs(jobs []*logentry.RestoreJobRow) *tessalyv1.RestoreStat
 	if openTime != 0 {
 		status.OpenTime = convertTime(openTime)
 	}
-	if finishedCount+cancelledCount == len(jobs) {
+	if finishedCount+cancelledCount == len(jobs) && !isBlocking {
 		status.CloseTime = convertTime(closeTime)
 	}
 	return status

@@ -36,11 +36,12 @@ func (find FindLeaderFunc) tryEndBlocks(ctx context.Context, approval *vaultv1.R
 	if err != nil || slices.ContainsFunc(jobs, registry.IsRestoreJobOpen) {
 		return false
 	}
-	_, err = collectJobs(ctx, shardCount, func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
+	jobs, err = collectJobs(ctx, shardCount, func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
 		if !jobs[shard].GetBlocking() {
 			return jobs[shard], nil
 		}
 		return callLeader(ctx, find, nodepb.RestoreApplyServiceClient.CancelRestoreJob, &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID})
 	})
-	return err == nil
+	// A leader of an earlier release answers without ending the block.
+	return err == nil && !slices.ContainsFunc(jobs, (*logentry.RestoreJobRow).GetBlocking)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
 )
@@ -156,6 +157,7 @@ func emitTokenStep(account *accountChanges, change, documentChange *rowChange, e
 	if err := restoration.Row.UnmarshalVT(change.target.Value); err != nil {
 		return fmt.Errorf("%w: decode archived row of token_id=%s: %w", errPermanent, change.key.TokenID, err)
 	}
+	restoration.WithdrawnScopes = registry.GetAccountAccess(account.target, change.key.UID).ListMissingScopes(restoration.Row.GetScopes())
 	result := step{message: account.newMessage(), isLiveToken: change.isLive}
 	result.message.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: restoration}
 	restoration.Document, result.document = resolveDocument(documentChange)

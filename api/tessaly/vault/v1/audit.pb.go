@@ -814,9 +814,11 @@ type RevokedRecord struct {
 	// that is not among those listed covers it too.
 	SkipReason string `protobuf:"bytes,13,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
 	// The revision of the live record as of archived_through, or zero if it is absent there.
-	Revision      uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The record reflects every revocation through this sequence of its shard.
+	ArchivedSequence uint64 `protobuf:"varint,15,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RevokedRecord) Reset() {
@@ -947,6 +949,13 @@ func (x *RevokedRecord) GetRevision() uint64 {
 	return 0
 }
 
+func (x *RevokedRecord) GetArchivedSequence() uint64 {
+	if x != nil {
+		return x.ArchivedSequence
+	}
+	return 0
+}
+
 var File_api_tessaly_vault_v1_audit_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
@@ -1013,7 +1022,7 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12E\n" +
 	"\x10archived_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0farchivedThrough\x12\x17\n" +
-	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\x93\x04\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\xc0\x04\n" +
 	"\rRevokedRecord\x12;\n" +
 	"\vrevoke_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"revokeTime\x12\x1c\n" +
@@ -1033,7 +1042,8 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\x12\x1f\n" +
 	"\vskip_reason\x18\r \x01(\tR\n" +
 	"skipReason\x12\x1a\n" +
-	"\brevision\x18\x0e \x01(\x04R\brevision*\xd5\x01\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\x12+\n" +
+	"\x11archived_sequence\x18\x0f \x01(\x04R\x10archivedSequence*\xd5\x01\n" +
 	"\aRowType\x12\x18\n" +
 	"\x14ROW_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ROW_TYPE_ACCOUNT\x10\x01\x12\x12\n" +

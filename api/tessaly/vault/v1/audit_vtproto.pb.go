@@ -702,6 +702,11 @@ func (m *RevokedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedSequence))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1126,6 +1131,9 @@ func (m *RevokedRecord) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.ArchivedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchivedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3196,6 +3204,25 @@ func (m *RevokedRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedSequence", wireType)
+			}
+			m.ArchivedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5339,6 +5366,25 @@ func (m *RevokedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedSequence", wireType)
+			}
+			m.ArchivedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

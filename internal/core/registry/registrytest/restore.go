@@ -47,6 +47,7 @@ func ComputeRestoreSteps(t require.TestingT, target, current Rows, names registr
 			require.NoError(t, row.UnmarshalVT(value))
 			step.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: &nodepb.TokenRestoration{
 				AccountUid: key.UID, TokenId: key.TokenID[:], Row: row, Document: document, TargetDisabled: account.GetDisabled(),
+				WithdrawnScopes: registry.GetAccountAccess(account, key.UID).ListMissingScopes(row.GetScopes()),
 			}}
 		}
 		steps = append(steps, step)
