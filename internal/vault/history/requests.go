@@ -21,8 +21,9 @@ type requestRow struct{ key, value []byte }
 func (r requestRow) getSize() int { return len(r.key) + len(r.value) + requestRowOverhead }
 
 // scanRecentRequests yields, in key order, the request rows that the entries through sequence have written within
-// registry.RequestRetention of the present. The index has none, so it reads those entries. It reads only the extent of
-// sequence, because an earlier one can end in writes that a recovery lost, whose repeat must take effect.
+// registry.RequestRetention of the last one, since no ID expires during an outage. The index has none, so it reads those
+// entries. It reads only the extent of sequence, because an earlier one can end in writes that a recovery lost, whose
+// repeat must take effect.
 func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, emit func(*Version) error) error {
 	rows, err := r.readRecentRequests(ctx, sequence)
 	if err != nil && ctx.Err() == nil {
@@ -46,7 +47,12 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64) ([]req
 	if extent == nil {
 		return nil, nil
 	}
-	after, err := r.searchTime(extent.GetAfter().GetSequence(), sequence, r.options.Clock.Now().Add(-registry.RequestRetention).UnixNano())
+	lastCommitTime, err := r.GetCommitTime(sequence)
+	if err != nil {
+		return nil, err
+	}
+	// Commit times are ahead of the present after a forward step of the stores' clocks, which expires no ID either.
+	after, err := r.searchTime(extent.GetAfter().GetSequence(), sequence, min(lastCommitTime, r.options.Clock.Now().UnixNano())-int64(registry.RequestRetention))
 	if err != nil {
 		return nil, err
 	}

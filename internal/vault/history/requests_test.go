@@ -17,7 +17,7 @@ func TestRowsForARecoveryIncludeTheRecentRequestIDs(t *testing.T) {
 		entry := &logentry.Entry{CommitTime: f.clock.Now().UnixNano(), Mutations: []*logentry.Mutation{request}}
 		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(entry)}))
 		require.NoError(t, f.shard.Seal(t.Context()))
-		f.clock.Advance(registry.RequestRetention/4 + time.Second)
+		f.clock.Advance(registry.RequestRetention/2 + time.Second)
 	}
 	listRequestIDs := func() (requestIDs []string) {
 		for _, rows := range collect(t, f.shard.ReadRowsInKeyOrder(t.Context(), 3)) {
@@ -27,6 +27,8 @@ func TestRowsForARecoveryIncludeTheRecentRequestIDs(t *testing.T) {
 		}
 		return requestIDs
 	}
+	// The outage before a recovery does not count.
+	f.clock.Advance(2 * registry.RequestRetention)
 	require.Equal(t, []string{"first", "second"}, listRequestIDs())
 
 	// The state itself needs no segment, so a lost one does not stop the recovery.
