@@ -18,6 +18,9 @@ to the epoch's start, so later tokens are spared. The recovery row lists the cop
 The simulation then failed in 3 of 150 seeds of `trust-during-move`: a rotation without an answer had revoked its token and issued none. Only the absent store had logged it. That store's log looks the same as if it had committed the entry with
 a disk that was then rolled back, so the revocation has to hold. The checker now allows exactly that, and ends the linearizability check of an account at the command if an unanswered revocation of its name overlaps the fault.
 
-**Test.** `TestCopyThatReturnsAfterTheAcceptanceRevokes`, `TestTrustedOlderDiskWithoutAWitnessIsQuarantined`. `tessaly verify` requires every revocation that a copy had reported as archived.
+The first version let an empty replacement send the copy's only report, so the former disk was ignored on its return. A copy now says whether its storage began after `missing_since`, and the shard then hears that name again.
+Keying the reports by a storage ID was rejected: a stolen key can invent IDs. The key of a replaced copy can therefore revoke older tokens in that epoch, as that of an absent copy can.
 
-**Cost.** Each copy compares all revocations once per epoch. A token is valid between its machine's return and the merge. An empty replacement uses up its copy's turn. Lost disables and deletions are not merged, since a later enable could not be ordered against them.
+**Test.** `TestFormerDiskOfAReplacedCopyRevokes`, `TestCopyThatReturnsAfterTheAcceptanceRevokes`, `TestTrustedOlderDiskWithoutAWitnessIsQuarantined`. `tessaly verify` requires every revocation that a copy had reported as archived.
+
+**Cost.** Each copy compares all revocations once per epoch. A token is valid between its machine's return and the merge. Lost disables and deletions are not merged, since a later enable could not be ordered against them.

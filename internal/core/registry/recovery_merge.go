@@ -14,11 +14,11 @@ const maxVaultCopies = 64
 
 // MergeRevocations evaluates revocations of earlier epochs, from the vault copy copyName or, if that is empty, from a
 // store's abandoned replica. It returns the resulting recovery row, and changes nothing if that has another epoch than
-// the request. A copy is heard once in an epoch, so that its key cannot revoke at any later time.
+// the request. See MayCopyMerge for when a copy is heard.
 func MergeRevocations(reader Reader, environment Environment, request *nodepb.MergeRevocationsRequest, copyName string) (Outcome, *logentry.RecoveryRow, error) {
 	r := newRestorer(reader, environment)
 	row := r.getRecovery()
-	if row.GetEpoch() == 0 || row.GetEpoch() != request.GetEpoch() || slices.Contains(row.GetMergedCopies(), copyName) {
+	if row.GetEpoch() == 0 || row.GetEpoch() != request.GetEpoch() || !MayCopyMerge(row, copyName) {
 		return Outcome{NeedsNoEntry: true}, row, r.err
 	}
 	revocations, err := decodeLostRevocations(request.GetRevocations())
@@ -35,7 +35,7 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 	if request.GetComplete() && copyName == "" {
 		confirmVoter(row, request.GetStoreId(), request.GetReplicaEnd())
 	} else if request.GetComplete() {
-		if err := recordMergedCopy(row, copyName, request.GetVaultCopies()); err != nil {
+		if err := recordMergedCopy(row, copyName, request); err != nil {
 			return Outcome{}, nil, err
 		}
 	}
@@ -43,6 +43,12 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 		r.putRow(logentry.SingletonKey(logentry.KindRecovery), row)
 	}
 	return Outcome{Mutations: r.mutations, Operations: r.operations, NeedsNoEntry: len(r.mutations) == 0}, row, r.err
+}
+
+// MayCopyMerge reports whether the row's epoch still takes revocations from a copy. A copy is heard once, so that its key
+// cannot revoke at any later time. A replacement's report does not count, because the former storage may return.
+func MayCopyMerge(row *logentry.RecoveryRow, copyName string) bool {
+	return !slices.Contains(row.GetMergedCopies(), copyName) || slices.Contains(row.GetReplacedCopies(), copyName)
 }
 
 // confirmVoter records whether a store's replica of an earlier epoch contradicts the disks that an operator has trusted.
@@ -59,7 +65,8 @@ func confirmVoter(row *logentry.RecoveryRow, storeID uint64, replica *logentry.H
 	endConfirmedQuarantine(row)
 }
 
-func recordMergedCopy(row *logentry.RecoveryRow, copyName string, vaultCopies []string) error {
+func recordMergedCopy(row *logentry.RecoveryRow, copyName string, request *nodepb.MergeRevocationsRequest) error {
+	vaultCopies := request.GetVaultCopies()
 	row.VaultCopies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(row.GetVaultCopies(), vaultCopies, []string{copyName}))))
 	if count := len(row.GetVaultCopies()); count > maxVaultCopies {
 		return newArgumentError("vault_copies: count=%d, expected at most %d", count, maxVaultCopies)
@@ -69,7 +76,10 @@ func recordMergedCopy(row *logentry.RecoveryRow, copyName string, vaultCopies []
 			return err
 		}
 	}
-	row.MergedCopies = slices.Sorted(slices.Values(append(row.GetMergedCopies(), copyName)))
+	row.MergedCopies = slices.Compact(slices.Sorted(slices.Values(append(row.GetMergedCopies(), copyName))))
+	if row.ReplacedCopies = slices.DeleteFunc(row.GetReplacedCopies(), func(name string) bool { return name == copyName }); request.GetHasReplacedStorage() {
+		row.ReplacedCopies = slices.Sorted(slices.Values(append(row.GetReplacedCopies(), copyName)))
+	}
 	row.MayLackVaultRevocations = !HasVaultTakenPart(row) && !HasEveryCopyMerged(row)
 	return nil
 }

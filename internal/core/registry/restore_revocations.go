@@ -60,7 +60,7 @@ func ApplyLostRevocations(reader Reader, environment Environment, request *nodep
 // holds only in part, without which the job could make a revoked token valid.
 func (r *restorer) selectJobRevocations(revocations []lostRevocation, fence *logentry.RestoreFence, copyName string) (selected []lostRevocation, err error) {
 	recovery, names := r.getRecovery(), getFenceRange(fence)
-	isCopyPending := recovery.GetEpoch() != 0 && !slices.Contains(recovery.GetMergedCopies(), copyName)
+	isCopyPending := recovery.GetEpoch() != 0 && MayCopyMerge(recovery, copyName)
 	for index, revocation := range revocations {
 		kind, isSelected := revocation.key.Kind, true
 		switch {

@@ -79,7 +79,8 @@ func (f *follower) canDeriveEpoch(ctx context.Context, recovery *logentry.Recove
 // Later entries repeat the row's acceptance and merges.
 func (f *follower) readEpochRows(ctx context.Context, recoveries []*logentry.RecoveryRow) history.RowBatches {
 	first := proto.CloneOf(recoveries[len(recoveries)-1])
-	first.AcceptedBy, first.Trusted, first.VaultCopies, first.MergedCopies, first.EarlierRecoveries = "", false, nil, nil, recoveries[:len(recoveries)-1]
+	first.AcceptedBy, first.Trusted, first.EarlierRecoveries = "", false, recoveries[:len(recoveries)-1]
+	first.VaultCopies, first.MergedCopies, first.ReplacedCopies = nil, nil, nil
 	return history.NewScan(func(emit func([]*logentry.Row) error) error {
 		for rows, err := range f.shard.ReadAllRows(ctx, first.GetSourceEnd().GetPosition().GetSequence()) {
 			if err == nil {

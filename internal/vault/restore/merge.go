@@ -62,8 +62,8 @@ func (m *Manager) completeRecovery(ctx context.Context, shard *history.Shard, ep
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(recovery.GetMergedCopies(), m.options.CopyNames[m.options.CopyIndex]) {
-		if err := m.mergeShard(ctx, shard, epoch); err != nil {
+	if registry.MayCopyMerge(recovery, m.options.CopyNames[m.options.CopyIndex]) {
+		if err := m.mergeShard(ctx, shard, recovery); err != nil {
 			return err
 		}
 		m.options.Logger.Info("the recovered shard has this copy's revocations", "shard", number, "epoch", epoch)
@@ -71,12 +71,12 @@ func (m *Manager) completeRecovery(ctx context.Context, shard *history.Shard, ep
 	return m.cancelEarlierJobs(ctx, shard, recovery)
 }
 
-func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, epoch uint64) error {
+func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, recovery *logentry.RecoveryRow) error {
 	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer m.mergeSlots.Release(1)
-	find, number := m.options.FindLeader, shard.GetNumber()
+	find, number, epoch := m.options.FindLeader, shard.GetNumber(), recovery.GetEpoch()
 	var watermark logentry.WatermarkRow
 	if c := (&comparison{shard: shard}); c.getLastSequence() > 0 {
 		// Without the watermark, the shard gets the revocations of expired tokens too, and ignores them.
@@ -92,9 +92,19 @@ func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, epoch ui
 		return err
 	})
 	if err == nil {
-		_, err = find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Complete: true, VaultCopies: m.options.CopyNames})
+		_, err = find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{
+			Shard: number, Epoch: epoch, Complete: true, VaultCopies: m.options.CopyNames, HasReplacedStorage: isNewerThanALoss(shard, recovery),
+		})
 	}
 	return err
+}
+
+// isNewerThanALoss reports whether this storage began to archive the shard after writes that a recovery may have lost.
+// Its empty first image has that time.
+func isNewerThanALoss(shard *history.Shard, recovery *logentry.RecoveryRow) bool {
+	images := shard.GetState().GetImages()
+	return len(images) > 0 && images[0].GetPosition().GetSequence() == 0 &&
+		slices.ContainsFunc(registry.ListRecoveries(recovery), func(row *logentry.RecoveryRow) bool { return row.GetMissingSince() < images[0].GetCreateTime() })
 }
 
 // mergeRevocations returns the recovery row after the request, which must be that of the request's epoch.
