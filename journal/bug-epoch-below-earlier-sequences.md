@@ -11,4 +11,6 @@ that line. Where one has already started too low, the higher copies [merge](bug-
 
 **Test.** `TestRebuildFromACopyThatMissedTwoEpochsStartsAboveThem`, `TestEpochStartsAboveEpochsThatItsSourceHasMissed`.
 
+**Still open:** an unknown epoch whose clocks were ahead is above the new one. Its copy merges, but cannot follow the cluster (`TestCopyWithAnAbandonedEpochAheadOfTheClocksArchivesAgain`, expected to fail).
+
 **Cost.** Revisions after a recovery have 13 digits. The 46 bits of a gateway's index allow recoveries until 2054. A lost history is assumed to average under 65,536 entries/s on a shard; the standard load has 500.

@@ -13,4 +13,5 @@ The first version let a copy withdraw the opened epoch: the saved entries extend
 
 **Test.** `TestTrustingIntactDisksLosesNoHistoryAndNeedsNoAcceptance`.
 
-**Cost.** The shard is down while its backlog is copied; that was not measured with a large one. A backlog that only an absent store has is archived only if that store returns before the epoch is opened.
+**Cost.** The shard is down while its backlog is copied; that was not measured with a large one. A backlog that only an absent store has is archived only if that store returns before the epoch is opened
+(`TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived`, expected to fail). A copy fills an epoch boundary only from other copies, because no archived hash ends it, so one store could forge the entries.

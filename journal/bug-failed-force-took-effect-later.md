@@ -13,4 +13,5 @@ The simulation had relied on the old order to let absent voters commit after the
 
 **Test.** `TestRecoveryIsNeverKnownToOneCrashedNodeAlone`.
 
-**Cost.** One round trip. A decider that is cut off just after its plan still stores the topology alone.
+**Cost.** One round trip. A decider that is cut off just after its plan still stores the topology alone (`TestIsolatedDeciderStoresNoRecoveryAlone`, expected to fail).
+Failing instead would only move the case to a recipient that stores it and is cut off before its reply.
