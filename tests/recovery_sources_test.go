@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,7 +95,13 @@ func TestAcceptanceIncludesACopyThatMissedTheApproval(t *testing.T) {
 
 func TestCopyThatReturnsAfterTheAcceptanceRevokes(t *testing.T) {
 	c, revoked, status := rebuildWithoutVaultA(t)
-	c.acceptLoss(status)
+	accept := []string{"accept", "--missing-since", formatTime(status.MissingSince)}
+	c.waitUntil(func() error {
+		output, err := c.liveRunner.buildCommand(append([]string{"--yes", "--timeout", "2s", "recovery"}, accept...)...).CombinedOutput()
+		require.Error(t, err)
+		return expectTrue(strings.Contains(string(output), "[zone-a] have; start them, or pass --allow-missing-copies"), "output=%s", output)
+	})
+	c.liveRunner.runRecoveryCommand(exitSuccess, append(accept, "--allow-missing-copies")...).requireShards(t, "accepted", "")
 	require.Equal(t, []string{"zone-a"}, c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait").Shards[0].PendingCopies)
 	later := c.commitWrite(client.IssueToken{Account: ledgerAccount})
 
@@ -113,6 +120,20 @@ func TestCopyThatReturnsAfterTheAcceptanceRevokes(t *testing.T) {
 	c.waitUntilRevoked(revoked.TokenID)
 	c.waitUntil(approve)
 	c.requireInvalid(revoked.Token, reasonRevoked)
+	c.requireValid(later.Token)
+}
+
+func TestFormerDiskOfAReplacedCopyRevokes(t *testing.T) {
+	c, revoked, status := rebuildWithoutVaultA(t)
+	require.NoError(t, errors.Join(c.SaveData("vault-a"), c.WipeData("vault-a")))
+	c.startVaultNodes("vault-a")
+	c.waitUntilCopyHas("zone-a", time.Now())
+	c.acceptLoss(status)
+	later := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+
+	require.NoError(t, errors.Join(c.KillNodes("vault-a"), c.RestoreData("vault-a")))
+	c.startVaultNodes("vault-a")
+	c.waitUntilRevoked(revoked.TokenID)
 	c.requireValid(later.Token)
 }
 
@@ -136,7 +157,7 @@ func TestRebuildFromACopyThatMissedTwoEpochsStartsAboveThem(t *testing.T) {
 
 	c.startVaultNodes("vault-a")
 	c.waitUntilCopyHas("zone-a", time.Now())
-	c.acceptLoss(status)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "accept", "--missing-since", formatTime(status.MissingSince), "--allow-missing-copies")
 	c.requireInvalid(subject.Token, reasonRevoked)
 	c.requireValid(later.Token)
 }

@@ -12,12 +12,16 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/base/wakeup"
 )
+
+// copyContactTimeout is how long `recovery accept` repeats a refused request, unless it has opened the vault's epoch.
+const copyContactTimeout = 5 * time.Second
 
 // acceptFlagNames replaces the fields of a request that a refusal names with their flags.
 var acceptFlagNames = strings.NewReplacer("set without_vault", "pass --without-vault", "set allow_missing_copies", "pass --allow-missing-copies")
@@ -38,8 +42,9 @@ func newRecoveryAcceptCommand(app *application) *cobra.Command {
 repeat the revocations that you know of, or revoke older tokens by prefix. The command waits until every
 recovered shard serves, and is refused if one may lack writes from before TIME.
 
-It also waits until every reachable store and vault copy has sent its revocations; the others do so when they return.
-If the vault took no part in the recovery, every copy is needed, and with both profiles the command opens the vault's epoch.`,
+It also needs the revocations of every reachable store and of every vault copy. With --allow-missing-copies, an
+unreachable copy sends its own when it returns, as an unreachable store does.
+If the vault took no part in the recovery and both profiles are given, the command opens the vault's epoch.`,
 		Example: `  tessaly recovery accept --missing-since 2027-01-07T14:30:00Z`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -89,7 +94,11 @@ func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1
 	}
 	accepted, err := recovery.AcceptLoss(ctx, request)
 	// A copy that has just started may not have reached the leaders yet.
-	for start := time.Now(); usesVault && client.ReasonOf(err) == client.ReasonFailedPrecondition && time.Since(start) < app.timeout && wakeup.Sleep(ctx, recoveryPollInterval); {
+	retryTimeout := min(app.timeout, copyContactTimeout)
+	if usesVault {
+		retryTimeout = app.timeout
+	}
+	for start := time.Now(); client.ReasonOf(err) == client.ReasonFailedPrecondition && time.Since(start) < retryTimeout && wakeup.Sleep(ctx, recoveryPollInterval); {
 		accepted, err = recovery.AcceptLoss(ctx, request)
 	}
 	if err != nil {
@@ -98,32 +107,34 @@ func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1
 	return app.printRecovery(accepted.Shards)
 }
 
-// listRecoveredTogether returns the shards that are in one of epochs. The quarantine of some may have ended by itself.
-func listRecoveredTogether(shards []*tessalyv1.ShardRecovery, epochs map[uint32]uint64) (numbers []uint32) {
-	selected := slices.Collect(maps.Values(epochs))
+// listRecoveredTogether returns the shards that are in one of epochs, by number. The quarantine of some may have ended by itself.
+func listRecoveredTogether(shards []*tessalyv1.ShardRecovery, epochs map[uint32]uint64) map[uint32]*tessalyv1.ShardRecovery {
+	selected, recovered := slices.Collect(maps.Values(epochs)), map[uint32]*tessalyv1.ShardRecovery{}
 	for _, shard := range shards {
 		if slices.Contains(selected, shard.Epoch) {
-			numbers = append(numbers, shard.Shard)
+			recovered[shard.Shard] = shard
 		}
 	}
-	return numbers
+	return recovered
 }
 
-// resumeArchiving opens the vault's epoch for shards. It then waits, for at most --timeout, until no reachable copy
-// refuses to plan a restore to the present.
-func resumeArchiving(ctx context.Context, app *application, shards []uint32) error {
+// resumeArchiving opens the vault's epoch for shards. It then waits, for at most --timeout, until every reachable copy
+// archives them again.
+func resumeArchiving(ctx context.Context, app *application, shards map[uint32]*tessalyv1.ShardRecovery) error {
 	vault, err := app.openVaultClient("")
 	if err != nil {
 		return err
 	}
 	defer vault.Close()
-	opened := openEpochs(ctx, app, vault, shards)
+	opened := openEpochs(ctx, app, vault, slices.Sorted(maps.Keys(shards)))
 	ctx, cancel := context.WithTimeout(ctx, app.timeout)
 	defer cancel()
 	for {
-		restore := client.Restore{Range: client.KeyRange{Prefix: client.GenerateRestoreJobID() + "/"}, TargetTime: time.Now()}
-		results := callRestoreCopies(ctx, opened, vaultv1.RestoreServiceClient.PlanRestore, &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification()})
-		index := slices.IndexFunc(results, func(result copyResult[*vaultv1.RestorePlan]) bool { return result.err != nil })
+		results := callVaultCopies(ctx, opened, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.GetStatusResponse, error) {
+			status, err := vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, new(vaultv1.GetStatusRequest))
+			return status, cmp.Or(err, checkEpochsArchived(status, shards))
+		})
+		index := slices.IndexFunc(results, func(result copyResult[*vaultv1.GetStatusResponse]) bool { return result.err != nil })
 		if index < 0 {
 			return nil
 		} else if !wakeup.Sleep(ctx, recoveryPollInterval) {
@@ -131,4 +142,22 @@ func resumeArchiving(ctx context.Context, app *application, shards []uint32) err
 			return nil
 		}
 	}
+}
+
+// checkEpochsArchived fails unless a copy follows the new epoch of each of shards. It compares commit times only, because
+// they can be hours from any clock.
+func checkEpochsArchived(status *vaultv1.GetStatusResponse, shards map[uint32]*tessalyv1.ShardRecovery) error {
+	for _, number := range slices.Sorted(maps.Keys(shards)) {
+		if slices.ContainsFunc(status.GetAlarms(), func(alarm *vaultv1.Alarm) bool {
+			return alarm.GetType() == vaultv1.AlarmType_ALARM_TYPE_FORK && alarm.GetShard() == number
+		}) {
+			return fmt.Errorf("shard=%d still has a fork", number)
+		}
+		if startTime := shards[number].GetMissingUntil().AsTime(); !slices.ContainsFunc(status.GetShards(), func(archived *vaultv1.ShardStatus) bool {
+			return archived.GetShard() == number && !archived.GetArchivedThrough().AsTime().Before(startTime)
+		}) {
+			return fmt.Errorf("shard=%d is not archived through missing_until=%s", number, timestamp(startTime))
+		}
+	}
+	return nil
 }

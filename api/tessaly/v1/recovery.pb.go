@@ -516,7 +516,7 @@ type AcceptLossRequest struct {
 	Epochs map[uint32]uint64 `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Waits for no vault copy's revocations.
 	WithoutVault bool `protobuf:"varint,2,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
-	// Also accepts a shard in whose recovery the vault took no part while some of its pending_copies are unreachable.
+	// Also accepts a shard while some of its pending_copies are unreachable.
 	AllowMissingCopies bool `protobuf:"varint,3,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -34,7 +34,7 @@ func InheritRecovery(next, previous *logentry.RecoveryRow) {
 	earlier := ListRecoveries(previous)
 	droppedCount := max(len(earlier)-maxEarlierRecoveries, 0)
 	for index, row := range earlier {
-		if row.EarlierRecoveries, row.VaultCopies, row.MergedCopies = nil, nil, nil; !isQuarantined {
+		if row.EarlierRecoveries, row.VaultCopies, row.MergedCopies, row.ReplacedCopies = nil, nil, nil, nil; !isQuarantined {
 			row.UnconfirmedVoters = nil
 		} else if index < droppedCount && len(row.GetUnconfirmedVoters()) > 0 {
 			next.Trusted = false
@@ -124,8 +124,8 @@ type Acceptance struct {
 	IsReachabilityKnown bool
 }
 
-// checkCopies fails while a reachable copy has not sent its revocations. An unreachable one is needed only if the vault
-// took no part in the recovery; it sends them when it returns.
+// checkCopies fails while a copy has not sent its revocations. Each copy pulls from the stores by itself, so an approval by
+// the others says nothing about an unreachable one. Only the operator may go on without it.
 func (a *Acceptance) checkCopies(row *logentry.RecoveryRow) error {
 	hasVault := a.ExpectsVault || len(a.ReachableCopies) > 0 || row.GetMayLackVaultRevocations() || HasVaultTakenPart(row)
 	switch reachable := ListPendingCopies(row, a.ReachableCopies); {
@@ -136,7 +136,9 @@ func (a *Acceptance) checkCopies(row *logentry.RecoveryRow) error {
 			"vault copies %v have not sent their revocations yet; a copy of an earlier release must be upgraded first", reachable)
 	case !HasVaultTakenPart(row) && len(row.GetMergedCopies()) == 0:
 		return newPreconditionError("it may lack revocations that the vault has, and no copy has sent them; start the vault, or set without_vault if it cannot return")
-	case !HasVaultTakenPart(row) && !a.AllowsMissingCopies:
+	case !a.AllowsMissingCopies && len(row.GetMergedCopies()) == 0:
+		return newPreconditionError("it may lack revocations that the vault has, and no copy has sent them; start the vault, or set allow_missing_copies")
+	case !a.AllowsMissingCopies:
 		return newPreconditionError("it may lack revocations that vault copies %v have; start them, or set allow_missing_copies", ListPendingCopies(row, row.GetVaultCopies()))
 	case !a.IsReachabilityKnown:
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the leader has just started, and may not have heard from every vault copy yet")

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -56,6 +58,38 @@ func TestCopyRevokesOnlyEarlierTokensAndOnlyOnceInAnEpoch(t *testing.T) {
 	require.Equal(t, stateActive, f.getToken(other).GetState())
 }
 
+func TestReplacedStorageLeavesOneMergeToTheFormerOne(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"), createAccount("b"))
+	lost, other := f.issue("a", time.Hour), f.issue("b", time.Hour)
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	for range 2 {
+		row := f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Complete: true, HasReplacedStorage: true})
+		require.Equal(t, []string{"a"}, row.GetMergedCopies())
+		require.Equal(t, []string{"a"}, row.GetReplacedCopies())
+	}
+	for _, name := range []string{"a", "b"} {
+		f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Complete: true, Revocations: []*logentry.Row{buildRevocation(t, logentry.NameKey(logentry.KindAccountTokensRevocation, name), f.Sequence)}})
+	}
+	require.Equal(t, stateRevoked, f.getToken(lost).GetState())
+	require.Equal(t, stateActive, f.getToken(other).GetState())
+}
+
+// Without its account's row, only the token's own sequence is compared with the revocation, which is older.
+func TestTokenThatIsNewerThanALostAccountRevocationStaysRevoked(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	lost := buildRevocation(t, logentry.NameKey(logentry.KindAccountRevocation, "a"), f.Sequence+1)
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	later := f.issue("a", time.Hour)
+	f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{lost}})
+	require.Equal(t, stateRevoked, f.getToken(later).GetState())
+	f.write(deleteAccount("a"))
+	state := f.getToken(later).GetState()
+	require.NotEqual(t, stateActive, state)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateRevoked, state) })
+}
+
 func TestAcceptanceNeedsTheRevocationsOfTheVault(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasVaultTakenPart bool
@@ -63,15 +97,17 @@ func TestAcceptanceNeedsTheRevocationsOfTheVault(t *testing.T) {
 		acceptance        registry.Acceptance
 		expectedError     string
 	}{
-		"a quarantine of the first release": {expectedError: "no copy has sent"},
-		"copies of an earlier release":      {acceptance: registry.Acceptance{ReachableCopies: vaultCopies, AllowsMissingCopies: true}, expectedError: "upgraded"},
-		"an absent copy":                    {mergedCopies: vaultCopies[:1], expectedError: "[b]"},
-		"an absent copy is allowed":         {mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{AllowsMissingCopies: true, IsReachabilityKnown: true}},
-		"every copy":                        {mergedCopies: vaultCopies},
-		"no vault any more":                 {acceptance: registry.Acceptance{WithoutVault: true}},
-		"approved, and a copy has returned": {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{ReachableCopies: vaultCopies}, expectedError: "[b]"},
-		"approved, and a new leader":        {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], expectedError: "just started"},
-		"approved, and a copy is absent":    {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{IsReachabilityKnown: true}},
+		"a quarantine of the first release":  {expectedError: "no copy has sent"},
+		"copies of an earlier release":       {acceptance: registry.Acceptance{ReachableCopies: vaultCopies, AllowsMissingCopies: true}, expectedError: "upgraded"},
+		"an absent copy":                     {mergedCopies: vaultCopies[:1], expectedError: "[b]"},
+		"an absent copy is allowed":          {mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{AllowsMissingCopies: true, IsReachabilityKnown: true}},
+		"every copy":                         {mergedCopies: vaultCopies},
+		"no vault any more":                  {acceptance: registry.Acceptance{WithoutVault: true}},
+		"approved, and a copy has returned":  {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{ReachableCopies: vaultCopies}, expectedError: "[b]"},
+		"approved, and a new leader":         {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{AllowsMissingCopies: true}, expectedError: "just started"},
+		"approved, and a copy is absent":     {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{IsReachabilityKnown: true}, expectedError: "[b]"},
+		"approved, and every copy is absent": {hasVaultTakenPart: true, acceptance: registry.Acceptance{IsReachabilityKnown: true}, expectedError: "allow_missing_copies"},
+		"approved, and absence is allowed":   {hasVaultTakenPart: true, acceptance: registry.Acceptance{AllowsMissingCopies: true, IsReachabilityKnown: true}},
 	} {
 		f := newFixture(t)
 		f.startEpoch(&logentry.RecoveryRow{Source: "store:c1", VaultTookPart: test.hasVaultTakenPart})
