@@ -16,8 +16,9 @@ const (
 
 // paceChecks precedes the checks of one request or message, whose context is ctx. It keeps the connection's reader during
 // a wait, so that the backlog stays with the caller. The poller's runners never wait: they limit themselves.
-func (g *Gateway) paceChecks(ctx context.Context, work time.Duration) {
+func (g *Gateway) paceChecks(ctx context.Context, messageWork time.Duration, checkCount int) {
+	g.metrics.checkRate.countMessage(checkCount)
 	if pacer := g.admission.checks; pacer.IsPacing() && !grpcserver.IsOnRunner(ctx) {
-		pacer.Wait(work)
+		pacer.Wait(messageWork + time.Duration(checkCount)*workPerToken)
 	}
 }

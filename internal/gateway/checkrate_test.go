@@ -9,12 +9,21 @@ import (
 )
 
 func TestGatewayIsBusyByTheChecksOfTheLastWindow(t *testing.T) {
-	var count float64
-	meter, now := checkRateMeter{readCount: func() float64 { return count }}, time.Hour
+	meter, now := new(checkRateMeter), time.Hour
 	require.False(t, meter.isBusy(now))
 	for _, share := range []float64{0.9, 1.1, 0.9} {
-		count, now = count+share*busyChecksPerCore*float64(runtime.GOMAXPROCS(0)), now+time.Second
+		meter.countMessage(int(share * busyChecksPerCore * float64(runtime.GOMAXPROCS(0))))
+		now += time.Second
 		require.Equal(t, share > 1, meter.isBusy(now))
 		require.Equal(t, share > 1, meter.isBusy(now+checkRateWindow/2))
 	}
+}
+
+// On the barrier path a core answers about 10,000 unary checks per second.
+func TestGatewayIsBusyBeforeUnaryChecksSaturateIt(t *testing.T) {
+	meter := new(checkRateMeter)
+	for range 5000 * runtime.GOMAXPROCS(0) {
+		meter.countMessage(1)
+	}
+	require.True(t, meter.isBusy(time.Second))
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -52,7 +51,7 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 		return nil, origin.err
 	}
 	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
-	s.gateway.paceChecks(ctx, workPerMessage)
+	s.gateway.paceChecks(ctx, workPerMessage, 1)
 	started := origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
 	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
 		started.respondLater(call)
@@ -197,7 +196,7 @@ func (s *checkStream) receiveBatch(ctx context.Context) error {
 	if err := validateCheckBatch(request); err != nil {
 		return err
 	}
-	s.gateway.paceChecks(ctx, workPerMessage+time.Duration(len(request.GetTokens()))*workPerToken)
+	s.gateway.paceChecks(ctx, workPerMessage, len(request.GetTokens()))
 	request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
 	err = s.serveBatch(ctx, request)
 	*request = tessalyv1.CheckStreamRequest{

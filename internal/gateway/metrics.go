@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	dto "github.com/prometheus/client_model/go"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
@@ -75,7 +74,6 @@ func newMetrics(gateway *Gateway) *metrics {
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_VALID] = checks.WithLabelValues("valid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_INVALID] = checks.WithLabelValues("invalid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE] = checks.WithLabelValues("unavailable")
-	created.checkRate.readCount = created.sumChecks
 	// A series that first appears with a burst of deletes would show Prometheus no increase.
 	kinds := new(tessalyv1.Operation).ProtoReflect().Descriptor().Fields()
 	created.committedOperations = make(map[reflect.Type]prometheus.Counter)
@@ -115,16 +113,6 @@ func (m *metrics) countChecks(responses ...*tessalyv1.CheckResponse) {
 			m.checks[result].Add(float64(count))
 		}
 	}
-}
-
-func (m *metrics) sumChecks() (count float64) {
-	for _, counter := range m.checks {
-		var sample dto.Metric
-		if counter != nil && counter.Write(&sample) == nil {
-			count += sample.GetCounter().GetValue()
-		}
-	}
-	return count
 }
 
 func (m *metrics) countOperation(operation *tessalyv1.Operation, result *tessalyv1.WriteResult) {

@@ -31,6 +31,9 @@ type shard struct {
 	// witness is nil if the process has no store.
 	witness freshness.Witness
 
+	// callerMutex is taken before mutex. See updateHolderForCaller.
+	callerMutex sync.Mutex
+
 	mutex sync.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
 	epoch uint64
@@ -145,6 +148,14 @@ func (s *shard) updateHolder(update func()) bool {
 	return true
 }
 
+// updateHolderForCaller is updateHolder for a caller's request. Those queue at a lock of their own, so a message from a store
+// competes with one at a time. Behind all, a stream would become slower with each check that waits for it.
+func (s *shard) updateHolderForCaller(update func()) bool {
+	s.callerMutex.Lock()
+	defer s.callerMutex.Unlock()
+	return s.updateHolder(update)
+}
+
 // tick drives the holder's timeouts and renewals, and reports readiness.
 func (s *shard) tick(now freshness.Instant) (isReady bool) {
 	s.updateHolder(func() {
@@ -209,26 +220,26 @@ func (s *shard) readUnproven(attempt query) {
 
 // submit is freshness.Holder.Submit under the shard's lock.
 func (s *shard) submit(arrival freshness.Instant, sendTime int64, submitted query) {
-	if !s.updateHolder(func() { s.holder.Submit(arrival, sendTime, submitted) }) {
+	if !s.updateHolderForCaller(func() { s.holder.Submit(arrival, sendTime, submitted) }) {
 		submitted.Refuse()
 	}
 }
 
 // submitBarrier is freshness.Holder.SubmitBarrier under the shard's lock.
 func (s *shard) submitBarrier(arrival freshness.Instant, submitted query) {
-	if !s.updateHolder(func() { s.holder.SubmitBarrier(arrival, submitted) }) {
+	if !s.updateHolderForCaller(func() { s.holder.SubmitBarrier(arrival, submitted) }) {
 		submitted.Refuse()
 	}
 }
 
 // prefetchProof is freshness.Holder.PrefetchProof under the shard's lock.
 func (s *shard) prefetchProof(arrival freshness.Instant, sendTime int64) {
-	s.updateHolder(func() { s.holder.PrefetchProof(arrival, sendTime) })
+	s.updateHolderForCaller(func() { s.holder.PrefetchProof(arrival, sendTime) })
 }
 
 // awaitRelease is freshness.Holder.AwaitRelease under the shard's lock.
 func (s *shard) awaitRelease(now freshness.Instant, sequence uint64, submitted query) {
-	if !s.updateHolder(func() { s.holder.AwaitRelease(now, sequence, submitted) }) {
+	if !s.updateHolderForCaller(func() { s.holder.AwaitRelease(now, sequence, submitted) }) {
 		submitted.Refuse()
 	}
 }
