@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -126,7 +125,7 @@ func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccoun
 		require.NoError(c.t, err)
 		for _, reply := range message.GetReplies() {
 			switch failure, isHealthy := reply.GetResult().GetError(), reply.GetCallId() == healthyCallID; {
-			case failure.GetReason() == client.ReasonUnavailable, isHealthy && strings.Contains(failure.GetMessage(), "CPUs are saturated"):
+			case failure.GetReason() == client.ReasonUnavailable:
 				return fmt.Errorf("reply={%v}, expected that the healthy shard's write commits first", reply)
 			case isHealthy && refusedCount == stalledCount:
 				return errors.New("every write to the stalled shard was refused, expected that some wait")

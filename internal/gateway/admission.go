@@ -61,13 +61,13 @@ func newAdmission() admission {
 	}
 }
 
-// reservation is what one request holds of its class's memory and of the CPUs. add is safe for concurrent use.
+// reservation is what one request holds of its class's memory and of the CPUs. add and releaseCPU are safe for concurrent use.
 type reservation struct {
 	admission *admission
 	class     requestClass
 	owner     budget.Owner
 	byteCount atomic.Int64
-	cpuWeight int
+	cpuWeight atomic.Int64
 }
 
 func (a *admission) newReservation(ctx context.Context, class requestClass, principal *nodepb.Principal) *reservation {
@@ -105,7 +105,7 @@ func (a *admission) reserve(ctx context.Context, class requestClass, principal *
 		reserved.release()
 		return nil, err
 	}
-	reserved.cpuWeight = weight
+	reserved.cpuWeight.Store(int64(weight))
 	return reserved, nil
 }
 
@@ -122,9 +122,8 @@ func (r *reservation) add(byteCount int64) error {
 }
 
 func (r *reservation) releaseCPU() {
-	if r.cpuWeight > 0 {
-		r.admission.cpu.Release(r.cpuWeight)
-		r.cpuWeight = 0
+	if weight := r.cpuWeight.Swap(0); weight > 0 {
+		r.admission.cpu.Release(int(weight))
 	}
 }
 

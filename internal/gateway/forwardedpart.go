@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ type forwardedPart struct {
 	share         backlogShare
 	startTime     time.Time
 	authorization authorization
+	waiter        *list.Element
 
 	// mutex guards the state of the attempt without a goroutine, which its reply, ctx or the route ends, whichever is first.
 	mutex                                  sync.Mutex
@@ -49,6 +51,7 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 		return
 	}
 	p := &forwardedPart{writePart: part, write: w, call: g.newLeaderCall(ctx, part.shard), share: share, startTime: time.Now()}
+	p.waiter = part.shard.backlog.waiting.addWrite(s.reserved)
 	p.authorization = authorization{principal: s.principal, startTime: s.arrival.latestClockTime}
 	if leader, err := p.call.findRoute(); err != nil {
 		p.finish(nil, err)
@@ -149,6 +152,7 @@ func (p *forwardedPart) finish(results []*tessalyv1.WriteResult, err error) {
 	p.call.cancel()
 	g, latency := p.write.sender.gateway, time.Since(p.startTime)
 	g.admission.leaveBacklog(p.shard, p.share, err == nil, latency)
+	p.shard.backlog.waiting.removeWrite(p.waiter, err == nil)
 	g.metrics.writeDuration.Observe(latency.Seconds())
 	if err == nil && len(results) != len(p.operations) {
 		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "shard %d returned %d results, expected %d", p.shard.number, len(results), len(p.operations))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -63,5 +64,24 @@ func TestWriteToADeposedLeaderIsRepeatedAndItsLateReplyIgnored(t *testing.T) {
 		second.done([]*tessalyv1.WriteResult{{Error: &tessalyv1.Error{Reason: tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND}}}, nil)
 		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND, <-reasons)
 		require.Zero(t, g.admission.forwardedBytes.Load())
+	})
+}
+
+func TestWriteToAStalledShardGivesUpItsShareOfTheCPUs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, attempts, reasons := startSilentWrite(t)
+		limiter, backlog := g.admission.cpu, g.getShards()[0].backlog
+		require.True(t, limiter.TryAcquire(overload.PriorityNormal, int(limiter.GetLimit())-1))
+		backlog.tick(0)
+		require.False(t, limiter.TryAcquire(overload.PriorityNormal, 1), "the write has the last share")
+
+		for elapsed := tickInterval; elapsed < 400*time.Millisecond; elapsed += tickInterval {
+			backlog.tick(elapsed)
+		}
+		isAdmitted := limiter.TryAcquire(overload.PriorityNormal, 1)
+		(<-attempts).done([]*tessalyv1.WriteResult{{}}, nil)
+		<-reasons
+		require.True(t, isAdmitted)
+		require.False(t, limiter.TryAcquire(overload.PriorityNormal, 1), "the reply must release nothing again")
 	})
 }

@@ -29,11 +29,10 @@ func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.Im
 		return nil, err
 	}
 	sender := &writeSender{gateway: g, principal: principal, arrival: arrival, class: g.admission.writes, size: request.SizeVT()}
-	reserved, err := g.admission.admit(ctx, sender.class, principal, sender.size)
-	if err != nil {
+	if sender.reserved, err = g.admission.admit(ctx, sender.class, principal, sender.size); err != nil {
 		return nil, err
 	}
-	defer reserved.release()
+	defer sender.reserved.release()
 	batch := importBatch{sender: sender, tokens: request.GetTokens()}
 	if err := batch.run(ctx, request.GetDryRun()); err != nil {
 		return nil, err

@@ -25,6 +25,8 @@ type shardBacklog struct {
 	// singleCount and singles cover only writes of one operation. A batch can be slow without any queue.
 	singleCount atomic.Int64
 	singles     backlog.Limiter
+	// waiting includes the revocations.
+	waiting waitingWrites
 }
 
 func newShardBacklog() *shardBacklog {
@@ -69,6 +71,7 @@ func (a *admission) addToBacklog(waiting *shardBacklog, share backlogShare, sign
 // tick prolongs the limiter's interval until it has an answer. A slow shard commits in bursts, and its throughput
 // would be overestimated without the pauses between them.
 func (b *shardBacklog) tick(now time.Duration) {
+	b.waiting.recordTick()
 	if count := b.singleCount.Load(); count == 0 || b.singles.HasAnswers() {
 		b.singles.Update(now, count)
 	}

@@ -66,7 +66,6 @@ type writeCall struct {
 
 	// The steps before nextStep have set the remaining fields.
 	nextStep    int
-	reserved    *reservation
 	fingerprint uint64
 	prepared    []registry.Prepared
 	parts       []*writePart
@@ -198,7 +197,8 @@ type writeSender struct {
 	arrival   writeArrival
 	class     requestClass
 	// size is that of the request.
-	size int
+	size     int
+	reserved *reservation
 }
 
 func (s *writeSender) split(operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*writePart, error) {

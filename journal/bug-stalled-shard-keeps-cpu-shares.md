@@ -1,0 +1,17 @@
+# Writes to a stalled shard blocked those to the others
+
+**Found by** a model's investigation of a [flaky test](flaky-tests.md).
+
+**Symptom.** While thousands of writes waited for a shard with stalled disks, a write to a healthy shard was refused because "the CPUs are saturated".
+
+**Cause.** A write keeps its share of the [CPU limiter](overload.md) until it is answered. On a busy machine the limit does not grow, so the waiting writes held all of it.
+
+**Fix.** Once a shard has answered no write for 200 ms, those that wait for it give their shares up, and so does each new one. The shard's backlog still bounds their memory.
+
+Giving the share up when a write is sent is simpler. But then the limiter would no longer pace the store in the same process, which does most of a write's work.
+
+**Not covered.** A request that waits for a stalled shard before it is sent, to read a lifetime or an alias or to charge a revocation, keeps its share.
+
+**Test.** `TestWriteToAStalledShardGivesUpItsShareOfTheCPUs`. It failed before the fix. `TestStalledShardDoesNotStopAWriteStream` no longer excuses that refusal, but it needs a busier machine to show it: it passed 8 of 8 runs without the fix.
+
+**Cost.** Two lock operations and one allocation for each part of a write.
