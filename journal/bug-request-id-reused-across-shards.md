@@ -22,4 +22,4 @@ An ID from the Go client ends with a hash of the records that its request names.
 
 **Test.** `TestReusedRequestIDHasNoEffectOnAnyShard`, on processes. It failed before the fix.
 
-**Cost.** A write whose caller chose the ID takes one more round trip between zones, and two or three point reads per shard. That includes the IDs of an earlier Go client. It was not timed. When a store fails, the writes of the next 300 ms wait for up to a second.
+**Cost.** A write whose caller chose the ID takes one more round trip between zones, and two or three point reads per shard. That includes the IDs of an earlier Go client. With such a client at 8,000 writes per second, three shards and a busy machine, the look-ups took 22% of a node's CPU. The median write took 88 to 872 ms against 16 to 53 ms, in seven pairs of runs whose builds also differed in other fixes. When a store fails, the writes of the next 300 ms wait for up to a second.
