@@ -68,7 +68,7 @@ func (c *testCluster) startOnAnotherHost(node *config.Node) (logPath string) {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		_ = command.Process.Kill() // The end of the test's context may have killed it.
-		<-exited
+		require.ErrorContains(t, <-exited, "killed")
 	})
 	return logFile.Name()
 }

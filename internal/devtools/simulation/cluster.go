@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -28,6 +29,10 @@ type server struct {
 	// requestStop is SIGTERM for the current process, and exited is closed when that process has returned.
 	requestStop context.CancelFunc
 	exited      chan struct{}
+	// isSuperseded lets the current process exit, because its store has started on another machine.
+	isSuperseded bool
+	// configFile is set for the second machine of a node.
+	configFile string
 }
 
 func (s *server) isStore() bool   { return s.HasRole(config.RoleStore) }
@@ -38,26 +43,32 @@ func (s *server) String() string  { return s.Name }
 func (r *run) createServers() error {
 	both, store, gateway := []string{config.RoleGateway, config.RoleStore}, []string{config.RoleStore}, []string{config.RoleGateway}
 	template := chooseSettings()
+	if slices.Contains(r.options.Faults, slowSnapshotFault) {
+		template.Raft.RetainedLogSize, template.Raft.SnapshotRate, template.Store.FlushInterval.Duration = 64*config.KiB, 64*config.KiB, time.Second
+	}
 	addServer := func(zone string, roles []string) {
 		added := &server{Node: template}
 		added.Name, added.Zone, added.Roles = fmt.Sprint(zone, len(r.selectZone(zone))+1), zone, roles
 		added.Machine = sandbox.NewMachine(filepath.Join(r.options.Directory, added.Name))
 		added.DataDirectory, added.RuntimeDirectory = added.Disk.DataDirectory, added.Disk.RuntimeDirectory
-		host := added.Address.String()
-		added.Listen = config.Addresses{NodeAddress: host + ":7402", GRPCAddress: host + ":7400", HTTPAddress: host + ":7401"}
+		added.Listen = buildAddresses(added.Machine)
 		r.servers = append(r.servers, added)
 	}
 	for _, zone := range zones {
 		// Only a gateway without a store outlives the history that an older disk replaces.
-		if hasChance(60) && !slices.Contains(r.options.Faults, trustDiskFault) {
+		if hasChance(60) && !slices.Contains(r.options.Faults, trustDiskFault) && !slices.Contains(r.options.Faults, drainPowerLossFault) {
 			addServer(zone, both)
 		} else {
 			addServer(zone, store)
 			addServer(zone, gateway)
 		}
 	}
-	if hasChance(30) || slices.ContainsFunc(r.options.Faults, func(name string) bool { return name == "drain" || name == "rejoin" || name == trustDuringMoveFault }) {
-		addServer(pick(zones), store)
+	if hasChance(30) || slices.ContainsFunc(r.options.Faults, func(name string) bool { return slices.Contains(spareStoreFaults, name) }) {
+		spareZones := shuffle(zones)
+		addServer(spareZones[0], store)
+		if slices.Contains(r.options.Faults, drainPowerLossFault) || len(r.options.Faults) == 0 && hasChance(30) {
+			addServer(spareZones[1], store)
+		}
 	}
 
 	zoneLatency := pick([]time.Duration{200 * time.Microsecond, time.Millisecond, time.Millisecond, 3 * time.Millisecond})
@@ -75,6 +86,11 @@ func (r *run) createServers() error {
 		"flush_interval", template.Store.FlushInterval, "replace_store_after", template.Placement.ReplaceStoreAfter)
 	_, err := provision.InitializeCluster(r.directory, provision.Cluster{Nodes: nodes})
 	return err
+}
+
+func buildAddresses(machine *sandbox.Machine) config.Addresses {
+	host := machine.Address.String()
+	return config.Addresses{NodeAddress: host + ":7402", GRPCAddress: host + ":7400", HTTPAddress: host + ":7401"}
 }
 
 // chooseSettings returns the defaults, but with sizes at which a short run truncates logs and sends snapshots.
@@ -107,11 +123,11 @@ func (r *run) startServers(servers ...*server) {
 		started.requestStop, started.exited = requestStop, exited
 		started.Start(func() {
 			defer close(exited)
-			configuration, err := config.LoadNode(r.directory.NodeConfigFile(started.Name))
+			configuration, err := config.LoadNode(cmp.Or(started.configFile, r.directory.NodeConfigFile(started.Name)))
 			if err == nil {
 				err = node.Run(ctx, configuration, slog.New(r.logger.Handler()))
 			}
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && !started.isSuperseded {
 				now := r.getTrueTime()
 				r.exits = append(r.exits, &history.Event{
 					Kind: history.InspectNode, Node: started.Name, Start: now, End: now, Outcome: history.Rejected, Detail: fmt.Sprint("exited: ", err),
@@ -131,6 +147,10 @@ func (s *server) stop() {
 		}
 	}
 	s.Kill()
+}
+
+func listOtherZones(excluded ...string) []string {
+	return filter(zones, func(zone string) bool { return !slices.Contains(excluded, zone) })
 }
 
 func (r *run) selectZone(zone string) []*server {

@@ -55,6 +55,11 @@ var faults = []fault{
 	{"power-cycle", scopeSafety, (*run).cutAllPower},
 	{"cut-transfers", scopeSafety, (*run).transferDuringCuts},
 	{"failovers", scopeSafety, (*run).deposeLeaders},
+	{"second-host", scopeSafety, (*run).startOnSecondHost},
+	{firstHostFault, scopeSafety, (*run).returnToFirstHost},
+	{"replaced-machine", scopeSafety, (*run).bootReplacedMachine},
+	{drainPowerLossFault, scopeSafety, (*run).cutPowerAfterDrains},
+	{slowSnapshotFault, scopeSafety, (*run).eraseDisk},
 }
 
 func doNothing() {}
@@ -230,6 +235,10 @@ func (r *run) delayLinks(target *server) func() {
 		links = shuffle(links)[:len(links)/2]
 	}
 	r.logger.Info("delaying links", "delay", delay, "link_count", len(links))
+	return addLatency(links, delay)
+}
+
+func addLatency(links []*sandbox.Link, delay time.Duration) (remove func()) {
 	for _, link := range links {
 		link.Latency += delay
 	}

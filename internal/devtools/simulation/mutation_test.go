@@ -53,6 +53,33 @@ var mutants = []mutant{
 		"rule 13, one reply suffices", "partition,failovers", checker.Revocation,
 		replace("core/freshness/probe.go", "count > len(voters)/2", "count > 0"),
 	},
+	{
+		"rule 14, a superseded process counts", "second-host", checker.Linearizability,
+		slices.Concat(
+			replace("core/freshness/probe.go", "return own != 0 &&", "return false &&"),
+			replace("raft/multiraft/incarnation.go", "		h.fail(err)\n", ""),
+		),
+	},
+	{
+		"a new voter learns no incarnations", "first-host", checker.Linearizability,
+		replace("raft/multiraft/incarnation.go", "	h.incarnations.record(byStoreID)\n", ""),
+	},
+	{
+		"a replaced machine registers again", "replaced-machine", checker.Recovery,
+		slices.Concat(
+			replace("cluster/placement/formerstore.go", "self.StoreId == 0 ||", "true ||"),
+			replace("cluster/placement/formerstore.go", "report != nil &&", "false &&"),
+			replace("cluster/placement/changes.go", "append(next.FormerStoreIds, node.StoreId)", "nil"),
+		),
+	},
+	{
+		"a restart loses a committed configuration", "drain-power-loss", checker.Recovery,
+		replace("raft/multiraft/committedvoters.go", "min(r.record.AppliedVoters.GetIndex(),", "min(0,"),
+	},
+	{
+		"no log is held for a snapshot", "slow-snapshot", checker.Recovery,
+		replace("raft/multiraft/truncation.go", "index = min(index, heldIndex)", "_ = heldIndex"),
+	},
 	// The next two also shrink a buffer, which alone causes only refusals. A run is too short to fill it.
 	{
 		"rule 14, a voter answers without the base", "failovers,stall,one-way,partial-partition", checker.Revocation,

@@ -66,9 +66,9 @@ type run struct {
 
 	// zoneAhead is one whose logs a fault has left longer than the others. It is the hardest one to do without.
 	zoneAhead string
-	// repairs are called once all faults have ended.
-	repairs       []func()
-	hasWrongClock bool
+	// repairs, and then afterRepairs, are called once all faults have ended.
+	repairs, afterRepairs []func()
+	hasWrongClock         bool
 	// hasLostDisk is set from a rollback or an erasure until the next recovery, and hasErasedDisk only for the latter.
 	hasLostDisk, hasErasedDisk bool
 }
@@ -143,6 +143,11 @@ func (r *run) startCluster() error {
 	if err := errors.Join(r.connectOperator(profile), r.runCommand(ctx, "cluster", "bootstrap", "--shards", fmt.Sprint(r.shardCount))); err != nil {
 		return err
 	}
+	if slices.Contains(r.options.Faults, slowSnapshotFault) {
+		if err := writeLargeDocuments(ctx, profile); err != nil {
+			return err
+		}
+	}
 	if r.workload, err = workload.New(workload.Options{Target: target, Seed: rand.Uint64(), Prefix: "simulation/", RecorderID: "r"}, r.recorder); err != nil {
 		return err
 	}
@@ -205,8 +210,8 @@ func (r *run) runSafetyPhase() {
 }
 
 func (r *run) runRepairs() {
-	combine(r.repairs...)()
-	r.repairs = nil
+	combine(slices.Concat(r.repairs, r.afterRepairs)...)()
+	r.repairs, r.afterRepairs = nil, nil
 }
 
 // runLivenessPhase starts as soon as the majority has verified voters, whatever else the earlier faults have left behind.

@@ -39,19 +39,20 @@ func (r *run) drainStore(*server) func() {
 		return doNothing
 	}
 	drained := pick(candidates)
-	startCommand := func(flag string) {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
-			defer cancel()
-			_ = r.runCommand(ctx, "cluster", "drain-node", drained.Name, flag) // Other faults may prevent it.
-		}()
-	}
-	startCommand("--detach")
+	r.startDrainCommand(drained, "--detach")
 	return func() {
 		if hasChance(70) {
-			startCommand("--cancel")
+			r.startDrainCommand(drained, "--cancel")
 		}
 	}
+}
+
+func (r *run) startDrainCommand(drained *server, flag string) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+		defer cancel()
+		_ = r.runCommand(ctx, "cluster", "drain-node", drained.Name, flag) // Other faults may prevent it.
+	}()
 }
 
 // rejoinStore drains and removes a store while the other faults last, and adds it again after them.
@@ -132,8 +133,11 @@ func (r *run) rollBackMajority(target *server) func() {
 // hideWrites lets two zones commit without the third. Then the older stores return on disks from before those writes,
 // and the third zone's stores rejoin. The one zone that has the writes stays away until the result is called.
 func (r *run) hideWrites(older []*server) func() {
-	otherZones := shuffle(filter(zones, func(zone string) bool { return zone != older[0].Zone }))
-	rollBack := takeSnapshots(older)
+	return r.hideWritesWith(older, shuffle(listOtherZones(older[0].Zone)), takeSnapshots(older))
+}
+
+// hideWritesWith is hideWrites in which otherZones[0] misses the writes, and rollBack stops the older stores and replaces their disks.
+func (r *run) hideWritesWith(older []*server, otherZones []string, rollBack func()) func() {
 	var rejoin func()
 	if lagging := r.selectStores(otherZones[0]); hasChance(50) {
 		rejoin = r.isolateServers(lagging)

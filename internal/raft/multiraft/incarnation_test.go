@@ -71,7 +71,7 @@ func TestSupersededProcessStopsWhileItsDiskHangs(t *testing.T) {
 	waitUntil(t, "the replica stops", func() bool { return !superseded.getReplica().IsVerified() })
 	require.ErrorContains(t, superseded.host.Err(), "newer than this process")
 	superseded.host.SetSyncDelay(0)
-	<-superseded.runResult
+	require.Error(t, <-superseded.runResult)
 	superseded.runResult <- nil
 }
 

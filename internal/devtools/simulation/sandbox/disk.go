@@ -78,6 +78,23 @@ func (d *Disk) TakeSnapshot() (restore func()) {
 	}
 }
 
+// DetachRuntimeDirectory empties RuntimeDirectory, like a move to another host. The result puts a copy of its content back.
+// Both require a machine without a process.
+func (d *Disk) DetachRuntimeDirectory() (attach func()) {
+	detached := d.runtime
+	d.clearRuntimeDirectory()
+	return func() { d.runtime = cloneVolume(detached, 100) }
+}
+
+// CopyFrom replaces DataDirectory with the content of source's, as if that volume had been attached. The machine must have
+// no process.
+func (d *Disk) CopyFrom(source *Disk) {
+	waitUntilIdle()
+	d.Erase()
+	_, err := vfs.Clone(cloneVolume(source.data, 0), d.data, source.DataDirectory, d.DataDirectory, vfs.CloneSync)
+	requireNoError(errors.Join(err, os.CopyFS(d.DataDirectory, os.DirFS(source.DataDirectory))))
+}
+
 // requireNoError ends the run after a failure of the real file system.
 func requireNoError(err error) {
 	if err != nil {

@@ -38,6 +38,9 @@ func (m *Machine) GetLink(destination *Machine) *Link {
 	return m.links[destination]
 }
 
+// SetRoute sends m's new connections for the address of original to replacement, or to original again if that is nil.
+func (m *Machine) SetRoute(original, replacement *Machine) { m.routes[original] = replacement }
+
 // Cut delivers nothing until heal is called. As with TCP, a connection that outlasts the cut loses no data.
 func (l *Link) Cut() (heal func()) {
 	l.cutCount++
@@ -50,6 +53,9 @@ func (l *Link) Cut() (heal func()) {
 		}
 	}
 }
+
+// IsCut reports whether a cut is in effect.
+func (l *Link) IsCut() bool { return l.cutCount > 0 }
 
 // StallConnections stops each open connection, with a probability of percent, for a random time below maxDuration.
 // The others overtake it, as after a lost packet.
@@ -87,6 +93,9 @@ func dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, &net.AddrError{Err: "not a simulated machine", Addr: address}
 	}
 	local, remote := getCurrentMachine(), machines[index]
+	if local.routes[remote] != nil {
+		remote = local.routes[remote]
+	}
 	outbound, inbound := local.GetLink(remote), remote.GetLink(local)
 	for delay := outbound.drawDelay() + inbound.drawDelay(); ; delay = connectRetryInterval {
 		select {

@@ -54,6 +54,7 @@ type Machine struct {
 	// connections are those of the current process or, while the machine is off, of the last one.
 	connections []*connection
 	links       map[*Machine]*Link
+	routes      map[*Machine]*Machine
 }
 
 var machines []*Machine
@@ -63,7 +64,7 @@ func NewMachine(directory string) *Machine {
 	// The addresses are those that RFC 2544 reserves for tests.
 	m := &Machine{
 		Address: netip.AddrFrom4([4]byte{198, 18, 0, byte(len(machines) + 1)}), Disk: newDisk(directory),
-		listeners: map[uint16]*listener{}, links: map[*Machine]*Link{},
+		listeners: map[uint16]*listener{}, links: map[*Machine]*Link{}, routes: map[*Machine]*Machine{},
 	}
 	machines = append(machines, m)
 	return m
