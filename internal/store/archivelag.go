@@ -4,13 +4,20 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // MaxArchiveDelay is the time within which the vault promises to have a committed entry.
 const MaxArchiveDelay = 30 * time.Second
 
-// maxImportArchiveDelay is the delay from which imports slow down, so that the vault stays within MaxArchiveDelay.
-const maxImportArchiveDelay = 5 * time.Second
+// Imports and restores slow down, and then pause, once a copy lacks one of their entries for this long. Their newest
+// entry waits several times as long as their oldest, so both are far below MaxArchiveDelay.
+const (
+	bulkThrottleDelay = 3 * time.Second
+	bulkPauseDelay    = 5 * time.Second
+)
 
 // archiveLag tells whether a replica has an entry that no vault copy has archived within MaxArchiveDelay. It uses the
 // monotonic clock, so wrong commit times hide nothing.
@@ -23,11 +30,14 @@ type archiveLag struct {
 type commitSample struct {
 	time     time.Duration
 	sequence uint64
+	// committedBytes is retention.committedBytes.
+	committedBytes int64
 }
 
 // update returns a lower bound for the age of the oldest entry that is not archived.
-func (l *archiveLag) update(now time.Duration, committedSequence, archivedSequence uint64) (delay time.Duration) {
-	l.samples = append(l.samples, commitSample{now, committedSequence})
+func (l *archiveLag) update(latest commitSample, archivedSequence uint64) (delay time.Duration) {
+	now := latest.time
+	l.samples = append(l.samples, latest)
 	for len(l.samples) > 1 && now-l.samples[1].time >= MaxArchiveDelay {
 		l.samples = l.samples[1:]
 	}
@@ -36,6 +46,51 @@ func (l *archiveLag) update(now time.Duration, committedSequence, archivedSequen
 	}
 	l.isOverdue.Store(delay >= MaxArchiveDelay)
 	return delay
+}
+
+// findArchivedSample returns the newest sample whose entries are all archived.
+func (l *archiveLag) findArchivedSample(archivedSequence uint64) (commitSample, bool) {
+	for _, sample := range slices.Backward(l.samples) {
+		if sample.sequence <= archivedSequence {
+			return sample, true
+		}
+	}
+	return commitSample{}, false
+}
+
+// trackVault updates the lags, and the quota and the pacing that depend on them.
+func (s *Store) trackVault(now time.Duration) {
+	if s.options.ArchiveCopyCount == 0 {
+		return
+	}
+	s.vaultNodes.removeSilentNodes(now)
+	var bulkDelay time.Duration
+	var unarchivedBytes int64
+	replicas := s.listReplicas()
+	for _, replica := range replicas {
+		state, committed, archived := &replica.retention, replica.committed.Load().GetPosition(), s.archive.findArchivedSequence(replica.shard, 1)
+		latest := commitSample{time: now, sequence: committed.GetSequence(), committedBytes: state.committedBytes.Load()}
+		state.lag.update(latest, archived)
+		if sample, found := state.lag.findArchivedSample(archived); found {
+			unarchivedBytes += latest.committedBytes - sample.committedBytes
+		} else {
+			unarchivedBytes += state.backlogBytes.Load()
+		}
+		latest.sequence = min(latest.sequence, state.bulkSequence.Load())
+		bulkDelay = max(bulkDelay, state.bulkLag.update(latest, s.vaultNodes.findSlowestSequence(now, replica.shard, committed)))
+	}
+	s.updateHistoryQuota(now, len(replicas), unarchivedBytes)
+	s.pacing.imports.SetThrottled(bulkDelay >= bulkThrottleDelay)
+	s.pacing.restore.SetThrottled(bulkDelay >= bulkThrottleDelay)
+	s.isBulkWorkPaused.Store(bulkDelay >= bulkPauseDelay)
+}
+
+// checkBulkLag refuses a task of an import or restore, whose caller repeats it, while a vault copy lags behind that work.
+func (s *Store) checkBulkLag(task *Task) error {
+	if task.Pacer != nil && s.isBulkWorkPaused.Load() {
+		return status.Errorf(codes.ResourceExhausted, "imports and restores wait for a vault copy that is at least %s behind them", bulkPauseDelay)
+	}
+	return nil
 }
 
 // ListUnarchivedShards returns the shards with an entry that no vault copy has acknowledged to this store within

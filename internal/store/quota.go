@@ -89,7 +89,7 @@ func (a *indexAccount) isMeasuredNearLimit() bool {
 // evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
 func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err error) {
 	usage, now := evaluated.submission.usage, l.options.Clock.Monotonic()
-	var quota registry.Quota
+	quota := registry.Quota{History: l.replica.store.history.getShortage(evaluated.Principal)}
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
 		quota.Index = registry.IndexCapacity{LimitBytes: l.index.limitBytes, UsedBytes: int64(l.index.reported.GetByteCount()) + l.index.unreportedBytes}
 		quota.RecentIndexBytes = l.index.recentBytes[evaluated.Principal]
@@ -105,6 +105,9 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 	entryBytes := int64(proposal.byteCount - previousBytes)
 	evaluated.addUnreleasedBytes(entryBytes - predictedBytes)
 	usage.lastEntryBytes.Store(entryBytes)
+	if evaluated.Pacer != nil && entryBytes > 0 {
+		l.replica.retention.bulkSequence.Store(proposal.position.GetSequence())
+	}
 
 	if evaluated.BytesPerMinute != 0 {
 		// Each store enforces the part of the limit that corresponds to the shards that it leads.

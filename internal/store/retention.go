@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -71,7 +70,12 @@ type retention struct {
 	// The log through archivedIndex holds only entries through archivedSequence. Only Store.Run uses them.
 	archivedIndex    uint64
 	archivedSequence uint64
-	lag              archiveLag
+	// lag is that of the fastest copy. bulkLag is how far the slowest one is behind bulkSequence.
+	lag, bulkLag archiveLag
+	// bulkSequence is the last entry of an import or restore that this store has proposed.
+	bulkSequence atomic.Uint64
+	// committedBytes is the size of the entries that have committed since the replica was opened.
+	committedBytes atomic.Int64
 }
 
 // HasUnarchivedLog reports whether the shard's replica keeps entries for the vault that are within the
@@ -162,13 +166,7 @@ func (s *Store) advanceTruncationLimits() {
 		budgetBytes = s.options.BacklogBudgetBytes
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
-	var archiveDelay time.Duration
-	defer func() { s.pacing.imports.SetThrottled(archiveDelay >= maxImportArchiveDelay) }()
 	for _, replica := range s.listReplicas() {
-		if s.options.ArchiveCopyCount > 0 {
-			committed, archived := replica.committed.Load().GetPosition().GetSequence(), s.archive.findArchivedSequence(replica.shard, 1)
-			archiveDelay = max(archiveDelay, replica.retention.lag.update(s.options.Clock.Monotonic(), committed, archived))
-		}
 		replica.proposals.removeBefore(replica.getFirstIndex())
 		if err := errors.Join(replica.trimSavedEntries(), replica.advanceTruncationLimit(s.getLogBudget())); err != nil && s.running.Err() == nil {
 			replica.logger.Error("truncation limit did not advance", "error", err)

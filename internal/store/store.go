@@ -59,6 +59,9 @@ type Store struct {
 
 	archive           archiveAcknowledgements
 	copyReports       copyReports
+	vaultNodes        vaultNodeTable
+	history           historyQuota
+	isBulkWorkPaused  atomic.Bool
 	savedLog          *savedLog
 	revocationLimiter revocationLimiter
 	principals        principalTable
@@ -267,6 +270,7 @@ func (s *Store) runMaintenance() error {
 			lastFlushTime = now
 		}
 		s.advanceTruncationLimits()
+		s.trackVault(s.options.Clock.Monotonic())
 		s.revocationLimiter.evictFullBuckets(now)
 		s.principals.evictIdlePrincipals(now)
 	}

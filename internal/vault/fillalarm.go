@@ -15,8 +15,8 @@ import (
 // has an eighth for the standard load, and small writes take more.
 const bucketIndexFraction = 0.25
 
-// listFillAlarms names the principal that wrote most if the free space would not last for fill_alarm_horizon. The vault
-// refuses no live write, so only an operator can stop that principal.
+// listFillAlarms names the principal that wrote most if the free space would not last for fill_alarm_horizon. The stores
+// refuse no rate that the vault's size sustains, so only an operator can stop such a principal.
 func (s *Server) listFillAlarms() []*vaultv1.Alarm {
 	growth := s.archive.MeasureGrowth()
 	expectedBytes := float64(growth.ByteCount) * s.config.FillAlarmHorizon.Seconds() / history.GrowthWindow.Seconds()

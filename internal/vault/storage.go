@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/url"
 	"path"
-	"path/filepath"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,7 +80,7 @@ func (s *S3Storage) parseEndpoint() (*url.URL, error) {
 func (c *Config) openObjectStore(ctx context.Context) (objectstore.Store, error) {
 	bucket := c.Storage.S3
 	if bucket == (S3Storage{}) {
-		return objectstore.NewDirectory(vfs.Default, cmp.Or(c.Storage.Directory, filepath.Join(c.DataDirectory, "objects"))), nil
+		return objectstore.NewDirectory(vfs.Default, c.getObjectDirectory()), nil
 	}
 	client, err := bucket.createClient()
 	if err != nil {

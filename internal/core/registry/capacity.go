@@ -31,7 +31,19 @@ type Quota struct {
 	AdmittedIndexBytes int64
 	// ExceededWriteBytesPerMinute is the principal's byte limit if it is used up, and otherwise zero.
 	ExceededWriteBytesPerMinute uint64
+	History                     HistoryShortage
 }
+
+// HistoryShortage reports that a principal has taken as much of the vault's space, or of the backlog budget, as remains for
+// the others. The zero value refuses nothing.
+type HistoryShortage struct {
+	IsFillingVault, IsFillingBacklog bool
+	// ExcessBytes is what the principal has written beyond the rate that the vault sustains.
+	ExcessBytes, RemainingBytes int64
+}
+
+// maxOrdinaryOperationBytes is the size, with a compressed document, above which an operation counts as large.
+const maxOrdinaryOperationBytes = 32 << 10
 
 // The costs of EstimateIndexBytes. Memory on the Go heap counts twice, for the garbage collector's headroom.
 const (
@@ -98,10 +110,30 @@ func (e *evaluator) checkQuota(operation *tessalyv1.Operation) error {
 		return apierror.New(reasonLimitExceeded, "principal=%q has used up its write_bytes_per_minute=%d",
 			e.access.principalName, quota.ExceededWriteBytesPerMinute)
 	}
-	if !addsToIndex(operation) {
-		return nil
+	if err := e.checkHistorySpace(operation); err != nil || !addsToIndex(operation) {
+		return err
 	}
 	return e.checkIndexCapacity()
+}
+
+// checkHistorySpace leaves an operator the means to end an incident. An absent or full vault, which only lets the backlog
+// grow, refuses no ordinary operation.
+func (e *evaluator) checkHistorySpace(operation *tessalyv1.Operation) error {
+	shortage := e.Quota.History
+	if shortage == (HistoryShortage{}) || IsPureRevocation(operation) || operation.GetImportStep() != nil {
+		return nil
+	}
+	switch isLarge := operation.SizeVT() > maxOrdinaryOperationBytes; {
+	case shortage.IsFillingVault && (isLarge || !e.access.isOperator):
+		return apierror.New(reasonLimitExceeded, "principal=%q has written %d bytes more than the vault sustains, and the vault has space for %d; add space to the vault",
+			e.access.principalName, shortage.ExcessBytes, shortage.RemainingBytes)
+	case shortage.IsFillingBacklog && isLarge && !e.access.isOperator:
+		return apierror.New(reasonLimitExceeded,
+			"principal=%q has written %d bytes more than the vault sustains, and %d remain of vault.backlog_budget; operations above %d bytes are refused until the vault catches up",
+			e.access.principalName, shortage.ExcessBytes, shortage.RemainingBytes, maxOrdinaryOperationBytes)
+	default:
+		return nil
+	}
 }
 
 // checkIndexCapacity refuses a further row in the gateways' indexes.

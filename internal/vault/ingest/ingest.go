@@ -40,6 +40,8 @@ type Options struct {
 	VerifyInterval time.Duration
 	// Retention raises that of the shards that have less.
 	Retention time.Duration
+	// MeasureSpace returns what the stores are told of the node's storage, which may be nil.
+	MeasureSpace func() *nodepb.ArchiveSpace
 }
 
 // The periods of the background tasks, in flush intervals.
@@ -175,7 +177,7 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		}
 		archived[shard.GetNumber()] = sequence
 	}
-	return &nodepb.AcknowledgeArchiveRequest{Sequences: archived, Heads: heads}
+	return &nodepb.AcknowledgeArchiveRequest{Sequences: archived, Heads: heads, Space: g.options.MeasureSpace()}
 }
 
 func (g *Ingester) listFollowers() []*follower {

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"cmp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/raft/multiraft"
+)
+
+const (
+	// sustainedFillTime is the time in which the sustainable rate fills an empty vault. It is half of the shortest
+	// retention, so a vault of half the required size still refuses no steady load.
+	sustainedFillTime = 7 * 24 * time.Hour
+	// minSustainableRate, in bytes per second, also applies until a vault node has reported its space.
+	minSustainableRate = 256
+	// minRefusedExcessBytes is the excess below which no principal is refused.
+	minRefusedExcessBytes = 4 << 20
+)
+
+// historyQuota keeps one principal from using up the vault's space or the backlog budget, after which the history of
+// all principals would have a gap. A principal's excess is what it has written beyond the sustainable rate, and may be
+// as large as what remains for the others. See journal/bug-one-writer-filled-the-vault.md.
+//
+// Every replica counts the committed entries, so an election resets nothing. The zero value is ready to use, and it
+// is safe for concurrent use.
+type historyQuota struct {
+	mutex      sync.Mutex
+	principals map[string]*historyUsage
+	state      historyState
+	// hasSpace is set once state.space holds a report, which may be an old one.
+	hasSpace   bool
+	updateTime time.Duration
+}
+
+// historyState is a store's knowledge of the vault.
+type historyState struct {
+	space archiveSpace
+	// isReported means that space is recent.
+	isReported   bool
+	replicaCount int
+	// unarchivedBytes is the size of the store's entries that no copy has. The store keeps at most backlogLimitBytes.
+	unarchivedBytes, backlogLimitBytes int64
+}
+
+type historyUsage struct {
+	excessBytes int64
+	// isFillingVault is set while the principal is refused for the vault's space. Its excess does not decay meanwhile.
+	isFillingVault bool
+}
+
+// recordEntries charges committed entries to their principals, and returns their size.
+func (q *historyQuota) recordEntries(entries []*logentry.Entry) (totalBytes int64) {
+	for _, entry := range entries {
+		byteCount := int64(entry.SizeVT())
+		q.addBytes(entry.GetPrincipal(), byteCount)
+		totalBytes += byteCount
+	}
+	return totalBytes
+}
+
+func (q *historyQuota) addBytes(principal string, byteCount int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	usage := q.principals[principal]
+	if usage == nil {
+		if q.principals == nil {
+			q.principals = make(map[string]*historyUsage)
+		}
+		usage = new(historyUsage)
+		// The name aliases its entry.
+		q.principals[strings.Clone(principal)] = usage
+	}
+	usage.excessBytes += byteCount
+	q.state.unarchivedBytes += byteCount
+	q.classifyUsage(usage)
+}
+
+func (s historyState) computeRemainingBytes() int64 {
+	return max(s.space.usableBytes-s.unarchivedBytes, 0)
+}
+
+// classifyUsage requires q.mutex.
+func (q *historyQuota) classifyUsage(usage *historyUsage) {
+	if !q.state.isReported {
+		return
+	}
+	// A principal that fills the vault reaches its limit while about as much is usable. If far less is, the space went
+	// elsewhere, and a full vault must not stop the ordinary writers.
+	isCause := usage.isFillingVault || q.state.space.usableBytes >= usage.excessBytes/4
+	usage.isFillingVault = isCause && usage.excessBytes >= max(q.state.computeRemainingBytes(), minRefusedExcessBytes)
+}
+
+// updateState also lets each excess decay, as of the monotonic time now.
+func (q *historyQuota) updateState(now time.Duration, state historyState) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !state.isReported {
+		state.space = q.state.space
+	}
+	sustainableRate := max(float64(state.space.totalBytesPerShard)*float64(state.replicaCount)/sustainedFillTime.Seconds(), minSustainableRate)
+	decayBytes := int64(sustainableRate * (now - cmp.Or(q.updateTime, now)).Seconds())
+	q.state, q.hasSpace, q.updateTime = state, q.hasSpace || state.isReported, now
+	for principal, usage := range q.principals {
+		if !q.hasSpace {
+			// The sustainable rate is unknown, so only the backlog counts.
+			usage.excessBytes = min(usage.excessBytes, state.backlogLimitBytes)
+		}
+		if q.classifyUsage(usage); usage.isFillingVault {
+			continue
+		}
+		if usage.excessBytes -= decayBytes; usage.excessBytes <= 0 {
+			delete(q.principals, principal)
+		}
+	}
+}
+
+// getShortage returns which of the principal's operations must be refused.
+func (q *historyQuota) getShortage(principal string) registry.HistoryShortage {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	usage, remainingBacklogBytes := q.principals[principal], max(q.state.backlogLimitBytes-q.state.unarchivedBytes, 0)
+	switch {
+	case usage == nil:
+	case usage.isFillingVault:
+		return registry.HistoryShortage{IsFillingVault: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
+	case min(usage.excessBytes, q.state.unarchivedBytes) >= max(remainingBacklogBytes, minRefusedExcessBytes):
+		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: remainingBacklogBytes}
+	}
+	return registry.HistoryShortage{}
+}
+
+// recordHistoryGrowth counts entries that have committed.
+func (r *replica) recordHistoryGrowth(entries []*logentry.Entry) {
+	if r.store.options.ArchiveCopyCount > 0 {
+		r.retention.committedBytes.Add(r.store.history.recordEntries(entries))
+	}
+}
+
+func (s *Store) updateHistoryQuota(now time.Duration, replicaCount int, unarchivedBytes int64) {
+	state := historyState{
+		replicaCount: replicaCount, unarchivedBytes: unarchivedBytes,
+		// The log keeps its newest part whatever the budget is.
+		backlogLimitBytes: max(s.backlogBudgetBytes.Load(), cmp.Or(s.options.Raft.RetainedLogBytes, multiraft.DefaultRetainedLogBytes)),
+	}
+	state.space, state.isReported = s.vaultNodes.findSpace()
+	s.history.updateState(now, state)
+}
