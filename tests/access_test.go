@@ -76,7 +76,7 @@ func TestAdminTokenIsLimitedToItsPrefix(t *testing.T) {
 }
 
 func TestRevocationRateLimitSpansGateways(t *testing.T) {
-	c := startCluster(t, avoidElections(devcluster.Options{}))
+	c := startCluster(t, devcluster.Options{})
 	const revocationsPerMinute, attemptCount = 2, 30
 	scopes := []string{"tessaly:revoke"}
 	c.commitWrite(client.CreateAccount{Name: "admins/revoker", Scopes: scopes})
@@ -102,13 +102,12 @@ func TestRevocationRateLimitSpansGateways(t *testing.T) {
 // At this rate each gateway reserves revocations in advance. Every batch fits into one reservation, and
 // revoking a token again is charged like the first time.
 func TestRevocationRateLimitCoversReservations(t *testing.T) {
-	c := startCluster(t, avoidElections(devcluster.Options{}))
+	c := startCluster(t, devcluster.Options{})
 	const revocationsPerMinute, batchSize, rejectionsPerGateway = 6000, 5, 100
 	scopes := []string{"tessaly:revoke"}
 	c.commitWrite(client.CreateAccount{Name: "admins/revoker", Scopes: scopes})
 	adminToken := c.commitWrite(client.IssueToken{Account: "admins/revoker", Scopes: scopes, RevocationsPerMinute: revocationsPerMinute})
 	revocation := client.Operation(client.RevokeToken{TokenID: c.createAccountWithToken(ledgerAccount).TokenID})
-	// A new leader would start with a full token bucket.
 	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
 
 	start := time.Now()

@@ -13,7 +13,7 @@ import (
 
 // Some of the operations are denied by the caller's scopes alone, and the others by the state of a shard.
 func TestDeniedWritesAreCountedAndLeaveNoHistory(t *testing.T) {
-	c := startCluster(t, avoidElections(devcluster.Options{}))
+	c := startCluster(t, devcluster.Options{})
 	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
 	adminToken := c.createAccountWithToken("admins/revoker", "tessaly:revoke:search/", "tessaly:write:admins/")
 	outside := c.createAccountWithToken(ledgerAccount)

@@ -32,22 +32,17 @@ func TestNearlyFullDisksAreKeptForRevocations(t *testing.T) {
 
 	setMinimum("b1", 1<<20*config.TiB)
 	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("c1"))
-	// Each leader learns of the other disks from its own probes, so a new one may accept writes for a moment.
-	waitForRefusal := func(write func() (*tessalyv1.WriteResult, error)) {
-		c.waitUntil(func() error {
-			if _, err := write(); client.ReasonOf(err) != client.ReasonOverloaded || !strings.Contains(err.Error(), "accepts only revocations") {
-				return fmt.Errorf("error=%q, expected a refusal for disk space", fmt.Sprint(err))
-			}
-			return nil
-		})
-	}
-	waitForRefusal(func() (*tessalyv1.WriteResult, error) {
-		return service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: ledgerAccount})
+	c.waitUntil(func() error {
+		_, err := service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: ledgerAccount})
+		if reason := client.ReasonOf(err); reason != client.ReasonOverloaded {
+			return fmt.Errorf("reason=%s, expected a refusal", reason)
+		}
+		require.ErrorContains(t, err, "accepts only revocations")
+		return nil
 	})
 	// A rotation has the priority of a revocation, but copies a document.
-	waitForRefusal(func() (*tessalyv1.WriteResult, error) {
-		return service.RotateToken(c.ctx, &tessalyv1.RotateTokenRequest{TokenId: rotated.TokenID})
-	})
+	_, err := service.RotateToken(c.ctx, &tessalyv1.RotateTokenRequest{TokenId: rotated.TokenID})
+	require.ErrorContains(t, err, "store.minimum_free_space")
 	monitor.revokeToken(token, "a1")
 	monitor.waitForAnswers(c.listGateways()...)
 

@@ -37,8 +37,7 @@ func (c *testCluster) openWriter(prefix string, limits client.IssueToken) *clien
 // Only c1 has the low limit, and the writer uses a1.
 func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 	const limit, account = 96 * config.MiB, "bulk/tokens"
-	// The leader must not change: a new one sweeps a deleted account early only once a write reports the index as near its limit.
-	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	c.extendTimeout(longTestTimeout)
 	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = limit })
 	readRatio := func(name string) float64 { return c.readMetric(name, "tessaly_gateway_index_limit_ratio") }
@@ -117,7 +116,7 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 // The requests are small, but each rewrites an account row of 16 KiB.
 func TestAdminTokenIsLimitedByTheBytesThatItsWritesCause(t *testing.T) {
 	const bytesPerMinute, account = 1 << 20, "bulk/large"
-	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	c.pinLeader(account, "b1")
 	c.commitWrite(client.CreateAccount{Name: account, Scopes: buildLongestNames("scope", registry.MaxScopeCount)})
 	victim := c.commitWrite(client.IssueToken{Account: account})

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -20,6 +23,8 @@ const (
 	reservationDivisor = 600
 	// reservationLifetime is how long a reservation is kept without a revocation.
 	reservationLifetime = time.Second
+	// chargeTimeout is how long a leader may take to charge a principal before another store is asked.
+	chargeTimeout = 2 * time.Second
 )
 
 // revocationCredits holds revocations that the gateway has been charged for in advance, by principal. They save
@@ -156,17 +161,55 @@ func (l *revocationLimiter) reserveRevocations(ctx context.Context, principal *n
 	}
 }
 
-// chargeLeader debits the limit at the one shard that keeps it, so that it does not multiply with the
-// number of gateways or shards.
+// chargeLeader debits the limit at the leader of the principal's shard, so that it does not multiply with the number
+// of gateways or shards. The stores share the debts, so another shard's leader can replace that one.
 func (l *revocationLimiter) chargeLeader(ctx context.Context, principal *nodepb.Principal, count uint32) error {
-	target, err := l.router.findShard(token.SlotOf(principal.GetName()))
+	first, err := l.router.findShard(token.SlotOf(principal.GetName()))
 	if err != nil {
 		return err
 	}
-	var response *nodepb.ChargeRevocationsResponse
-	err = l.router.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
-		response, err = client.ChargeRevocations(ctx, &nodepb.ChargeRevocationsRequest{Shard: target.number, Principal: principal, Count: count})
+	attempts := l.router.newLeaderCall(ctx, first)
+	defer attempts.cancel()
+	for failed := []*session(nil); ; {
+		target, leader := l.findChargingLeader(first, failed)
+		if leader == nil {
+			// No store is left to try, so the call ends or waits as one to the principal's shard would.
+			if _, err := attempts.findRoute(); err != nil {
+				return err
+			} else if err := attempts.waitForRetry(); err != nil {
+				return err
+			}
+			failed = nil
+			continue
+		}
+		response, err := sendCharge(attempts.ctx, leader, &nodepb.ChargeRevocationsRequest{Shard: target.number, Principal: principal, Count: count})
+		if isFinal, err := attempts.recordAttempt(err); isFinal {
+			return cmp.Or(err, apierror.FromProto(response.GetError()))
+		}
+		failed = append(failed, leader.session)
+	}
+}
+
+// findChargingLeader returns the first shard from first on, cyclically, whose leader is known and not among failed.
+func (l *revocationLimiter) findChargingLeader(first *shard, failed []*session) (*shard, *route) {
+	shards, now := l.router.getShards(), l.router.readClocks()
+	for offset := range shards {
+		candidate := shards[(int(first.number)+offset)%len(shards)]
+		if leader, _, isCutOff := candidate.findLeader(now); leader != nil && !isCutOff && !slices.Contains(failed, leader.session) {
+			return candidate, leader
+		}
+	}
+	return nil, nil
+}
+
+// sendCharge cancels the call after chargeTimeout, which unlike a deadline allows a further attempt.
+func sendCharge(ctx context.Context, leader *route, request *nodepb.ChargeRevocationsRequest) (response *nodepb.ChargeRevocationsResponse, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(chargeTimeout, cancel).Stop()
+	err = leader.call(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		response, err = nodepb.NewShardServiceClient(connection).ChargeRevocations(ctx, request)
 		return err
 	})
-	return cmp.Or(err, apierror.FromProto(response.GetError()))
+	return response, err
 }

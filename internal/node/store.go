@@ -83,7 +83,7 @@ func (n *node) buildStoreOptions() store.Options {
 		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
 		MinRestoreRate:     int64(n.config.Vault.MinimumRestoreRate),
-		GetSpaceShortage:   func(group uint32) (isShort, isOut bool) { return n.placement.GetSpaceShortage(group) },
+		GetSpaceShortage:   func(group uint32) (isShort, isOut, isUnknown bool) { return n.placement.GetSpaceShortage(group) },
 		ReserveBytes:       int64(n.config.Store.MinimumFreeSpace),
 		CacheBytes:         int64(n.config.Store.BlockCacheSize),
 		MemTableBytes:      int64(n.config.Store.MemtableSize),

@@ -34,9 +34,13 @@ func (s *Store) checkDiskSpace(shard uint32, use DiskUse) error {
 	if use == DiskUseWholeReserve {
 		return nil
 	}
-	if isShort, isOut := s.options.GetSpaceShortage(GetGroup(shard)); isOut || isShort && use == DiskUseNoReserve {
+	isShort, isOut, isUnknown := s.options.GetSpaceShortage(GetGroup(shard))
+	if isOut || isShort && use == DiskUseNoReserve {
 		return status.Errorf(codes.ResourceExhausted,
 			"shard=%d accepts only revocations, restores and operators' deletes, because its stores are below store.minimum_free_space", shard)
+	} else if isUnknown && use == DiskUseNoReserve {
+		// The gateway repeats the call, and the first probes of a store that has started take under a second.
+		return status.Errorf(codes.Unavailable, "shard=%d has no quorum that is known to be above store.minimum_free_space", shard)
 	}
 	return nil
 }

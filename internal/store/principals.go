@@ -4,7 +4,6 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
 )
@@ -21,11 +20,6 @@ type principalUsage struct {
 	unreleasedBytes [priorityCount]atomic.Int64
 	// lastEntryBytes predicts the size of an entry that is being evaluated.
 	lastEntryBytes atomic.Int64
-
-	mutex sync.Mutex
-	// debtSeconds is the time that the principal's byte rate needs to cover its entries, as of debtTime.
-	debtSeconds float64
-	debtTime    time.Duration
 }
 
 // isThrottled reports whether the principal's tasks must stay queued. A restore has a pacer instead.
@@ -39,16 +33,7 @@ func (u *principalUsage) addUnreleasedBytes(priority Priority, byteCount int64) 
 	return total < maxUnreleasedBytes && total-byteCount >= maxUnreleasedBytes
 }
 
-// addDebt charges the principal for seconds of its byte rate, and returns what it then owes at the monotonic time now.
-func (u *principalUsage) addDebt(now time.Duration, seconds float64) (totalSeconds float64) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.debtSeconds = max(u.debtSeconds-max(now-u.debtTime, 0).Seconds(), 0) + seconds
-	u.debtTime = max(u.debtTime, now)
-	return u.debtSeconds
-}
-
-// principalTable holds the usage of the principals that have a task in progress or a debt. The zero value is ready
+// principalTable holds the usage of the principals that have a task in progress. The zero value is ready
 // to use, and it is safe for concurrent use.
 type principalTable struct {
 	mutex  sync.Mutex
@@ -69,11 +54,11 @@ func (t *principalTable) admitBytes(principal string, byteCount int64) (usage *p
 	return usage, usage.admittedBytes.Add(byteCount) - byteCount
 }
 
-func (t *principalTable) evictIdlePrincipals(now time.Duration) {
+func (t *principalTable) evictIdlePrincipals() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.usages, func(_ string, usage *principalUsage) bool {
-		return usage.admittedBytes.Load() == 0 && usage.addDebt(now, 0) == 0
+		return usage.admittedBytes.Load() == 0
 	})
 }
 

@@ -88,13 +88,13 @@ func (a *indexAccount) isMeasuredNearLimit() bool {
 
 // evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
 func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err error) {
-	usage, now := evaluated.submission.usage, l.options.Clock.Monotonic()
+	usage, debts, now := evaluated.submission.usage, &l.replica.store.debts, l.options.Clock.Monotonic()
 	quota := registry.Quota{History: l.replica.store.history.getShortage(evaluated.Principal)}
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
 		quota.Index = registry.IndexCapacity{LimitBytes: l.index.limitBytes, UsedBytes: int64(l.index.reported.GetByteCount()) + l.index.unreportedBytes}
 		quota.RecentIndexBytes = l.index.recentBytes[evaluated.Principal]
 	}
-	if evaluated.BytesPerMinute != 0 && usage.addDebt(now, 0) >= time.Minute.Seconds() {
+	if evaluated.BytesPerMinute != 0 && debts.bytes.getSeconds(now, evaluated.Principal) >= burstSeconds {
 		quota.ExceededWriteBytesPerMinute = evaluated.BytesPerMinute
 	}
 
@@ -109,10 +109,11 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 		l.replica.retention.bulkSequence.Store(proposal.position.GetSequence())
 	}
 
-	if evaluated.BytesPerMinute != 0 {
+	if evaluated.BytesPerMinute != 0 && entryBytes > 0 {
 		// Each store enforces the part of the limit that corresponds to the shards that it leads.
 		share := float64(max(l.replica.store.ledShardCount.Load(), 1)) / float64(max(l.options.Topology.Get().GetShardCount(), 1))
-		usage.addDebt(now, float64(entryBytes)/(share*float64(evaluated.BytesPerMinute))*time.Minute.Seconds())
+		seconds := float64(entryBytes) / (share * float64(evaluated.BytesPerMinute)) * time.Minute.Seconds()
+		debts.requestReport(debts.bytes.addDebt(now, evaluated.Principal, seconds))
 	}
 	return err
 }

@@ -85,8 +85,10 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 		return &nodepb.ChargeRevocationsResponse{}, nil
 	}
 	perMinute := cmp.Or(principal.GetRevocationsPerMinute(), options.Limits.DefaultRevocationsPerMinute, registry.DefaultLimits().DefaultRevocationsPerMinute)
-	isAllowed, err := s.store.revocationLimiter.charge(options.Clock.Monotonic(), principal.GetName(), perMinute, request.GetCount())
+	debts, now := &s.store.debts, options.Clock.Monotonic()
+	isAllowed, err := debts.revocations.chargeCount(now, principal.GetName(), perMinute, request.GetCount())
 	if isAllowed || err != nil {
+		debts.requestReport(debts.revocations.getSeconds(now, principal.GetName()))
 		return &nodepb.ChargeRevocationsResponse{}, err
 	}
 	return &nodepb.ChargeRevocationsResponse{Error: apierror.ToProto(apierror.New(tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED,

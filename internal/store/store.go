@@ -57,15 +57,15 @@ type Store struct {
 	metrics *metrics
 	rounds  *roundScheduler
 
-	archive           archiveAcknowledgements
-	copyReports       copyReports
-	vaultNodes        vaultNodeTable
-	history           historyQuota
-	isBulkWorkPaused  atomic.Bool
-	savedLog          *savedLog
-	revocationLimiter revocationLimiter
-	principals        principalTable
-	ledShardCount     atomic.Int32
+	archive          archiveAcknowledgements
+	copyReports      copyReports
+	vaultNodes       vaultNodeTable
+	history          historyQuota
+	isBulkWorkPaused atomic.Bool
+	savedLog         *savedLog
+	debts            rateDebts
+	principals       principalTable
+	ledShardCount    atomic.Int32
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64
 	// freeBytes is the free space of the disk at the last maintenance step, or math.MaxInt64 if unknown.
@@ -110,6 +110,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
+		debts:           rateDebts{grown: make(chan struct{}, 1)},
 		options:         options,
 		db:              db,
 		metrics:         newMetrics(options.Metrics),
@@ -228,6 +229,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() { s.hub.Run(s.running) })
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded, s.options.HasRecentChecks) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
+	group.Go(s.runDebtReports)
 	group.Go(s.runScrub)
 	group.Go(s.runReclamation)
 	// Maintenance cannot watch the database, because its flush can block behind a stalled write.
@@ -271,7 +273,7 @@ func (s *Store) runMaintenance() error {
 		}
 		s.advanceTruncationLimits()
 		s.trackVault(s.options.Clock.Monotonic())
-		s.revocationLimiter.evictFullBuckets(now)
+		s.debts.removeEndedDebts(now)
 		s.principals.evictIdlePrincipals(now)
 	}
 }

@@ -311,16 +311,16 @@ func TestChargeRevocations(t *testing.T) {
 }
 
 func TestRevocationBucketRefillsAndIsEvictedOnlyWhenFull(t *testing.T) {
-	var limiter revocationLimiter
+	var limiter debtTable
 	charge := func(now time.Duration, count uint32) bool {
-		limiter.evictFullBuckets(now)
-		isAllowed, err := limiter.charge(now, "client:a", 60, count)
+		limiter.removeEndedDebts(now)
+		isAllowed, err := limiter.chargeCount(now, "client:a", 60, count)
 		require.NoError(t, err)
 		return isAllowed
 	}
 	require.True(t, charge(0, 60))
 	require.False(t, charge(10*time.Second, 11))
 	require.True(t, charge(10*time.Second, 10))
-	limiter.evictFullBuckets(70 * time.Second)
-	require.Empty(t, limiter.buckets)
+	limiter.removeEndedDebts(70 * time.Second)
+	require.Empty(t, limiter.debts)
 }
