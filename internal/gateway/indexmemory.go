@@ -1,17 +1,52 @@
 package gateway
 
 import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
-// measureIndexUsage returns nil while the shard is not loaded.
+// usageReportInterval is the period and the timeout of the reports to the leaders. Each write carries a measurement too.
+const usageReportInterval = time.Second
+
+// measureIndexUsage returns an empty measurement while the shard is not loaded. The leader then uses that of another gateway.
 func (s *shard) measureIndexUsage() *nodepb.IndexUsage {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.holder == nil {
-		return nil
+		return new(nodepb.IndexUsage)
 	}
 	return &nodepb.IndexUsage{Sequence: s.holder.Base().Sequence, ByteCount: uint64(s.index.GetChargedBytes())}
+}
+
+// runUsageReports keeps the leaders' measurements current without writes, until ctx ends.
+func (g *Gateway) runUsageReports(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for wakeup.Sleep(ctx, usageReportInterval) {
+		for _, store := range g.getSessions() {
+			calls.Go(func() { g.reportIndexUsage(ctx, store) })
+		}
+	}
+}
+
+// reportIndexUsage ignores a failure, which the next report makes up for.
+func (g *Gateway) reportIndexUsage(ctx context.Context, store *session) {
+	usages := map[uint32]*nodepb.IndexUsage{}
+	for _, measured := range g.getShards() {
+		if leader := measured.leader.Load(); leader != nil && leader.session == store {
+			usages[measured.number] = measured.measureIndexUsage()
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, usageReportInterval)
+	defer cancel()
+	if client, err := store.dial(transport.LaneRequest); err == nil && len(usages) > 0 {
+		_, _ = client.ReportIndexUsage(ctx, &nodepb.ReportIndexUsageRequest{Usages: usages})
+	}
 }
 
 // releaseRevokedLists takes one step of the search for revoked tokens in each shard that uses half of its limit. A step

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"maps"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	growthDecayDivisor  = 16
 	// minRecentGrowthBytes is the growth below which a principal is forgotten.
 	minRecentGrowthBytes = 16 << 10
+	// A leader without a measurement assumes that an unmeasuredFreeDivisor-th of the limit is free.
+	unmeasuredFreeDivisor = 8
 )
 
 // indexAccount is a leader's account of the gateway memory that its shard takes. Gateways measure it, which covers
@@ -38,9 +41,9 @@ type indexGrowth struct {
 	byteCount int64
 }
 
-// recordReport ignores a measurement that is older than the last.
+// recordReport ignores a measurement that is empty or older than the last.
 func (a *indexAccount) recordReport(usage *nodepb.IndexUsage) {
-	if usage == nil || usage.GetSequence() < a.reported.GetSequence() {
+	if usage.GetByteCount() == 0 || usage.GetSequence() < a.reported.GetSequence() {
 		return
 	}
 	a.reported = usage
@@ -81,7 +84,26 @@ func (a *indexAccount) decayRecentGrowth(now time.Duration) {
 	maps.DeleteFunc(a.recentBytes, func(_ string, byteCount int64) bool { return byteCount < minRecentGrowthBytes })
 }
 
-// isMeasuredNearLimit disregards the estimates, which only a write replaces with a measurement.
+func (a *indexAccount) estimateCapacity() registry.IndexCapacity {
+	measuredBytes := int64(a.reported.GetByteCount())
+	if a.reported == nil {
+		measuredBytes = a.limitBytes - a.limitBytes/unmeasuredFreeDivisor
+	}
+	return registry.IndexCapacity{LimitBytes: a.limitBytes, UsedBytes: measuredBytes + a.unreportedBytes}
+}
+
+func (s *shardService) ReportIndexUsage(_ context.Context, request *nodepb.ReportIndexUsageRequest) (*nodepb.ReportIndexUsageResponse, error) {
+	for shard, usage := range request.GetUsages() {
+		if running, err := s.store.findLeader(shard); err == nil {
+			running.mutex.Lock()
+			running.index.recordReport(usage)
+			running.mutex.Unlock()
+		}
+	}
+	return &nodepb.ReportIndexUsageResponse{}, nil
+}
+
+// isMeasuredNearLimit disregards the estimates, which can be far too high.
 func (a *indexAccount) isMeasuredNearLimit() bool {
 	return registry.IndexCapacity{LimitBytes: a.limitBytes, UsedBytes: int64(a.reported.GetByteCount())}.IsNearLimit()
 }
@@ -91,7 +113,7 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 	usage, debts, now := evaluated.submission.usage, &l.replica.store.debts, l.options.Clock.Monotonic()
 	quota := registry.Quota{History: l.replica.store.history.getShortage(evaluated.Principal)}
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
-		quota.Index = registry.IndexCapacity{LimitBytes: l.index.limitBytes, UsedBytes: int64(l.index.reported.GetByteCount()) + l.index.unreportedBytes}
+		quota.Index = l.index.estimateCapacity()
 		quota.RecentIndexBytes = l.index.recentBytes[evaluated.Principal]
 	}
 	if evaluated.BytesPerMinute != 0 && debts.bytes.getSeconds(now, evaluated.Principal) >= burstSeconds {

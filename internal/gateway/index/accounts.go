@@ -5,16 +5,14 @@ import (
 	"hash/maphash"
 	"iter"
 	"math"
-	"unsafe"
 
 	"github.com/tessaly/registry/internal/core/registry"
 )
 
 const (
 	// inlineNameSize makes an accountEntry 128 bytes long.
-	inlineNameSize     = 68
-	accountBlockLength = 1024
-	minBucketLength    = 1024
+	inlineNameSize  = 68
+	minBucketLength = 1024
 	// nameOnlyUID marks the entry that keeps a name's revocations while it has no account or token.
 	nameOnlyUID = 0
 	// maxChainedEntries bounds the entries of one name in its bucket. A name has more if it was deleted and created
@@ -51,29 +49,23 @@ func (e *accountEntry) getFacts() registry.AccountFacts {
 	return registry.AccountFacts{Exists: e.exists, Disabled: e.disabled, CreatedSequence: e.createdSequence, RevokedThrough: e.accountRevokedThrough}
 }
 
-type accountBlock [accountBlockLength]accountEntry
-
-var accountBlocks blockPool[accountBlock]
-
 // accountTable is a chained hash table by name whose entries never move.
 type accountTable struct {
 	seed      maphash.Seed
-	blocks    []*accountBlock
+	entries   slab[accountEntry]
 	buckets   []accountReference
 	nameTails cellStore
 	// nameStorage serves readNameOnce.
 	nameStorage Storage
 	// overflow holds, by name and UID, the entries beyond maxChainedEntries. None has an account row or nameOnlyUID.
-	overflow      map[string]map[uint64]accountReference
-	lastReference accountReference
-	firstFree     accountReference
-	count         int
+	overflow map[string]map[uint64]accountReference
+	count    int
 }
 
 func (t *accountTable) hashName(name []byte) uint64 { return maphash.Bytes(t.seed, name) }
 
 func (t *accountTable) getEntry(reference accountReference) *accountEntry {
-	return getElement((*accountEntry)(unsafe.Pointer(t.blocks[reference/accountBlockLength])), uint(reference%accountBlockLength))
+	return t.entries.get(uint32(reference))
 }
 
 func (t *accountTable) readName(entry *accountEntry, storage *Storage) []byte {
@@ -136,12 +128,12 @@ func (t *accountTable) findOrAdd(name []byte, uid uint64) (accountReference, *ac
 		return reference, t.getEntry(reference)
 	}
 	if t.count >= len(t.buckets) {
-		t.growBuckets()
+		t.resizeBuckets(2 * len(t.buckets))
 	}
-	reference := t.allocateEntry()
+	allocated, entry := t.entries.allocate()
+	reference := accountReference(allocated)
 	added.nameTail = t.nameTails.addString(name[copy(added.inlineName[:], name):])
 	added.nameHash = t.hashName(name)
-	entry := t.getEntry(reference)
 	*entry = added
 	t.link(reference, entry)
 	t.count++
@@ -186,24 +178,12 @@ func (t *accountTable) moveToOverflow(name []byte) {
 	}
 }
 
-func (t *accountTable) allocateEntry() accountReference {
-	if reference := t.firstFree; reference != 0 {
-		t.firstFree = t.getEntry(reference).next
-		return reference
-	}
-	t.lastReference++
-	if int(t.lastReference/accountBlockLength) == len(t.blocks) {
-		t.blocks = append(t.blocks, accountBlocks.allocate())
-	}
-	return t.lastReference
-}
-
-// growBuckets doubles the bucket array. It reads the entries in memory order, not through their chains.
-func (t *accountTable) growBuckets() {
-	t.buckets = make([]accountReference, max(2*len(t.buckets), minBucketLength))
-	for reference := accountReference(1); reference <= t.lastReference; reference++ {
-		if entry := t.getEntry(reference); entry.nameLength > 0 && entry.next != notChained {
-			t.link(reference, entry)
+// resizeBuckets takes a power of two. It reads the entries in memory order, not through their chains.
+func (t *accountTable) resizeBuckets(length int) {
+	t.buckets = make([]accountReference, max(length, minBucketLength))
+	for reference, entry := range t.entries.iterateValues {
+		if entry.nameLength > 0 && entry.next != notChained {
+			t.link(accountReference(reference), entry)
 		}
 	}
 }
@@ -216,18 +196,19 @@ func (t *accountTable) removeIfUnused(reference accountReference) {
 	}
 	t.unlink(reference)
 	t.nameTails.releaseString(entry.nameTail)
-	*entry = accountEntry{next: t.firstFree}
-	t.firstFree = reference
-	t.count--
+	t.entries.release(uint32(reference))
+	if t.count--; len(t.buckets) > max(8*t.count, minBucketLength) {
+		t.resizeBuckets(len(t.buckets) / 4)
+	}
 }
 
 func (t *accountTable) computeFootprint() footprint {
-	byteCount := sizeOf(t.buckets) + sizeOfBlocks[accountBlock](len(t.blocks))
-	return t.nameTails.computeFootprint().add(footprint{byteCount, byteCount})
+	byteCount := sizeOf(t.buckets)
+	return t.nameTails.computeFootprint().add(t.entries.computeFootprint()).add(footprint{byteCount, byteCount})
 }
 
 func (t *accountTable) free() {
-	accountBlocks.release(t.blocks)
+	t.entries.free()
 	t.nameTails.free()
 	*t = accountTable{}
 }

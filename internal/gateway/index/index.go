@@ -54,6 +54,7 @@ func New(shardCount uint32) *Index {
 		},
 		accounts: accountTable{
 			seed:      maphash.MakeSeed(),
+			entries:   slab[accountEntry]{isOffHeap: true},
 			nameTails: newCellStore(),
 			overflow:  make(map[string]map[uint64]accountReference),
 		},

@@ -17,7 +17,7 @@ import (
 
 // TestProfilesMatchModel uses enough symbols to fill and empty pages, and to split and merge buckets.
 func TestProfilesMatchModel(t *testing.T) {
-	require.Equal(t, unsafe.Sizeof(tokenBlock{}), unsafe.Sizeof([pageLength]cell{}))
+	require.Equal(t, unsafe.Sizeof(tokenBlock{}), unsafe.Sizeof([maxPageLength]cell{}))
 	type profile struct {
 		scopes, audiences []string
 		limits            registry.RateLimits

@@ -44,7 +44,7 @@ func TestRowEstimateIsAnUpperBound(t *testing.T) {
 		{8, 0, 0}, {255, 0, 0}, {73, 1, 1}, {8, 64, 1}, {150, 5, 33}, {255, 64, 129}, {255, 64, 255},
 	} {
 		x := New(totalPartitionCount)
-		initialHeap, estimatedBytes := measureLiveHeap(), int64(sizeOfBlocks[accountBlock](1)+x.GetChargedBytes())
+		initialHeap, estimatedBytes := measureLiveHeap(), int64(sizeOfBlocks[tokenBlock](1)+x.GetChargedBytes())
 		for number := range rowCount {
 			name := buildDistinctList(number, 1, shape.nameLength)[0]
 			scopes := buildDistinctList(number, shape.itemCount, shape.itemLength)
