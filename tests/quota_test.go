@@ -77,17 +77,20 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 		require.FailNow(t, "the writer was not refused")
 		return nil
 	}
-	requireRelease := func(operations ...client.Operation) {
-		_, err := writer.WriteBatch(c.ctx, operations)
-		require.NoError(t, err)
+	waitForRelease := func() {
 		for _, name := range c.listGateways() {
 			c.waitUntil(func() error {
 				if ratio := readRatio(name); ratio > 0.25 {
-					return fmt.Errorf("node=%s: ratio=%f after operation=%T", name, ratio, operations[0])
+					return fmt.Errorf("node=%s: ratio=%f, expected a release", name, ratio)
 				}
 				return nil
 			})
 		}
+	}
+	requireRelease := func(operations ...client.Operation) {
+		_, err := writer.WriteBatch(c.ctx, operations)
+		require.NoError(t, err)
+		waitForRelease()
 	}
 
 	issued := issueUntilRefused(account)
@@ -111,6 +114,28 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 	c.startNodes("c1")
 	c.requireInvalid(issued[0].Token, reasonRevoked)
 	require.Less(t, readRatio("c1"), 0.25, "a snapshot loads no list of a revoked token")
+}
+
+// No write follows the change of the limit, as none need follow an election.
+func TestFullIndexIsSweptWithoutAWrite(t *testing.T) {
+	const account = "bulk/tokens"
+	c := &restoreCluster{testCluster: startCluster(t, devcluster.Options{ShardCount: 1})}
+	c.pinLeader(account, "b1")
+	c.commitWrite(client.CreateAccount{Name: account})
+	for batchIndex := range 60 {
+		c.writeInBulk(100, func(index int) client.Operation {
+			return client.IssueToken{Account: account, Audiences: buildLongestNames(fmt.Sprint(100*batchIndex+index), registry.MaxAudienceCount)}
+		})
+	}
+	c.commitWrite(client.DeleteAccount{Name: account})
+	c.pinLeader(account, "a1")
+	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = 64 * config.MiB })
+	c.waitUntil(func() error {
+		if tokenCount := c.readMetric("a1", "tessaly_gateway_index_tokens"); tokenCount > 0 {
+			return fmt.Errorf("token_count=%.0f, expected the sweep of the deleted account", tokenCount)
+		}
+		return nil
+	})
 }
 
 // The requests are small, but each rewrites an account row of 16 KiB.

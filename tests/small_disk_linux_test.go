@@ -26,36 +26,50 @@ const (
 	smallDiskWriteRate = 25 << 20
 )
 
-// runOnSmallDisks repeats the test in a process with a private mount namespace, where each store has a tmpfs.
+// enterMountNamespace reports whether the process has a private mount namespace. If not, it repeats the test in one that has.
+func enterMountNamespace(t *testing.T) bool {
+	if os.Getenv(mountNamespaceVariable) != "" {
+		return true
+	}
+	acquireClusterSlot(t)
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), mountNamespaceVariable+"=1", runCommandVariable+"=")
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, string(output))
+	return false
+}
+
+// mountSmallDisk restarts a node with its data on a tmpfs.
+func (c *testCluster) mountSmallDisk(name, diskSize string) {
+	t := c.t
+	require.NoError(t, c.StopNodes(name))
+	directory := c.getNode(name).DataDirectory
+	require.NoError(t, os.Rename(directory, directory+".original"))
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=700,size="+diskSize))
+	t.Cleanup(func() {
+		require.NoError(t, c.KillNodes(name))
+		require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH))
+	})
+	require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".original")))
+	c.startNodes(name)
+}
+
+// runOnSmallDisks gives each store a tmpfs.
 func runOnSmallDisks(t *testing.T, diskSize, memtableSize string, hasVault bool, scenario func(*restoreCluster)) {
-	if os.Getenv(mountNamespaceVariable) == "" {
-		acquireClusterSlot(t)
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		command.Env = append(os.Environ(), mountNamespaceVariable+"=1", runCommandVariable+"=")
-		command.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
-			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		}
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, string(output))
+	if !enterMountNamespace(t) {
 		return
 	}
 	c := startClusterWithVault(t, devcluster.Options{DisableVault: !hasVault, ConfigOverrides: map[string]any{
 		"store.minimum_free_space": "200MiB", "store.memtable_size": memtableSize, "raft.retained_log_size": "16MiB", "raft.segment_size": "4MiB",
 	}})
 	for _, name := range c.listGateways() {
-		require.NoError(t, c.StopNodes(name))
-		directory := c.getNode(name).DataDirectory
-		require.NoError(t, os.Rename(directory, directory+".original"))
-		require.NoError(t, os.Mkdir(directory, 0o700))
-		require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=700,size="+diskSize))
-		t.Cleanup(func() {
-			require.NoError(t, c.KillNodes(name))
-			require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH))
-		})
-		require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".original")))
-		c.startNodes(name)
+		c.mountSmallDisk(name, diskSize)
 		c.waitUntilHealthy()
 	}
 	scenario(&restoreCluster{testCluster: c})

@@ -139,6 +139,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	loaders.Go(func() { g.admission.cpu.Run(ctx, g.admission.checks.ObserveDelay) })
 	loaders.Go(func() { g.admission.checks.Run(ctx) })
 	loaders.Go(func() { g.prober.run(ctx, &g.router) })
+	loaders.Go(func() { g.runUsageReports(ctx) })
 	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
 	for _, loaded := range shards {
 		loaders.Go(func() { loader.keepLoaded(ctx, loaded) })

@@ -10,7 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
-// usageReportInterval is the period and the timeout of the reports to the leaders. Each write carries a measurement too.
+// usageReportInterval is the period and the timeout of the reports to the stores. Each write carries a measurement too.
 const usageReportInterval = time.Second
 
 // measureIndexUsage returns an empty measurement while the shard is not loaded. The leader then uses that of another gateway.
@@ -23,29 +23,27 @@ func (s *shard) measureIndexUsage() *nodepb.IndexUsage {
 	return &nodepb.IndexUsage{Sequence: s.holder.Base().Sequence, ByteCount: uint64(s.index.GetChargedBytes())}
 }
 
-// runUsageReports keeps the leaders' measurements current without writes, until ctx ends.
+// runUsageReports keeps the stores' measurements current without writes, until ctx ends.
 func (g *Gateway) runUsageReports(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for wakeup.Sleep(ctx, usageReportInterval) {
+		request := &nodepb.ReportIndexUsageRequest{Usages: map[uint32]*nodepb.IndexUsage{}}
+		for _, measured := range g.getShards() {
+			request.Usages[measured.number] = measured.measureIndexUsage()
+		}
 		for _, store := range g.getSessions() {
-			calls.Go(func() { g.reportIndexUsage(ctx, store) })
+			calls.Go(func() { sendUsageReport(ctx, store, request) })
 		}
 	}
 }
 
-// reportIndexUsage ignores a failure, which the next report makes up for.
-func (g *Gateway) reportIndexUsage(ctx context.Context, store *session) {
-	usages := map[uint32]*nodepb.IndexUsage{}
-	for _, measured := range g.getShards() {
-		if leader := measured.leader.Load(); leader != nil && leader.session == store {
-			usages[measured.number] = measured.measureIndexUsage()
-		}
-	}
+// sendUsageReport ignores a failure, which the next report makes up for.
+func sendUsageReport(ctx context.Context, store *session, request *nodepb.ReportIndexUsageRequest) {
 	ctx, cancel := context.WithTimeout(ctx, usageReportInterval)
 	defer cancel()
-	if client, err := store.dial(transport.LaneRequest); err == nil && len(usages) > 0 {
-		_, _ = client.ReportIndexUsage(ctx, &nodepb.ReportIndexUsageRequest{Usages: usages})
+	if client, err := store.dial(transport.LaneRequest); err == nil {
+		_, _ = client.ReportIndexUsage(ctx, request)
 	}
 }
 

@@ -86,5 +86,7 @@ func (s *feedService) AcknowledgeArchive(ctx context.Context, request *nodepb.Ac
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), request.GetHeads())
+	identity, _ := s.store.options.IdentifyCaller(ctx) // identifyCopy has checked it.
+	s.store.vaultNodes.recordReport(s.store.options.Clock.Monotonic(), identity, request)
 	return &nodepb.AcknowledgeArchiveResponse{}, nil
 }

@@ -17,8 +17,9 @@ const (
 	sustainedFillTime = 7 * 24 * time.Hour
 	// minSustainableRate, in bytes per second, also applies until a vault node has reported its space.
 	minSustainableRate = 256
-	// minRefusedExcessBytes is the excess below which no principal is refused.
+	// No principal is refused whose excess is below minRefusedExcessBytes, or below toleratedBurst of the sustainable rate.
 	minRefusedExcessBytes = 4 << 20
+	toleratedBurst        = 30 * time.Second
 )
 
 // historyQuota keeps one principal from using up the vault's space or the backlog budget, after which the history of
@@ -83,6 +84,11 @@ func (s historyState) computeRemainingBytes() int64 {
 	return max(s.space.usableBytes-s.unarchivedBytes, 0)
 }
 
+func (s historyState) computeSustainableBytes(duration time.Duration) int64 {
+	bytesPerSecond := max(float64(s.space.totalBytesPerShard)*float64(s.replicaCount)/sustainedFillTime.Seconds(), minSustainableRate)
+	return int64(bytesPerSecond * duration.Seconds())
+}
+
 // classifyUsage requires q.mutex.
 func (q *historyQuota) classifyUsage(usage *historyUsage) {
 	if !q.state.isReported {
@@ -90,8 +96,9 @@ func (q *historyQuota) classifyUsage(usage *historyUsage) {
 	}
 	// A principal that fills the vault reaches its limit while about as much is usable. If far less is, the space went
 	// elsewhere, and a full vault must not stop the ordinary writers.
-	isCause := usage.isFillingVault || q.state.space.usableBytes >= usage.excessBytes/4
-	usage.isFillingVault = isCause && usage.excessBytes >= max(q.state.computeRemainingBytes(), minRefusedExcessBytes)
+	usableBytes, burstBytes := q.state.space.usableBytes, q.state.computeSustainableBytes(toleratedBurst)
+	isCause := usage.isFillingVault && usableBytes > 0 || usableBytes >= usage.excessBytes/4
+	usage.isFillingVault = isCause && usage.excessBytes >= max(q.state.computeRemainingBytes(), minRefusedExcessBytes, burstBytes)
 }
 
 // updateState also lets each excess decay, as of the monotonic time now.
@@ -101,8 +108,7 @@ func (q *historyQuota) updateState(now time.Duration, state historyState) {
 	if !state.isReported {
 		state.space = q.state.space
 	}
-	sustainableRate := max(float64(state.space.totalBytesPerShard)*float64(state.replicaCount)/sustainedFillTime.Seconds(), minSustainableRate)
-	decayBytes := int64(sustainableRate * (now - cmp.Or(q.updateTime, now)).Seconds())
+	decayBytes := state.computeSustainableBytes(now - cmp.Or(q.updateTime, now))
 	q.state, q.hasSpace, q.updateTime = state, q.hasSpace || state.isReported, now
 	for principal, usage := range q.principals {
 		if !q.hasSpace {

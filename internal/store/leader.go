@@ -114,6 +114,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 	})
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
+	r.store.debts.adoptByteDebts(l.options.Clock.Monotonic())
 	r.store.ledShardCount.Add(1)
 	defer r.store.ledShardCount.Add(-1)
 	// A gateway writes here as soon as it hears of the term.
@@ -244,8 +245,8 @@ func (l *leader) proposeSweepStep() {
 	// Half a tick keeps the period from rounding up to the following tick.
 	l.nextSweepTime = now + idleInterval - tickInterval/2
 	l.proposeOwnEntry(func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
-		isShortOfSpace, _ := l.options.GetSpaceShortage(GetGroup(l.replica.shard))
-		l.sweeper.IsShortOfCapacity = isShortOfSpace || l.index.isMeasuredNearLimit()
+		isShortOfSpace, _, _ := l.options.GetSpaceShortage(GetGroup(l.replica.shard))
+		l.sweeper.IsShortOfCapacity = isShortOfSpace || now < time.Duration(l.replica.earlySweepEndTime.Load())
 		outcome, hasMore, err := l.sweeper.Step(reader, environment, now)
 		if hasMore {
 			l.nextSweepTime = now

@@ -58,8 +58,8 @@ type Options struct {
 	// It yields to an overloaded store; see multiraft.Host.IsOverloaded.
 	MinRestoreRate int64
 	// GetSpaceShortage, if set, reports whether a group's quorum needs a disk that is using its reserve, and one that
-	// has used half of it. It must not block.
-	GetSpaceShortage func(group uint32) (isShort, isOut bool)
+	// has used half of it, or whether too few disks have reported to tell. It must not block.
+	GetSpaceShortage func(group uint32) (isShort, isOut, isUnknown bool)
 	// ReserveBytes is store.minimum_free_space.
 	ReserveBytes int64
 	// HasRecentChecks, if set, is that of the gateway in this process. Background work yields to its checks.
@@ -95,7 +95,7 @@ func (o *Options) normalize() error {
 	o.Clock = cmp.Or(o.Clock, new(clock.Clock))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	if o.GetSpaceShortage == nil {
-		o.GetSpaceShortage = func(uint32) (isShort, isOut bool) { return false, false }
+		o.GetSpaceShortage = func(uint32) (isShort, isOut, isUnknown bool) { return false, false, false }
 	}
 	if o.MajorityTime == nil {
 		o.MajorityTime = clock.NewMajority(o.Clock)

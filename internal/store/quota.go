@@ -20,6 +20,8 @@ const (
 	minRecentGrowthBytes = 16 << 10
 	// A leader without a measurement assumes that an unmeasuredFreeDivisor-th of the limit is free.
 	unmeasuredFreeDivisor = 8
+	// earlySweepDuration keeps the sweep of deleted accounts from stopping just below the usage that started it.
+	earlySweepDuration = 5 * time.Minute
 )
 
 // indexAccount is a leader's account of the gateway memory that its shard takes. Gateways measure it, which covers
@@ -93,7 +95,11 @@ func (a *indexAccount) estimateCapacity() registry.IndexCapacity {
 }
 
 func (s *shardService) ReportIndexUsage(_ context.Context, request *nodepb.ReportIndexUsageRequest) (*nodepb.ReportIndexUsageResponse, error) {
+	now, limitBytes := s.store.options.Clock.Monotonic(), s.store.options.Topology.GetShardIndexLimit()
 	for shard, usage := range request.GetUsages() {
+		if found := s.store.getReplica(shard); found != nil {
+			found.observeIndexUsage(now, usage, limitBytes)
+		}
 		if running, err := s.store.findLeader(shard); err == nil {
 			running.mutex.Lock()
 			running.index.recordReport(usage)
@@ -103,9 +109,12 @@ func (s *shardService) ReportIndexUsage(_ context.Context, request *nodepb.Repor
 	return &nodepb.ReportIndexUsageResponse{}, nil
 }
 
-// isMeasuredNearLimit disregards the estimates, which can be far too high.
-func (a *indexAccount) isMeasuredNearLimit() bool {
-	return registry.IndexCapacity{LimitBytes: a.limitBytes, UsedBytes: int64(a.reported.GetByteCount())}.IsNearLimit()
+// observeIndexUsage starts or extends the early sweep if a measurement is near the limit. Followers track that too, so
+// a new leader continues the sweep.
+func (r *replica) observeIndexUsage(now time.Duration, usage *nodepb.IndexUsage, limitBytes int64) {
+	if (registry.IndexCapacity{LimitBytes: limitBytes, UsedBytes: int64(usage.GetByteCount())}).IsNearLimit() {
+		r.earlySweepEndTime.Store(int64(now + earlySweepDuration))
+	}
 }
 
 // evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
@@ -113,6 +122,7 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 	usage, debts, now := evaluated.submission.usage, &l.replica.store.debts, l.options.Clock.Monotonic()
 	quota := registry.Quota{History: l.replica.store.history.getShortage(evaluated.Principal)}
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
+		l.replica.observeIndexUsage(now, evaluated.IndexUsage, l.index.limitBytes)
 		quota.Index = l.index.estimateCapacity()
 		quota.RecentIndexBytes = l.index.recentBytes[evaluated.Principal]
 	}

@@ -43,6 +43,8 @@ type replica struct {
 	snapshotIndex          atomic.Uint64
 	installedSnapshotCount atomic.Uint64
 	retention              retention
+	// earlySweepEndTime is the monotonic time until which the shard counts as short of index memory.
+	earlySweepEndTime atomic.Int64
 	// proposals includes every proposal of committed that this process has applied and the log retains.
 	proposals proposalIndex
 
@@ -141,6 +143,7 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 		// A running leader whose own proposal breaks the chain has wrong in-flight state, and must stop.
 		return nil, err
 	}
+	r.recordHistoryGrowth(entries)
 	r.committed.Store(next)
 	if running != nil && len(entries) > 0 && raftEntry.Index > r.published.Load().GetIndex() {
 		running.publisher.Commit(entries, position)

@@ -274,7 +274,7 @@ func (s *Store) runMaintenance() error {
 		s.advanceTruncationLimits()
 		s.trackVault(s.options.Clock.Monotonic())
 		s.debts.removeEndedDebts(now)
-		s.principals.evictIdlePrincipals(now)
+		s.principals.evictIdlePrincipals()
 	}
 }
 

@@ -54,7 +54,8 @@ func (t *vaultNodeTable) recordReport(now time.Duration, caller pki.Identity, re
 	if t.nodes == nil {
 		t.nodes = make(map[string]vaultNodeReport)
 	}
-	previous, isKnown := t.nodes[caller.Name]
+	key := caller.Copy + "/" + caller.Name
+	previous, isKnown := t.nodes[key]
 	if !isKnown && len(t.nodes) >= maxVaultNodes {
 		return
 	}
@@ -66,7 +67,7 @@ func (t *vaultNodeTable) recordReport(now time.Duration, caller pki.Identity, re
 		}
 		report.shards[shard] = progress
 	}
-	t.nodes[caller.Name] = report
+	t.nodes[key] = report
 }
 
 func (t *vaultNodeTable) removeSilentNodes(now time.Duration) {

@@ -174,7 +174,7 @@ func (s *Server) createIngester(context.Context) (err error) {
 	s.ingester = ingest.New(ingest.Options{
 		Archive: s.archive, Stores: s.stores, Peers: peers, Clock: s.clock, Logger: s.logger,
 		FlushInterval: s.config.FlushInterval.Duration, ImageInterval: s.config.ImageInterval.Duration,
-		VerifyInterval: s.config.VerifyInterval.Duration, Retention: s.config.Retention.Duration,
+		VerifyInterval: s.config.VerifyInterval.Duration, Retention: s.config.Retention.Duration, MeasureSpace: s.config.measureSpace,
 	})
 	return nil
 }

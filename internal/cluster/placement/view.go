@@ -31,6 +31,8 @@ type clusterView struct {
 
 type storeView struct {
 	node *nodepb.Node
+	// hasReport means that the store has answered a recent probe.
+	hasReport bool
 	// stable means reachable for at least minReachableDuration.
 	stable         bool
 	unreachableFor time.Duration
@@ -58,7 +60,7 @@ func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now,
 		case peer.Report == nil:
 			store.unreachableFor = now - peer.Since
 		case peer.Report.Node.GetStoreId() == node.StoreId:
-			store.stable = now-peer.Since >= minReachableDuration
+			store.hasReport, store.stable = true, now-peer.Since >= minReachableDuration
 			store.acceptsLeaders, store.lowOnSpace = peer.Report.AcceptsLeaders, peer.Report.LowOnSpace
 			store.outOfSpace, store.diskStalled = peer.Report.OutOfSpace, peer.Report.DiskStalled
 			store.hasTopology, store.unsettledGroups = peer.Report.TopologyVersion == current.Version, peer.Report.UnsettledGroups

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+)
+
+const (
+	simulatedStepSeconds = 10
+	standardBytesPerStep = 6000 * 2400 * simulatedStepSeconds
+	standardVaultBytes   = 20e12
+)
+
+// simulatedVault archives at once whatever its quota admits, while it has space.
+type simulatedVault struct {
+	quota historyQuota
+	space archiveSpace
+	now   time.Duration
+}
+
+func (v *simulatedVault) advanceOneStep() {
+	v.now += simulatedStepSeconds * time.Second
+	v.quota.updateState(v.now, historyState{space: v.space, isReported: true, replicaCount: 1, backlogLimitBytes: DefaultBacklogBudgetBytes})
+}
+
+func (v *simulatedVault) tryWrite(principal string, byteCount int64) (isAdmitted bool) {
+	if v.quota.getShortage(principal).IsFillingVault {
+		return false
+	}
+	v.quota.addBytes(principal, byteCount)
+	v.space.usableBytes = max(v.space.usableBytes-byteCount, 0)
+	return true
+}
+
+func TestStandardLoadIsNotRefusedWhileItFillsAVaultOfHalfTheSize(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: standardVaultBytes / 2, totalBytesPerShard: standardVaultBytes / 2}}
+	for vault.now < 14*24*time.Hour {
+		vault.advanceOneStep()
+		require.True(t, vault.tryWrite("client:issuer", standardBytesPerStep), "now=%s", vault.now)
+	}
+	require.Zero(t, vault.space.usableBytes)
+}
+
+func TestFloodIsRefusedUntilTheVaultHasSpaceAgain(t *testing.T) {
+	const initialBytes = 3e12
+	vault := &simulatedVault{space: archiveSpace{usableBytes: initialBytes, totalBytesPerShard: standardVaultBytes}}
+	for vault.now < 14*24*time.Hour {
+		vault.advanceOneStep()
+		vault.tryWrite("token:flood", 4<<30*simulatedStepSeconds/60)
+		require.True(t, vault.tryWrite("client:issuer", standardBytesPerStep), "now=%s", vault.now)
+		vault.space.usableBytes += standardBytesPerStep // As much expires.
+		require.Greater(t, vault.space.usableBytes, int64(initialBytes/3))
+	}
+	require.False(t, vault.tryWrite("token:flood", 1))
+	vault.quota.updateState(vault.now, historyState{replicaCount: 1, backlogLimitBytes: DefaultBacklogBudgetBytes})
+	require.False(t, vault.tryWrite("token:flood", 1), "while the vault is absent")
+	vault.space.usableBytes += initialBytes
+	vault.advanceOneStep()
+	require.True(t, vault.tryWrite("token:flood", 1))
+}
+
+func TestVaultThatOtherFilesHaveFilledRefusesNoWriter(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 1 << 30, totalBytesPerShard: 1 << 30}}
+	for range 10 {
+		vault.advanceOneStep()
+		require.True(t, vault.tryWrite("client:issuer", 100<<20))
+		vault.space.usableBytes = 1 << 20
+	}
+}
+
+func TestSpaceIsThatOfTheSecondBestCopysFullestNode(t *testing.T) {
+	var table vaultNodeTable
+	for name, usableBytes := range map[string]uint64{"a1": 900, "b1": 800, "b2": 500, "c1": 1} {
+		table.recordReport(0, pki.Identity{Name: name, Copy: name[:1]}, &nodepb.AcknowledgeArchiveRequest{
+			Heads: map[uint32]*logentry.Position{0: nil, 1: nil}, Space: &nodepb.ArchiveSpace{UsableBytes: usableBytes, TotalBytes: 2000},
+		})
+	}
+	space, _ := table.findSpace()
+	require.Equal(t, archiveSpace{usableBytes: 500, totalBytesPerShard: 1000}, space)
+	table.removeSilentNodes(copyContactTimeout)
+	_, isReported := table.findSpace()
+	require.False(t, isReported)
+}
