@@ -10,6 +10,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -96,6 +97,10 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 }
 
 func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, stream nodepb.ShardService_ReadValiditySnapshotServer) error {
+	// Only a gateway of the first release asks for unpacked rows. It calls every imported token malformed, so it must not become ready.
+	if !request.GetAcceptsPackedRows() && topology.ComputeFormatLevel(s.store.options.Topology.Get()) >= logentry.AliasFormatLevel {
+		return status.Error(codes.FailedPrecondition, "the cluster may have imported tokens, which this gateway's release does not know: upgrade it")
+	}
 	return s.store.readView(request.GetShard(), func(view *statedb.View) error {
 		state, err := view.ReadAppliedState()
 		if err != nil {

@@ -1,0 +1,25 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+func TestNodeOfAnEarlierReleaseIsRefusedOnceAllAreUpgraded(t *testing.T) {
+	for _, change := range []*nodepb.TopologyChange{
+		{Change: &nodepb.TopologyChange_AddNode{AddNode: &nodepb.Node{Name: "gateway", Zone: "a", Gateway: true}}},
+		{Change: &nodepb.TopologyChange_UpdateNode{UpdateNode: &nodepb.Node{Name: "c1", Zone: "c", Gateway: true, StoreId: 399}}},
+	} {
+		current := buildTopology(t, 1, 1, 1, 1)
+		for _, node := range current.Nodes {
+			_, err := applyChange(buildSettledView(current, nil), change)
+			require.NoError(t, err)
+			node.FormatLevel = 1
+		}
+		_, err := applyChange(buildSettledView(current, nil), change)
+		require.ErrorContains(t, err, "format_level=0, expected at least 1")
+	}
+}
