@@ -130,12 +130,18 @@ func (m *Monitor) listTargets(current *nodepb.Topology) map[string]bool {
 // probeRepeatedly probes at once, because a store cannot lead until it has probed every other. It shortens the first
 // pause at random, so that the later probes of a large cluster do not arrive in bursts.
 func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
+	// previous is the topology that this node held at the last probe. A peer that can reach a store usually has it by the next one.
+	var previous *nodepb.Topology
 	for pause := rand.N(m.schedule.Load().getInterval(name)); ctx.Err() == nil; pause = m.schedule.Load().getInterval(name) {
 		sent := m.options.Clock.Monotonic()
 		report, err := m.Probe(ctx, name)
 		if ctx.Err() == nil {
 			m.recordProbe(name, sent, report, err)
 		}
+		if err == nil && report.TopologyVersion < previous.GetVersion() {
+			m.sendTopology(ctx, name, report)
+		}
+		previous = m.options.Topology.Get()
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
@@ -160,6 +166,25 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 		return nil, err
 	}
 	return report, m.options.Topology.Update(report.Topology)
+}
+
+// sendTopology updates a store that may know none of the current stores, and so cannot ask them. Both nodes must be stores
+// of the topology. The store ID shows that the peer's data directory belongs to this cluster, and not to a later one with its name.
+func (m *Monitor) sendTopology(ctx context.Context, name string, report *nodepb.ProbeResponse) {
+	cache := m.options.Topology
+	self, _ := cache.NodeByName(m.options.Name)
+	peer, _ := cache.NodeByStoreID(report.Node.GetStoreId())
+	if self.GetStoreId() == 0 || peer.GetName() != name {
+		return
+	}
+	connection, err := m.options.Dialer.DialNode(name, transport.LaneControl)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request := &nodepb.ReplaceTopologyRequest{ExpectedVersion: report.TopologyVersion, Topology: cache.Get()}
+	_, _ = nodepb.NewRecoveryPeerServiceClient(connection).ReplaceTopology(ctx, request) // The next probe repeats a failed call.
 }
 
 func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.ProbeResponse, err error) {

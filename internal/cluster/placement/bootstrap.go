@@ -28,9 +28,8 @@ const (
 // Bootstrap forms a cluster of this node and its configured peers unless one of them already belongs to
 // a cluster, and waits until every group has a leader. A shardCount of zero accepts any count.
 //
-// One store, the first by name, decides: it keeps the first plan that reaches it, and the others learn the
-// plan from probes. Every node must have the same configured members, so that concurrent calls agree on
-// that store. Every node must be reachable, so that empty nodes cannot form a second cluster beside one
+// One node decides (see selectDecider): it keeps the first plan that reaches it, and the others learn the
+// plan from probes. Every node must be reachable, so that empty nodes cannot form a second cluster beside one
 // that is down.
 func (m *Manager) Bootstrap(ctx context.Context, shardCount uint32) (*tessalyv1.BootstrapResponse, error) {
 	created := false
@@ -58,7 +57,7 @@ func (m *Manager) Bootstrap(ctx context.Context, shardCount uint32) (*tessalyv1.
 
 // proposeFirstTopology leaves a topology in the cache unless it returns an error.
 func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (proposed bool, err error) {
-	nodes, err := m.ProbeConfiguredMembers(ctx)
+	nodes, decider, err := m.ProbeConfiguredMembers(ctx)
 	if m.options.Topology.Get() != nil {
 		return false, nil
 	}
@@ -69,7 +68,6 @@ func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (
 	if err != nil {
 		return false, apierror.New(reasonPrecondition, "bootstrap: %v", err)
 	}
-	decider := planned.Nodes[slices.IndexFunc(planned.Nodes, func(node *nodepb.Node) bool { return node.StoreId != 0 })]
 	client, err := m.dialMembership(decider.Name)
 	if err != nil {
 		return false, err
@@ -82,9 +80,10 @@ func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (
 }
 
 // ProbeConfiguredMembers describes this node and its configured peers, which must all be running without a topology.
-func (m *Manager) ProbeConfiguredMembers(ctx context.Context) ([]*nodepb.Node, error) {
+// It also returns the one that decides between concurrent bootstraps and rebuilds.
+func (m *Manager) ProbeConfiguredMembers(ctx context.Context) (nodes []*nodepb.Node, decider *nodepb.Node, err error) {
 	members := m.options.ConfiguredMembers
-	nodes := make([]*nodepb.Node, len(members))
+	reports := make([]*nodepb.ProbeResponse, len(members))
 	var probes errgroup.Group
 	for index, name := range members {
 		probes.Go(func() error {
@@ -92,15 +91,47 @@ func (m *Manager) ProbeConfiguredMembers(ctx context.Context) ([]*nodepb.Node, e
 			if err != nil {
 				return apierror.New(reasonUnavailable, "bootstrap: node %q is unreachable: %v", name, err)
 			}
-			if !slices.Equal(report.ConfiguredMembers, members) {
-				return apierror.New(reasonPrecondition, "bootstrap: node %q has peers=%q, expected %q as on node %q",
-					name, report.ConfiguredMembers, members, m.options.Self.Name)
-			}
-			nodes[index] = report.Node
+			reports[index] = report
 			return nil
 		})
 	}
-	return nodes, probes.Wait()
+	if err := probes.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for _, report := range reports {
+		nodes = append(nodes, report.Node)
+	}
+	decider, err = selectDecider(reports, reports[slices.Index(members, m.options.Self.Name)])
+	return nodes, decider, err
+}
+
+// selectDecider takes the reports of the members that own lists, in name order. No member may list another node. A node
+// that was added later is absent from the lists of the earlier ones, so the decider is the first store among the nodes that all
+// list. Those must list exactly each other. Any two calls that have a member in common then select the same decider.
+func selectDecider(reports []*nodepb.ProbeResponse, own *nodepb.ProbeResponse) (decider *nodepb.Node, err error) {
+	common := slices.Clone(own.ConfiguredMembers)
+	for _, report := range reports {
+		common = slices.DeleteFunc(common, func(name string) bool { return !slices.Contains(report.ConfiguredMembers, name) })
+	}
+	isConsistent := len(common) > 0
+	for _, report := range reports {
+		allowed := own.ConfiguredMembers
+		if slices.Contains(common, report.Node.GetName()) {
+			allowed = common
+			if decider == nil || decider.StoreId == 0 && report.Node.GetStoreId() != 0 {
+				decider = report.Node
+			}
+		}
+		isConsistent = isConsistent && !slices.ContainsFunc(report.ConfiguredMembers, func(name string) bool { return !slices.Contains(allowed, name) })
+	}
+	if isConsistent {
+		return decider, nil
+	}
+	different := reports[slices.IndexFunc(reports, func(report *nodepb.ProbeResponse) bool {
+		return !slices.Equal(report.ConfiguredMembers, own.ConfiguredMembers)
+	})]
+	return nil, apierror.New(reasonPrecondition, "bootstrap: node %q has peers=%q, expected %q as on node %q",
+		different.Node.GetName(), different.ConfiguredMembers, own.ConfiguredMembers, own.Node.GetName())
 }
 
 func (m *Manager) dialMembership(name string) (nodepb.MembershipServiceClient, error) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,8 +23,10 @@ type assessment struct {
 	answers  inventory
 	// members are the reachable members in name order, and newNodes those to add.
 	members, newNodes []*nodepb.Node
-	plan              *tessalyv1.RecoveryPlan
-	lostGroups        map[uint32]placement.LostGroup
+	// decider is set only in a rebuild.
+	decider    *nodepb.Node
+	plan       *tessalyv1.RecoveryPlan
+	lostGroups map[uint32]placement.LostGroup
 }
 
 func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRecoveryRequest, operator string) (*tessalyv1.RecoveryPlan, error) {
@@ -114,7 +117,7 @@ func (m *Manager) inspectEmptyCluster(ctx context.Context, a *assessment, shardC
 	if shardCount < 1 || shardCount > token.MaxShardCount {
 		return apierror.New(reasonInvalid, "no node has a topology, so this is a rebuild: shard_count=%d, expected the lost cluster's, 1 to %d", shardCount, token.MaxShardCount)
 	}
-	a.members, err = m.options.Placement.ProbeConfiguredMembers(ctx)
+	a.members, a.decider, err = m.options.Placement.ProbeConfiguredMembers(ctx)
 	if m.options.Topology.Get() != nil {
 		return apierror.New(reasonUnavailable, "a peer has supplied a topology meanwhile")
 	}
@@ -170,13 +173,14 @@ func (a *assessment) findHighestCounter() uint64 {
 	return highest
 }
 
-// installTopology lets one node decide between concurrent recoveries and bootstraps: the first reachable store by name,
-// as in a bootstrap, among the members. If no member store is reachable, this node decides.
+// installTopology lets one node decide between concurrent recoveries and bootstraps: in a rebuild the one that a bootstrap
+// would use, and otherwise the first reachable member store by name. If no member store is reachable, this node decides.
 func (m *Manager) installTopology(ctx context.Context, a *assessment, next *nodepb.Topology) error {
 	decider := m.options.Self
 	if index := slices.IndexFunc(a.members, func(node *nodepb.Node) bool { return node.StoreId != 0 }); index >= 0 {
 		decider = a.members[index]
 	}
+	decider = cmp.Or(a.decider, decider)
 	request := &nodepb.ReplaceTopologyRequest{ExpectedVersion: a.topology.Version, Topology: next}
 	request.Recipients = slices.DeleteFunc(listNames(a.members), func(name string) bool { return name == decider.Name })
 	client, err := m.dialPeer(decider.Name)

@@ -35,6 +35,8 @@ type Store struct {
 	// The remaining fields are guarded by Stores.mutex. description is nil while the store does not answer.
 	zone, address string
 	description   *nodepb.DescribeFeedResponse
+	// hasAdvertisedConfigured is set once address has equaled the configured one, which is then no override.
+	hasAdvertisedConfigured bool
 }
 
 // Replica is a reachable store's replica of a shard.
@@ -78,17 +80,34 @@ func (s *Store) close() error {
 	return errors.Join(s.feedConnection.Close(), s.RestoreConnection.Close())
 }
 
-func (s *Stores) addStore(name string) (err error) {
-	store := &Store{Name: name}
-	resolveAddress := func() (string, error) {
+// listAddresses requires s.mutex. It always includes a configured address, so that no store's description can keep the
+// vault from another store.
+func (s *Stores) listAddresses(store *Store) []string {
+	configured := s.configured[store.Name]
+	if store.hasAdvertisedConfigured && store.address != configured {
+		return []string{configured, store.address}
+	}
+	return []string{cmp.Or(configured, store.address)}
+}
+
+// dialStore returns a connection whose attempts take the store's addresses in turn.
+func (s *Stores) dialStore(store *Store) (*transport.Connection, error) {
+	attemptCount := 0
+	return transport.Dial(s.credentials, store.Name, func() (string, error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return cmp.Or(s.configured[name], store.address), nil
-	}
-	if store.feedConnection, err = transport.Dial(s.credentials, name, resolveAddress); err != nil {
+		addresses := s.listAddresses(store)
+		attemptCount++
+		return addresses[attemptCount%len(addresses)], nil
+	})
+}
+
+func (s *Stores) addStore(name string) (err error) {
+	store := &Store{Name: name}
+	if store.feedConnection, err = s.dialStore(store); err != nil {
 		return err
 	}
-	if store.RestoreConnection, err = transport.Dial(s.credentials, name, resolveAddress); err != nil {
+	if store.RestoreConnection, err = s.dialStore(store); err != nil {
 		return errors.Join(err, store.feedConnection.Close())
 	}
 	store.feed, s.stores[name] = nodepb.NewFeedServiceClient(store.feedConnection), store
@@ -191,6 +210,9 @@ func (s *Stores) updateMember(member *nodepb.FeedStore) error {
 	}
 	store := s.stores[member.GetName()]
 	store.zone, store.address = member.GetZone(), member.GetNodeAddress()
+	if configured, isConfigured := s.configured[store.Name]; isConfigured && configured == store.address {
+		store.hasAdvertisedConfigured = true
+	}
 	return nil
 }
 
