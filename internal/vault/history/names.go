@@ -53,7 +53,7 @@ func (o *Options) parseManifestName(shard uint32, name string) (number uint64, i
 func locateSegmentObject(descriptor *vaultpb.Segment) objectstore.Object {
 	header := descriptor.GetHeader()
 	return objectstore.Object{
-		Name:    fmt.Sprintf("%s/segments/%05x/%016x", formatShardName(header.GetShard()), header.GetId()>>segmentGroupShift, header.GetId()),
+		Name:    fmt.Sprintf("%s/segments/%05x/%016x", formatShardName(header.GetShard()), header.GetId()>>segmentGroupShift, header.GetId()) + descriptor.GetNameSuffix(),
 		Version: descriptor.GetObjectVersion(),
 	}
 }

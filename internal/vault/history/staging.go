@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -193,7 +194,19 @@ func (g *stagedSegment) computeLockTime(retentionNanoseconds int64) time.Time {
 	return retention.ComputeLockTime(now, now, time.Duration(retentionNanoseconds)).Add(time.Hour)
 }
 
+// upload takes a new, unpredictable name if the segment's has other content. A failed attempt reveals the name to the
+// bucket's other writers, and nobody can replace what they store under it.
 func (g *stagedSegment) upload(ctx context.Context, retainUntil time.Time) error {
+	err := g.uploadUnderCurrentName(ctx, retainUntil)
+	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, objectstore.ErrTruncated) {
+		g.store.logger.Error("a foreign object has taken a segment's name", "object", locateSegmentObject(g.descriptor).Name)
+		g.descriptor.NameSuffix, g.descriptor.ObjectVersion = "-"+cryptorand.Text(), ""
+		err = g.uploadUnderCurrentName(ctx, retainUntil)
+	}
+	return err
+}
+
+func (g *stagedSegment) uploadUnderCurrentName(ctx context.Context, retainUntil time.Time) error {
 	options := g.store.options
 	size, sum, err := g.computeHash()
 	if err != nil {

@@ -270,7 +270,9 @@ type Segment struct {
 	// The position of the last entry. Equal to header.after in an image.
 	Last *logentry.Position `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	// Non-zero if the segment holds rows of an image instead of entries.
-	ImageId       uint64 `protobuf:"fixed64,7,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
+	ImageId uint64 `protobuf:"fixed64,7,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
+	// Follows the object's usual name if another party had taken that.
+	NameSuffix    string `protobuf:"bytes,8,opt,name=name_suffix,json=nameSuffix,proto3" json:"name_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,13 @@ func (x *Segment) GetImageId() uint64 {
 		return x.ImageId
 	}
 	return 0
+}
+
+func (x *Segment) GetNameSuffix() string {
+	if x != nil {
+		return x.NameSuffix
+	}
+	return ""
 }
 
 type ShardState struct {
@@ -1048,7 +1057,7 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x123\n" +
 	"\x05after\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x12\x1f\n" +
 	"\vwrapped_key\x18\x04 \x01(\fR\n" +
-	"wrappedKey\"\x8b\x02\n" +
+	"wrappedKey\"\xac\x02\n" +
 	"\aSegment\x12@\n" +
 	"\x06header\x18\x01 \x01(\v2(.tessaly.vault.internal.v1.SegmentHeaderR\x06header\x12%\n" +
 	"\x0eobject_version\x18\x02 \x01(\tR\robjectVersion\x12\x12\n" +
@@ -1057,7 +1066,9 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x05 \x01(\rR\tendOffset\x121\n" +
 	"\x04last\x18\x06 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x19\n" +
-	"\bimage_id\x18\a \x01(\x06R\aimageId\"\xd3\b\n" +
+	"\bimage_id\x18\a \x01(\x06R\aimageId\x12\x1f\n" +
+	"\vname_suffix\x18\b \x01(\tR\n" +
+	"nameSuffix\"\xd3\b\n" +
 	"\n" +
 	"ShardState\x12\x1d\n" +
 	"\n" +
