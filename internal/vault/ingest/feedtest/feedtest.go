@@ -41,6 +41,7 @@ type Cluster struct {
 	// truncated holds the last sequence that each replica has discarded.
 	truncated    map[replica]uint64
 	isCut        func(store, copyName string) bool
+	forgedRows   map[string][]*logentry.Row
 	acknowledged map[acknowledgement]uint64
 	// reportedShardCounts overrides what a store describes, by its name.
 	reportedShardCounts map[string]uint32
@@ -98,6 +99,13 @@ func (c *Cluster) Truncate(shard uint32) {
 // TruncateStore is Truncate for one store.
 func (c *Cluster) TruncateStore(name string, shard uint32) {
 	c.UseLog(shard, func(log *historytest.Log) { c.truncated[replica{name, shard}] = log.GetHead().GetSequence() })
+}
+
+// ForgeImageRows makes one store add rows to its images.
+func (c *Cluster) ForgeImageRows(store string, rows ...*logentry.Row) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.forgedRows = map[string][]*logentry.Row{store: rows}
 }
 
 // SetCut makes a store fail the calls of a vault copy while isCut says so. Nil heals.
@@ -197,6 +205,7 @@ func (s *store) ReadImage(request *nodepb.SnapshotRequest, stream grpc.ServerStr
 	err := s.serve(stream.Context(), func(string) error {
 		position = s.cluster.logs[request.GetShard()].GetHead()
 		rows = s.cluster.logs[request.GetShard()].ComputeRows(position.GetSequence())
+		rows = append(rows, s.cluster.forgedRows[s.credentials.Identity().Name]...)
 		return nil
 	})
 	if err == nil {
