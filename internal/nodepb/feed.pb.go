@@ -396,7 +396,9 @@ type AcknowledgeArchiveRequest struct {
 	// The newest archived position by shard, also after an open gap and during a fork. It releases no entry.
 	Heads map[uint32]*logentry.Position `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Absent if the node cannot measure its disks, or is of an earlier release.
-	Space         *ArchiveSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
+	Space *ArchiveSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
+	// The node's configuration lists no other copy.
+	OnlyCopy      bool `protobuf:"varint,4,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *AcknowledgeArchiveRequest) GetSpace() *ArchiveSpace {
 		return x.Space
 	}
 	return nil
+}
+
+func (x *AcknowledgeArchiveRequest) GetOnlyCopy() bool {
+	if x != nil {
+		return x.OnlyCopy
+	}
+	return false
 }
 
 // ArchiveSpace is a vault node's storage, in bytes of entries.
@@ -618,11 +627,12 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"&\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\x8d\x03\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xaa\x03\n" +
 	"\x19AcknowledgeArchiveRequest\x12W\n" +
 	"\tsequences\x18\x01 \x03(\v29.tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntryR\tsequences\x12K\n" +
 	"\x05heads\x18\x02 \x03(\v25.tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntryR\x05heads\x123\n" +
-	"\x05space\x18\x03 \x01(\v2\x1d.tessaly.node.v1.ArchiveSpaceR\x05space\x1a<\n" +
+	"\x05space\x18\x03 \x01(\v2\x1d.tessaly.node.v1.ArchiveSpaceR\x05space\x12\x1b\n" +
+	"\tonly_copy\x18\x04 \x01(\bR\bonlyCopy\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aW\n" +

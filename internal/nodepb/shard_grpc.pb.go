@@ -56,7 +56,7 @@ type ShardServiceClient interface {
 	// ReportDebts tells a store what principals have used of their rate limits at the calling store, so that a change
 	// of leader refills no limit.
 	ReportDebts(ctx context.Context, in *ReportDebtsRequest, opts ...grpc.CallOption) (*ReportDebtsResponse, error)
-	// ReportIndexUsage gives the store's leaders a gateway's measurements. It ignores the shards that it does not lead.
+	// ReportIndexUsage gives the store a gateway's measurements of all shards.
 	ReportIndexUsage(ctx context.Context, in *ReportIndexUsageRequest, opts ...grpc.CallOption) (*ReportIndexUsageResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
@@ -218,7 +218,7 @@ type ShardServiceServer interface {
 	// ReportDebts tells a store what principals have used of their rate limits at the calling store, so that a change
 	// of leader refills no limit.
 	ReportDebts(context.Context, *ReportDebtsRequest) (*ReportDebtsResponse, error)
-	// ReportIndexUsage gives the store's leaders a gateway's measurements. It ignores the shards that it does not lead.
+	// ReportIndexUsage gives the store a gateway's measurements of all shards.
 	ReportIndexUsage(context.Context, *ReportIndexUsageRequest) (*ReportIndexUsageResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error

@@ -85,7 +85,11 @@ func (s *Store) HasUnarchivedLog(shard uint32) bool {
 	if found == nil || s.options.ArchiveCopyCount == 0 {
 		return false
 	}
-	committed, archived := found.committed.Load(), s.archive.findArchivedSequence(shard, s.options.ArchiveCopyCount)
+	copyCount := s.options.ArchiveCopyCount
+	if s.vaultNodes.hasOnlyOneCopy() {
+		copyCount = 1
+	}
+	committed, archived := found.committed.Load(), s.archive.findArchivedSequence(shard, copyCount)
 	// After a restart, the log has committed entries beyond the state until they are applied again.
 	isReplaying := found.raft.IsVerified() && committed.GetIndex() < found.raft.Status().CommitIndex
 	firstIndex := max(found.getFirstIndex(), found.raft.FindRetentionIndex(s.getLogBudget())+1)

@@ -33,6 +33,7 @@ type vaultNodeTable struct {
 
 type vaultNodeReport struct {
 	copyName    string
+	isOnlyCopy  bool
 	contactTime time.Duration
 	space       *nodepb.ArchiveSpace
 	shards      map[uint32]shardProgress
@@ -59,7 +60,9 @@ func (t *vaultNodeTable) recordReport(now time.Duration, caller pki.Identity, re
 	if !isKnown && len(t.nodes) >= maxVaultNodes {
 		return
 	}
-	report := vaultNodeReport{copyName: caller.Copy, contactTime: now, space: request.GetSpace(), shards: map[uint32]shardProgress{}}
+	report := vaultNodeReport{
+		copyName: caller.Copy, isOnlyCopy: request.GetOnlyCopy(), contactTime: now, space: request.GetSpace(), shards: map[uint32]shardProgress{},
+	}
 	for shard, head := range request.GetHeads() {
 		progress := previous.shards[shard]
 		if head.GetSequence() != progress.sequence {
@@ -74,6 +77,18 @@ func (t *vaultNodeTable) removeSilentNodes(now time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.nodes, func(_ string, report vaultNodeReport) bool { return now-report.contactTime >= copyContactTimeout })
+}
+
+// hasOnlyOneCopy reports whether some node has called, and none of them knows another copy.
+func (t *vaultNodeTable) hasOnlyOneCopy() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, report := range t.nodes {
+		if !report.isOnlyCopy {
+			return false
+		}
+	}
+	return len(t.nodes) > 0
 }
 
 // findSpace returns the space of the copy with the second most, so that one small or faulty copy refuses no write.

@@ -177,7 +177,7 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		}
 		archived[shard.GetNumber()] = sequence
 	}
-	return &nodepb.AcknowledgeArchiveRequest{Sequences: archived, Heads: heads, Space: g.options.MeasureSpace()}
+	return &nodepb.AcknowledgeArchiveRequest{Sequences: archived, Heads: heads, Space: g.options.MeasureSpace(), OnlyCopy: len(g.options.Peers) == 0}
 }
 
 func (g *Ingester) listFollowers() []*follower {
