@@ -8,6 +8,8 @@
 
 **Fix.** All unrecognized callers share 50 reflection requests per second. Requiring a credential would be simpler, but would break `grpcurl list`, which the documents allow without one.
 
+The first attempt allowed a burst of 100. No check failed, but on a saturated host 4 of 5 runs still had elections, and none of 4 runs that asked for a small descriptor: 50 requests of 2 ms each ran at once. Requests now wait for evenly spaced turns.
+
 The health service amplified too. The gateway set its status on every 20 ms tick, and the library wakes every watcher for each call, changed or not. The gateway now publishes only changes. That was found by reading, and not measured.
 
 **Test.** `TestReflectionWithoutACredentialHasARateLimit`.

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"testing"
@@ -38,19 +39,23 @@ func TestReflectionWithoutACredentialHasARateLimit(t *testing.T) {
 	const requestCount = 1000
 	c := startCluster(t, devcluster.Options{})
 	// sendRequests sends all requests before it reads, so their rate does not depend on round trips.
-	sendRequests := func(caller protocolCaller, count int) error {
-		stream, err := reflectionpb.NewServerReflectionClient(caller.connection).ServerReflectionInfo(c.ctx)
-		require.NoError(t, err)
+	sendRequests := func(caller protocolCaller, count int) (firstErr error) {
+		var streams []reflectionpb.ServerReflection_ServerReflectionInfoClient
 		for range count {
+			stream, err := reflectionpb.NewServerReflectionClient(caller.connection).ServerReflectionInfo(c.ctx)
+			require.NoError(t, err)
 			_ = stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}) // Recv reports a failure.
+			require.NoError(t, stream.CloseSend())
+			streams = append(streams, stream)
 		}
-		for index := 0; index < count && err == nil; index++ {
-			_, err = stream.Recv()
+		for _, stream := range streams {
+			_, err := stream.Recv()
+			firstErr = cmp.Or(firstErr, err)
 		}
-		return err
+		return firstErr
 	}
 	anonymous := c.openTokenCaller("a1", "")
-	require.NoError(t, sendRequests(anonymous, 50))
+	require.NoError(t, sendRequests(anonymous, 5))
 	err := sendRequests(anonymous, requestCount)
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	require.ErrorContains(t, err, "requests_per_second=50")

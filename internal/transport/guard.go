@@ -35,9 +35,9 @@ const (
 
 	reflectionServicePrefix = "grpc.reflection."
 	// All unrecognized callers of one version of reflection share this limit, because a request of a few bytes can
-	// cost a millisecond.
+	// cost 2 ms. A burst of them would delay Raft heartbeats.
 	anonymousReflectionsPerSecond = 50
-	anonymousReflectionBurst      = 100
+	maxRateLimitDelay             = 2 * time.Second
 )
 
 // maxRequestBytesByMethod lists the methods whose limit is not registry.MaxRequestSize.
@@ -87,7 +87,7 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	}
 	var anonymousRequests *rate.Limiter
 	if strings.HasPrefix(guarded.ServiceName, reflectionServicePrefix) {
-		anonymousRequests = rate.NewLimiter(anonymousReflectionsPerSecond, anonymousReflectionBurst)
+		anonymousRequests = rate.NewLimiter(anonymousReflectionsPerSecond, 1)
 	}
 	for index, method := range description.Streams {
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
@@ -169,8 +169,14 @@ func limitWait(receive receiveFunc) receiveFunc {
 
 func limitRate(receive receiveFunc, limiter *rate.Limiter) receiveFunc {
 	return func(message any) error {
-		if err := receive(message); err != nil || limiter.Allow() {
+		if err := receive(message); err != nil {
 			return err
+		}
+		// Wait fails at once if the request's turn is after the deadline.
+		ctx, cancel := context.WithTimeout(context.Background(), maxRateLimitDelay)
+		defer cancel()
+		if limiter.Wait(ctx) == nil {
+			return nil
 		}
 		return status.Errorf(codes.ResourceExhausted,
 			"callers without a credential have exceeded requests_per_second=%g for this service: present a credential or retry later", float64(limiter.Limit()))
