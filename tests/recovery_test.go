@@ -289,9 +289,7 @@ func TestForcedRecoveryUsesTheNewestCopy(t *testing.T) {
 				require.NoError(t, c.ClearRuntimeDirectory("c1"))
 				c.startNodes("b1")
 			}
-			// An attempt that a client has abandoned for another gateway could commit again after the recovery.
-			lostRevocation, err := c.openGatewayClient("gateway-a1").Write(c.ctx, client.RevokeToken{TokenID: subject.TokenID})
-			require.NoError(t, err)
+			lostRevocation := c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
 			stopWatching := c.watchNeverValid(subject.Token)
 			c.replaceDisks("a1", "b1")
 			c.startNodes(append(c.listVaultNodes(), "c1")...)

@@ -39,13 +39,9 @@ func (c *restoreCluster) loseWritesOfA1(revoked client.WriteResult) (last client
 	c.startNodes("b1")
 	c.waitUntilVerified("b1")
 	require.NoError(c.t, c.KillNodes("c1"))
-	// A gateway that survives could commit an abandoned attempt again after the loss.
-	writer := c.openGatewayClient("a1")
-	_, err := writer.Write(c.ctx, client.RevokeToken{TokenID: revoked.TokenID})
-	require.NoError(c.t, err)
+	c.commitWrite(client.RevokeToken{TokenID: revoked.TokenID})
 	for range 60 {
-		last, err = writer.Write(c.ctx, client.IssueToken{Account: ledgerAccount})
-		require.NoError(c.t, err)
+		last = c.commitWrite(client.IssueToken{Account: ledgerAccount})
 	}
 	if len(c.listVaultNodes()) > 0 {
 		c.waitUntil(func() error {

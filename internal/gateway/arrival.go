@@ -64,6 +64,8 @@ type writeArrival struct {
 	// clockTime and latestClockTime are the earliest and the latest time that the clocks allow.
 	clockTime, latestClockTime int64
 	commitTimes                *commitTimeList
+	// topologyVersion is below the epoch of every later recovery.
+	topologyVersion uint64
 }
 
 // writeClock dates the arrival of writes. It is safe for concurrent use.
@@ -76,20 +78,23 @@ type writeClock struct {
 }
 
 // stampWrite must precede every wait of the write.
-func (c *writeClock) stampWrite(attemptTime int64) writeArrival {
-	now := c.majorityTime.Read()
-	return writeArrival{attemptTime: attemptTime, clockTime: now.Earliest, latestClockTime: now.Latest, commitTimes: c.commitTimes.current.Load()}
+func (g *Gateway) stampWrite(attemptTime int64) writeArrival {
+	now := g.majorityTime.Read()
+	return writeArrival{
+		attemptTime: attemptTime, clockTime: now.Earliest, latestClockTime: now.Latest, commitTimes: g.commitTimes.current.Load(),
+		topologyVersion: g.options.Topology.Get().GetVersion(),
+	}
 }
 
 // stampUnaryWrite is stampWrite for the attempt time in a call's metadata.
-func (c *writeClock) stampUnaryWrite(ctx context.Context) (arrival writeArrival, err error) {
+func (g *Gateway) stampUnaryWrite(ctx context.Context) (arrival writeArrival, err error) {
 	var attemptTime int64
 	if values := metadata.ValueFromIncomingContext(ctx, tessalyv1.AttemptTimeMetadataKey); len(values) > 0 {
 		if attemptTime, err = strconv.ParseInt(values[0], 10, 64); err != nil || len(values) > 1 {
 			return writeArrival{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%s must be one decimal integer", tessalyv1.AttemptTimeMetadataKey)
 		}
 	}
-	return c.stampWrite(attemptTime), nil
+	return g.stampWrite(attemptTime), nil
 }
 
 // computeTime returns the arrival time for one shard. After the clocks have stepped back, the commit times are ahead of

@@ -63,16 +63,17 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
 	s := p.write.sender
 	return &nodepb.WriteRequest{
-		Shard:                 p.shard.number,
-		Principal:             p.authorization.principal,
-		AuthorizationDeadline: p.authorization.computeDeadline(),
-		RequestId:             p.write.requestID,
-		Fingerprint:           p.write.fingerprint,
-		Operations:            p.operations,
-		ArrivalTime:           s.arrival.computeTime(p.shard.number),
-		ObservedCommitTime:    s.gateway.observedCommitTime.Load(),
-		FirstAttempt:          p.call.lastErr == nil,
-		IndexUsage:            p.shard.measureIndexUsage(),
+		Shard:                  p.shard.number,
+		Principal:              p.authorization.principal,
+		AuthorizationDeadline:  p.authorization.computeDeadline(),
+		RequestId:              p.write.requestID,
+		Fingerprint:            p.write.fingerprint,
+		Operations:             p.operations,
+		ArrivalTime:            s.arrival.computeTime(p.shard.number),
+		ArrivalTopologyVersion: s.arrival.topologyVersion,
+		ObservedCommitTime:     s.gateway.observedCommitTime.Load(),
+		FirstAttempt:           p.call.lastErr == nil,
+		IndexUsage:             p.shard.measureIndexUsage(),
 	}
 }
 

@@ -60,6 +60,10 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if err := registry.CheckWriteDelay(request.GetArrivalTime(), environment.CommitTime); err != nil {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway too long ago: %v", err)
 				}
+				// A recovery may have lost another attempt that was answered, and the writes that followed it.
+				if version, epoch := request.GetArrivalTopologyVersion(), s.options.Topology.GetShardEpoch(request.GetShard()); version != 0 && version < epoch {
+					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway at topology_version=%d, before the recovery with epoch=%d", version, epoch)
+				}
 				// The gateway checks the admin token again, and repeats the call.
 				if deadline := request.GetAuthorizationDeadline(); deadline != 0 && s.options.MajorityTime.Read().Earliest > deadline {
 					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the admin token too long ago")
