@@ -62,9 +62,10 @@ func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
 	recovery := placement.Recovery{KeepsPlacement: true, Groups: map[uint32]placement.LostGroup{}}
 	for index, placed := range placement.ListGroups(a.topology) {
 		if group := uint32(index); m.canSeedShard(group, placed, a.answers) && a.answers.hasNewerLog(group, placed) {
-			pending := placed.Recovery
+			pending, survivor := placed.Recovery, a.answers.findSurvivor(group)
 			recovery.StartedBy, recovery.Groups[group] = pending.StartedBy, placement.LostGroup{
-				SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: pending.AwaitsVault, IsTrusted: pending.Trusted, RequiresNewestLog: pending.RequiresNewestLog,
+				SurvivorID: survivor.Node.StoreId, AwaitsVault: pending.AwaitsVault, RequiresNewestLog: pending.RequiresNewestLog,
+				IsTrusted: pending.Trusted && survivor.MergesRevocations,
 			}
 		}
 	}

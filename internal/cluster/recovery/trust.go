@@ -106,11 +106,12 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 		return nil, err
 	}
 	response, err := client.CompareHistory(ctx, request)
-	if status.Code(err) == codes.Unimplemented {
-		// A store of an earlier version cannot compare, and quarantines every epoch that it starts.
-		witnesses["store:"+described.Source] = true
-	} else if err != nil {
+	if err != nil && status.Code(err) != codes.Unimplemented {
 		return nil, apierror.New(reasonUnavailable, "compare shard=%d on store %q: %v", described.Shard, described.Source, err)
+	}
+	// A seed of an earlier release may be unable to compare, and sets no quarantine for a trusted log.
+	if !survivor.MergesRevocations {
+		witnesses["store:"+described.Source] = true
 	}
 	for _, missing := range response.GetMissingPositions() {
 		witnesses[missing.Witness] = true
