@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/dataset"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
@@ -468,6 +469,17 @@ func (m *registryModel) revertTo(earlier *registryModel, instant time.Time) {
 	m.RevokedPrefixes = earlier.RevokedPrefixes
 }
 
+// waitForMergedCopies waits until every copy has sent its revocations to the shards that were recovered without the vault.
+func (c *lifeCycle) waitForMergedCopies() {
+	service := tessalyv1.NewRecoveryServiceClient(c.operator.Connection())
+	c.waitUntil(func() error {
+		status, err := service.GetRecovery(c.ctx, new(tessalyv1.GetRecoveryRequest))
+		return errors.Join(err, expectTrue(!slices.ContainsFunc(status.GetShards(), func(shard *tessalyv1.ShardRecovery) bool {
+			return shard.GetAcceptedBy() == "" || shard.GetMayLackVaultRevocations()
+		}), "status=%v", status))
+	})
+}
+
 // finishRecovery requires that the quarantine lets no token pass, and accepts the loss.
 func (c *lifeCycle) finishRecovery() {
 	status := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
@@ -486,6 +498,9 @@ func (c *lifeCycle) finishRecovery() {
 	accept := []string{"accept", "--missing-since", formatTime(status.MissingSince)}
 	if c.archivedRevocations != nil && c.hasChance(50) {
 		c.runner.runRecoveryCommand(exitSuccess, accept...).requireShards(c.t, "accepted", "")
+	} else if c.archivedRevocations != nil {
+		c.liveRunner.runRecoveryCommand(exitSuccess, append(accept, "--without-vault")...).requireShards(c.t, "accepted", "")
+		c.waitForMergedCopies()
 	} else {
 		c.acceptLoss(status)
 	}

@@ -96,9 +96,35 @@ func mergeView(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFu
 				return err
 			}
 		}
+		if err := registry.SendRevokedIssuances(abandonedHistory{view}, recovery, func(rows []*logentry.Row) error {
+			_, err := merge(&nodepb.MergeRevocationsRequest{Revocations: rows})
+			return err
+		}); err != nil {
+			return err
+		}
 	}
 	_, err = merge(&nodepb.MergeRevocationsRequest{Complete: true, ReplicaEnd: end})
 	return err
+}
+
+// abandonedHistory implements registry.AbandonedHistory. A replica has one version of each row.
+type abandonedHistory struct{ view *statedb.View }
+
+func (h abandonedHistory) ScanRevocations(kind logentry.Kind, _ uint64, visit registry.RowVisitor) error {
+	return h.scanRows(logentry.SingletonKey(kind), logentry.SingletonKey(kind+1), visit)
+}
+
+func (h abandonedHistory) ScanTokens(names registry.NameRange, visit registry.RowVisitor) error {
+	start, end := names.KeyBounds(logentry.KindToken)
+	return h.scanRows(start, end, visit)
+}
+
+func (h abandonedHistory) scanRows(start, end []byte, visit registry.RowVisitor) (visitErr error) {
+	err := h.view.Scan(start, end, func(key, value []byte) bool {
+		visitErr = visit(key, value)
+		return visitErr == nil
+	})
+	return errors.Join(err, visitErr)
 }
 
 func readHistoryEnd(view *statedb.View) (*logentry.HistoryEnd, error) {

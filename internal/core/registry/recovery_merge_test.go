@@ -152,6 +152,23 @@ func TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite(t *testing.T
 	}
 }
 
+func TestRotationStaysUndecidedWhileAnAbsentStoreMayHaveLoggedIt(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	request := f.prepareRequest(operator, "rotate", rotateToken(f.issue("a", time.Hour), f.generateID("a", time.Hour)))
+	request.FirstAttempt = true
+	rotate := func() *tessalyv1.Error {
+		outcome, err := registry.Evaluate(f, f.GetEnvironment(), request)
+		require.NoError(t, err)
+		f.Commit(outcome.Mutations)
+		return outcome.Results[0].GetError()
+	}
+	f.startEpoch(&logentry.RecoveryRow{UnconfirmedVoters: []uint64{3}})
+	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, rotate().GetReason())
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	require.Nil(t, rotate())
+}
+
 func TestTrustedEpochKeepsAnEarlierQuarantine(t *testing.T) {
 	for _, previous := range []*logentry.RecoveryRow{{Epoch: 1, StartSequence: 1}, {Epoch: 1, StartSequence: 1, Trusted: true, UnconfirmedVoters: []uint64{3}}} {
 		next := &logentry.RecoveryRow{Epoch: 2, StartSequence: 2, Trusted: true, StartedBy: "operator:root"}

@@ -95,9 +95,9 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 	return outcome
 }
 
-// isRefusalReason reports whether an operation was rejected for its principal's permissions or limits.
+// isRefusalReason reports whether an operation was rejected for its principal's permissions or limits, or cannot be decided yet.
 func isRefusalReason(reason tessalyv1.ErrorReason) bool {
-	return reason == reasonPermissionDenied || reason == reasonLimitExceeded
+	return reason == reasonPermissionDenied || reason == reasonLimitExceeded || reason == tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
 }
 
 func isRefusal(result *tessalyv1.WriteResult) bool {

@@ -19,7 +19,7 @@ var RevocationKinds = []logentry.Kind{
 // imported under another ID.
 var LostRowKinds = append(slices.Clip(RevocationKinds), logentry.KindSecretID)
 
-// lostRevocation is a decoded row of one of LostRowKinds.
+// lostRevocation is a decoded row of one of LostRowKinds, or of SendRevokedIssuances.
 type lostRevocation struct {
 	key      logentry.Key
 	sequence uint64
@@ -69,7 +69,7 @@ func (r *restorer) selectJobRevocations(revocations []lostRevocation, fence *log
 		case isCopyPending && revocation.sequence <= recovery.GetStartSequence():
 		case kind == logentry.KindSecretID:
 			isSelected = r.mayBeInRange(revocation.secretID, names)
-		case kind == logentry.KindTokenRevocation:
+		case kind == logentry.KindTokenRevocation || kind == logentry.KindTokenMarker:
 			isSelected = r.mayBeInRange(revocation.key.TokenID, names)
 		case kind != logentry.KindPrefixRevocation:
 			isSelected = names.Contains(string(revocation.key.Name))
@@ -100,9 +100,12 @@ func (r *restorer) mayBeInRange(id token.ID, names NameRange) bool {
 // applyLostRow writes a row unless the shard has it, and reports whether that has added a revocation.
 func (r *restorer) applyLostRow(revocation lostRevocation) bool {
 	firstMutation, name := len(r.mutations), ""
-	if revocation.key.Kind == logentry.KindSecretID {
+	switch revocation.key.Kind {
+	case logentry.KindSecretID:
 		r.keepSecretID(revocation.secretID)
-	} else {
+	case logentry.KindTokenMarker:
+		name = r.blockLostIssuance(revocation)
+	default:
 		name = r.reapplyRevocation(revocation)
 	}
 	if len(r.mutations) == firstMutation {
@@ -139,7 +142,7 @@ func decodeLostRevocation(row *logentry.Row) (lostRevocation, error) {
 
 func validateRevocationKey(key logentry.Key) error {
 	switch key.Kind {
-	case logentry.KindTokenRevocation:
+	case logentry.KindTokenRevocation, logentry.KindTokenMarker:
 		return nil
 	case logentry.KindPrefixRevocation:
 		return ValidatePrefix(string(key.Name))

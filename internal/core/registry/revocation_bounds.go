@@ -19,7 +19,7 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 	t := transaction{reader: reader}
 	for index, revocation := range revocations[:min(len(revocations), len(latestCommitTimes))] {
 		kind := revocation.key.Kind
-		if kind == logentry.KindTokenRevocation || kind == logentry.KindSecretID || latestCommitTimes[index] == 0 ||
+		if kind == logentry.KindTokenRevocation || kind == logentry.KindTokenMarker || kind == logentry.KindSecretID || latestCommitTimes[index] == 0 ||
 			t.getRevokedThrough(kind, string(revocation.key.Name)) >= revocation.sequence {
 			continue
 		}

@@ -92,6 +92,12 @@ func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, recovery
 		return err
 	})
 	if err == nil {
+		err = registry.SendRevokedIssuances(abandonedHistory{ctx, shard}, recovery, func(rows []*logentry.Row) error {
+			_, err := find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Revocations: rows})
+			return err
+		})
+	}
+	if err == nil {
 		_, err = find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{
 			Shard: number, Epoch: epoch, Complete: true, VaultCopies: m.options.CopyNames, HasReplacedStorage: isNewerThanALoss(shard, recovery),
 		})
@@ -155,7 +161,7 @@ func (c *comparison) waitForEveryCopy(ctx context.Context, find FindLeaderFunc) 
 		}
 		if time.Since(start) > archiveTimeout || sleep(ctx, epochPollInterval) != nil {
 			return newPreconditionError("a recovery of shard=%d may have lost revocations, and only vault copies %v have sent theirs; "+
-				"repeat the approval when every copy runs this release, or set allow_missing_copies to let those tokens become valid", number, recovery.GetMergedCopies())
+				"repeat the approval when every store and every copy runs this release, or set allow_missing_copies to let those tokens become valid", number, recovery.GetMergedCopies())
 		}
 	}
 }

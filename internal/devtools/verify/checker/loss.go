@@ -33,18 +33,40 @@ func mayBeMerged(write, fault *history.Event) bool {
 	return write.Outcome == history.Unknown && fault.Start <= write.End && write.Start <= fault.End
 }
 
-// addMergedRevocations follows each rotation that mayBeMerged with a revocation of its token whose outcome is unknown too.
-func (x *index) addMergedRevocations(writes []*history.Event) (extended []*history.Event) {
-	for _, write := range writes {
+// addMergedRevocations follows each write that mayBeMerged with revocations of single tokens, whose outcome is unknown too.
+func (x *index) addMergedRevocations(account *partition) (extended []*history.Event) {
+	for _, write := range account.writes {
 		extended = append(extended, write)
-		if write.Kind == history.RotateToken && slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool { return mayBeMerged(write, fault) }) {
+		faultIndex := slices.IndexFunc(x.lossFaults, func(fault *history.Event) bool { return mayBeMerged(write, fault) })
+		if faultIndex < 0 {
+			continue
+		}
+		for _, tokenID := range listMergedTokens(account, write, x.lossFaults[faultIndex]) {
 			revocation := *write
 			revocation.Kind = history.RevokeToken
-			revocation.Request = history.Request{ID: write.Request.ID + "-merged", Account: write.Request.Account, TokenID: write.Request.TokenID}
+			revocation.Request = history.Request{ID: write.Request.ID + "-merged-" + tokenID, Account: account.name, TokenID: tokenID}
 			extended = append(extended, &revocation)
 		}
 	}
 	return extended
+}
+
+// listMergedTokens returns the tokens that a merged write may have revoked. The revocation of a name spares the tokens that
+// were issued between the recovery and its merge, which no single point in an order explains. So it stands for each token from before the
+// fault's end that a read after the command is the first to show as revoked.
+func listMergedTokens(account *partition, write, fault *history.Event) (tokenIDs []string) {
+	if write.Kind == history.RotateToken {
+		return []string{write.Request.TokenID}
+	} else if !write.Kind.IsRevocation() || write.Request.TokenID != "" {
+		return nil
+	}
+	issues := findIssues(account)
+	for tokenID, evidence := range findRevocations(account, acceptEvent) {
+		if issue := issues[tokenID]; !evidence.Kind.IsWrite() && evidence.End > fault.Fault.Loss.End && (issue == nil || issue.Start <= fault.End) {
+			tokenIDs = append(tokenIDs, tokenID)
+		}
+	}
+	return slices.Sorted(slices.Values(tokenIDs))
 }
 
 // isRecovering reports whether an event overlaps the time from a command that may lose writes to the end of its fault.
@@ -55,15 +77,12 @@ func (x *index) isRecovering(event *history.Event) bool {
 // applyLosses ends an account's history at the first loss that may affect it, and keeps the whole in afterLoss.
 func (x *index) applyLosses(account *partition) {
 	// A token cannot be rotated during a quarantine.
-	account.writes = filterEvents(x.addMergedRevocations(account.writes), func(write *history.Event) bool {
+	account.writes = filterEvents(x.addMergedRevocations(account), func(write *history.Event) bool {
 		return write.Kind != history.RotateToken || write.Outcome != history.Rejected || !x.isRecovering(write)
 	})
 	for _, fault := range x.lossFaults {
 		loss := fault.Fault.Loss
-		if !slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool {
-			// The merged revocation of a name covers only the tokens before it, which no single point in an order explains.
-			return mayBeLost(change, loss) || change.Kind.IsRevocation() && change.Request.TokenID == "" && mayBeMerged(change, fault)
-		}) {
+		if !slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool { return mayBeLost(change, loss) }) {
 			continue
 		}
 		isEarlier := func(event *history.Event) bool { return event.End <= loss.End }

@@ -52,6 +52,16 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addCheck(410, 411, history.StateAbsent).Request.TokenID = "u"
 		}
 	}
+	mergeNameRevocation := func(laterState history.State) func(*script) {
+		return func(s *script) {
+			s.addFault(50, 300, history.Fault{Loss: &history.Interval{Start: endOfTime, End: convertMilliseconds(200)}})
+			s.addUnknown(60, 61, history.RevokeAccountTokens, history.Request{})
+			s.add(310, 311, history.IssueToken, history.Request{NewTokenID: "u"})
+			s.addCheck(320, 321, history.StateActive)
+			s.addCheck(400, 401, history.StateRevoked)
+			s.addCheck(410, 411, laterState).Request.TokenID = "u"
+		}
+	}
 	rejectRotation := func(start int) func(*script) {
 		return func(s *script) {
 			s.addLoss()
@@ -82,6 +92,8 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addCheck(400, 401, history.StateAbsent)
 		}, []string{FalseInvalid, Linearizability}},
 		"merges the revocation of an unanswered rotation": {build: revokeWithoutReplacement(60)},
+		"merges an unanswered revocation of a name":       {build: mergeNameRevocation(history.StateActive)},
+		"loses a write beside a merged revocation":        {mergeNameRevocation(history.StateAbsent), []string{Linearizability}},
 		"divides a rotation outside a recovery":           {revokeWithoutReplacement(310), []string{Linearizability}},
 		"rejects a rotation during the recovery":          {build: rejectRotation(300)},
 		"rejects a rotation after the recovery":           {rejectRotation(301), []string{Linearizability}},

@@ -26,17 +26,17 @@ func checkRevocation(x *index, result *Result) {
 			}
 			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > account.lossTime })
 			checkRevokedReads(filterEvents(laterReads, isQuarantined), findRevocations(whole, acceptEvent), result)
-			checkRevokedReads(slices.DeleteFunc(laterReads, isQuarantined), x.findSurvivingRevocations(whole), result)
+			checkRevokedReads(slices.DeleteFunc(laterReads, isQuarantined), x.findSurvivingRevocations(whole, newTokens), result)
 		}
 	}
 }
 
 // findSurvivingRevocations is findRevocations for those that hold outside a quarantine.
-func (x *index) findSurvivingRevocations(account *partition) map[string]*history.Event {
+func (x *index) findSurvivingRevocations(account *partition, newTokens map[string]bool) map[string]*history.Event {
 	revocations, issues := findRevocations(account, x.isDurable), findIssues(account)
 	for tokenID, revocation := range findRevocations(account, x.mustSurvive) {
-		// A lost issue can commit again after the command, and the revocation of a name spares such a later token.
-		if revocation.Request.TokenID == tokenID || x.isDurable(issues[tokenID]) {
+		// No quarantine covers the repeat of a lost issue on a new account, so it is valid until a copy has sent its revocation.
+		if revocation.Request.TokenID == tokenID || !newTokens[tokenID] || x.isDurable(issues[tokenID]) {
 			revocations[tokenID] = revocation
 		}
 	}

@@ -1,0 +1,41 @@
+package restore
+
+import (
+	"context"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+// abandonedHistory implements registry.AbandonedHistory for every archived epoch of a shard.
+type abandonedHistory struct {
+	ctx   context.Context
+	shard *history.Shard
+}
+
+func (h abandonedHistory) ScanRevocations(kind logentry.Kind, endSequence uint64, visit registry.RowVisitor) error {
+	for revocation, err := range h.shard.ScanRevocations(h.ctx, kind, endSequence, 0) {
+		if err == nil {
+			err = visit(revocation.Key, revocation.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h abandonedHistory) ScanTokens(names registry.NameRange, visit registry.RowVisitor) error {
+	for row, err := range h.shard.ScanRecordHistories(h.ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, nil) {
+		for _, version := range row.Versions {
+			if err == nil && !version.Deleted && logentry.KindOf(version.Key) == logentry.KindToken {
+				err = visit(version.Key, version.Value)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
