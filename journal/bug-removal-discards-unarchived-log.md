@@ -6,10 +6,12 @@
 
 **Cause.** A drained store kept its replica for the vault, but only the command line waited for that. The removal looked at the groups' members alone.
 
-**Fix.** Before a store leaves the topology, the metadata leader asks every store for its backlog. It refuses a store that keeps entries for the vault, and one that is down while no reachable store of a shard's placement has the entry that the vault needs next. The refusal is `UNAVAILABLE` if such a store has that entry, because a running vault then needs only seconds.
+**Fix.** Before a store leaves the topology, the metadata leader asks every store for its backlog. It refuses a store that keeps entries for the vault, and one that is down while the reachable stores of a shard's placement lack some entry that the vault needs. The refusal is `UNAVAILABLE` if they have them all, because a running vault then needs only seconds.
 
 **Other options.** Refusing every store that is down would make a dead machine impossible to remove.
 
-**Tests.** `TestStoreWithTheOnlyUnarchivedLogIsNotRemoved` on processes, and `TestStoreThatMayHaveTheOnlyUnarchivedLogIsNotRemoved`.
+An independent model-run test of the first fix found three more ways to a gap. It had asked only for the vault's next entry, which a voter can have without the later ones. It took an earlier release's answer for an empty backlog. And a drained store that rebooted deleted its replica before the verification let it apply its log again.
+
+**Tests.** `TestStoreWithTheOnlyUnarchivedLogIsNotRemoved` on processes, and `TestStoreThatMayHaveTheOnlyUnarchivedLogIsNotRemoved` and `TestUnverifiedReplicaReportsItsDurableCommitIndex`.
 
 **Cost.** One probe of every store, of at most 1 s. A dead store cannot be removed while an expected vault is behind the voters' logs.

@@ -101,9 +101,11 @@ type ProbeResponse struct {
 	// The vault's backlog in each of the store's shard replicas, by group.
 	Backlogs map[uint32]*ArchiveBacklog `protobuf:"bytes,13,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// An fsync of the Raft log has been running for two election timeouts.
-	DiskStalled   bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskStalled bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// backlogs is complete. An earlier release leaves both unset.
+	DescribesBacklogs bool `protobuf:"varint,20,opt,name=describes_backlogs,json=describesBacklogs,proto3" json:"describes_backlogs,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -234,14 +236,24 @@ func (x *ProbeResponse) GetDiskStalled() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetDescribesBacklogs() bool {
+	if x != nil {
+		return x.DescribesBacklogs
+	}
+	return false
+}
+
 type ArchiveBacklog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica keeps entries for the vault.
 	HasEntries bool `protobuf:"varint,1,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
-	// The replica lacks the entry that follows those of the most complete vault copy.
+	// The entry that follows those of the most complete vault copy precedes first_sequence.
 	LacksNextEntry bool `protobuf:"varint,2,opt,name=lacks_next_entry,json=lacksNextEntry,proto3" json:"lacks_next_entry,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica has every entry from first_sequence through its last committed one.
+	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	LastSequence  uint64 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveBacklog) Reset() {
@@ -286,6 +298,20 @@ func (x *ArchiveBacklog) GetLacksNextEntry() bool {
 		return x.LacksNextEntry
 	}
 	return false
+}
+
+func (x *ArchiveBacklog) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ArchiveBacklog) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
 }
 
 // LedGroup is the state of a group at its leader.
@@ -535,7 +561,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"f\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
-	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\"\xcb\x05\n" +
+	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\"\xfa\x05\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -555,14 +581,17 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"outOfSpace\x12)\n" +
 	"\x10unsettled_groups\x18\f \x03(\rR\x0funsettledGroups\x12H\n" +
 	"\bbacklogs\x18\r \x03(\v2,.tessaly.node.v1.ProbeResponse.BacklogsEntryR\bbacklogs\x12!\n" +
-	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x1a\\\n" +
+	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12-\n" +
+	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x1a\\\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"[\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x0eArchiveBacklog\x12\x1f\n" +
 	"\vhas_entries\x18\x01 \x01(\bR\n" +
 	"hasEntries\x12(\n" +
-	"\x10lacks_next_entry\x18\x02 \x01(\bR\x0elacksNextEntry\"\x9b\x01\n" +
+	"\x10lacks_next_entry\x18\x02 \x01(\bR\x0elacksNextEntry\x12%\n" +
+	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12#\n" +
+	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\x9b\x01\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1d\n" +

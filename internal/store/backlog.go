@@ -9,15 +9,17 @@ func (s *Store) DescribeBacklogs() map[uint32]*nodepb.ArchiveBacklog {
 	}
 	backlogs := map[uint32]*nodepb.ArchiveBacklog{}
 	for _, replica := range s.listReplicas() {
-		if replica.committed.Load().GetIndex() == 0 {
+		if !replica.raft.Status().HasHistory() {
 			continue
 		}
-		firstSequence, err := replica.findFirstSequence()
-		if files := s.savedLog.listFiles(replica.shard); len(files) > 0 {
-			firstSequence = min(firstSequence, files[0].firstSequence)
+		last := replica.committed.Load().GetPosition().GetSequence()
+		first, err := replica.findRunStart(last)
+		if err != nil {
+			first = last + 1
 		}
 		backlogs[GetGroup(replica.shard)] = &nodepb.ArchiveBacklog{
-			HasEntries: s.HasUnarchivedLog(replica.shard), LacksNextEntry: err != nil || firstSequence > s.archive.findArchivedSequence(replica.shard, 1)+1,
+			HasEntries: s.HasUnarchivedLog(replica.shard), LacksNextEntry: first > s.archive.findArchivedSequence(replica.shard, 1)+1,
+			FirstSequence: first, LastSequence: last,
 		}
 	}
 	return backlogs

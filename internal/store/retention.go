@@ -90,8 +90,8 @@ func (s *Store) HasUnarchivedLog(shard uint32) bool {
 		copyCount = 1
 	}
 	committed, archived := found.committed.Load(), s.archive.findArchivedSequence(shard, copyCount)
-	// After a restart, the log has committed entries beyond the state until they are applied again.
-	isReplaying := found.raft.IsVerified() && committed.GetIndex() < found.raft.Status().CommitIndex
+	// After a restart, the log has committed entries beyond the state until they are applied again, which needs a verification.
+	isReplaying := committed.GetIndex() < found.raft.FindCommitIndex()
 	firstIndex := max(found.getFirstIndex(), found.raft.FindRetentionIndex(s.getLogBudget())+1)
 	return isReplaying || archived < s.savedLog.getLastSequence(shard) ||
 		firstIndex <= committed.GetIndex() && archived < committed.GetPosition().GetSequence()

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -39,15 +40,15 @@ func (m *Manager) collectBacklogs(ctx context.Context) map[uint64]map[uint32]*no
 	probes.Wait()
 	backlogs := map[uint64]map[uint32]*nodepb.ArchiveBacklog{}
 	for _, report := range reports {
-		if storeID := report.GetNode().GetStoreId(); storeID != 0 {
-			backlogs[storeID] = report.Backlogs
+		if report.GetDescribesBacklogs() {
+			backlogs[report.Node.GetStoreId()] = report.Backlogs
 		}
 	}
 	return backlogs
 }
 
 // requireArchivedLog refuses to remove a store that keeps entries for the vault, which reads only from members. A store that
-// is down may do so if no store of the placement has the entries that the vault needs next.
+// has not described its backlog may do so if the placement lacks some of them.
 func requireArchivedLog(view *clusterView, node *nodepb.Node) error {
 	own, hasAnswered := view.backlogs[node.StoreId]
 	var shards []int
@@ -55,13 +56,7 @@ func requireArchivedLog(view *clusterView, node *nodepb.Node) error {
 	reason := reasonUnavailable
 	for shard := range view.topology.Shards {
 		group := uint32(shard) + 1
-		var lacksNextEntry []bool
-		for _, storeID := range view.groups[group].StoreIds {
-			if backlog, hasReplica := view.backlogs[storeID][group]; hasReplica {
-				lacksNextEntry = append(lacksNextEntry, backlog.GetLacksNextEntry())
-			}
-		}
-		isMissing := len(lacksNextEntry) > 0 && !slices.Contains(lacksNextEntry, false)
+		isMissing := view.lacksUnarchivedEntries(group)
 		if own[group].GetHasEntries() || !hasAnswered && isMissing {
 			if shards = append(shards, shard); isMissing {
 				reason = reasonPrecondition
@@ -75,7 +70,26 @@ func requireArchivedLog(view *clusterView, node *nodepb.Node) error {
 		return apierror.New(reason, "node %q keeps entries of shards=%v that the vault has not archived: wait with 'tessaly cluster drain-node %s'",
 			node.Name, shards, node.Name)
 	default:
-		return apierror.New(reason, "node %q is down, and may have the only entries of shards=%v that the vault has not archived: "+
-			"start that store or the vault", node.Name, shards)
+		return apierror.New(reason, "node %q is down or not upgraded, and may have the only entries of shards=%v that the vault has not archived: "+
+			"let the vault catch up first", node.Name, shards)
 	}
+}
+
+// lacksUnarchivedEntries reports whether the vault could not get from its position to the group's newest entry with the
+// replicas of the placement that have answered.
+func (v *clusterView) lacksUnarchivedEntries(group uint32) bool {
+	var backlogs []*nodepb.ArchiveBacklog
+	for _, storeID := range v.groups[group].StoreIds {
+		if backlog, hasReplica := v.backlogs[storeID][group]; hasReplica {
+			backlogs = append(backlogs, backlog)
+		}
+	}
+	slices.SortFunc(backlogs, func(a, b *nodepb.ArchiveBacklog) int { return cmp.Compare(a.GetFirstSequence(), b.GetFirstSequence()) })
+	var available, newest uint64
+	for _, backlog := range backlogs {
+		if newest = max(newest, backlog.GetLastSequence()); !backlog.GetLacksNextEntry() || backlog.GetFirstSequence() <= available+1 {
+			available = max(available, backlog.GetLastSequence())
+		}
+	}
+	return available < newest
 }

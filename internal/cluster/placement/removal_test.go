@@ -38,12 +38,15 @@ func TestStoreThatMayHaveTheOnlyUnarchivedLogIsNotRemoved(t *testing.T) {
 	view := buildDrainedView(t)
 	view.backlogs = backlogs{102: {1: {HasEntries: true}}}
 	require.ErrorContains(t, removeA2(view), "keeps entries of shards=[0]")
-	view.backlogs = backlogs{101: {1: {LacksNextEntry: true}}, 201: {1: {LacksNextEntry: true}}}
-	require.ErrorContains(t, removeA2(view), "is down, and may have the only entries of shards=[0]")
+	afterSnapshot := &nodepb.ArchiveBacklog{LacksNextEntry: true, FirstSequence: 50, LastSequence: 60}
+	view.backlogs = backlogs{101: {1: afterSnapshot}, 201: {1: afterSnapshot}}
+	require.ErrorContains(t, removeA2(view), "may have the only entries of shards=[0]")
 	view.backlogs[102] = nil
 	require.NoError(t, removeA2(view), "it has answered, and has no replica")
-	view.backlogs = backlogs{101: {1: {LacksNextEntry: true}}, 201: {1: {HasEntries: true}}}
-	require.NoError(t, removeA2(view), "it is down, and another store has the entries")
+	view.backlogs = backlogs{101: {1: afterSnapshot}, 201: {1: {FirstSequence: 5, LastSequence: 48}}}
+	require.ErrorContains(t, removeA2(view), "may have the only entries of shards=[0]", "a voter has only the first of them")
+	view.backlogs[201][1].LastSequence++
+	require.NoError(t, removeA2(view), "it is down, and other stores have the entries")
 }
 
 func TestFormerStoreIsAdmittedOnlyByARecovery(t *testing.T) {

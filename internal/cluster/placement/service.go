@@ -43,7 +43,7 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 		}
 	}
 	if request.DescribeBacklogs && options.Host != nil {
-		response.Backlogs = options.DescribeBacklogs()
+		response.Backlogs, response.DescribesBacklogs = options.DescribeBacklogs(), true
 	}
 	return response, nil
 }

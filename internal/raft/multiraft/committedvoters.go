@@ -18,6 +18,13 @@ func (r *Replica) findDurableCommitIndex() uint64 {
 	return max(r.log.HardState().Commit, r.applied.Index, min(r.record.AppliedVoters.GetIndex(), r.log.LastPosition().Index))
 }
 
+// FindCommitIndex is Status.CommitIndex that also covers what an unverified replica has logged as committed.
+func (r *Replica) FindCommitIndex() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return max(r.hardState.Commit, r.findDurableCommitIndex())
+}
+
 // HasDurableVoters reports whether exactly these stores vote in the replica's configuration, after a power loss too.
 func (r *Replica) HasDurableVoters(voters []uint64) bool {
 	r.mutex.Lock()

@@ -39,3 +39,19 @@ func TestAppliedStateThatContradictsTheCommittedLogIsCorrupt(t *testing.T) {
 	_, err := Open(damaged.buildOptions())
 	require.ErrorIs(t, err, ErrCorrupt)
 }
+
+// A store keeps a replica for the vault while its state is behind that index.
+func TestUnverifiedReplicaReportsItsDurableCommitIndex(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	rebooted := c.stores[3]
+	committedIndex := rebooted.getMachine(testGroup).getState().applied.Index
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	rebooted.losePower()
+	rebooted.isIsolated.Store(true)
+	rebooted.start()
+	status := rebooted.getReplica().Status()
+	require.False(t, status.Verified)
+	require.GreaterOrEqual(t, rebooted.getReplica().FindCommitIndex(), committedIndex)
+}
