@@ -1,12 +1,15 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 )
@@ -86,4 +89,15 @@ func TestSpaceIsThatOfTheSecondBestCopysFullestNode(t *testing.T) {
 	table.removeSilentNodes(copyContactTimeout)
 	_, isReported := table.findSpace()
 	require.False(t, isReported)
+}
+
+func TestSeriesOfPrincipalsCannotFillTheVault(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
+	for index := range 10 {
+		for range 100 {
+			vault.advanceOneStep()
+			vault.tryWrite(fmt.Sprint("token:", index), 1<<20)
+		}
+	}
+	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.Positive(expected, vault.space.usableBytes) })
 }
