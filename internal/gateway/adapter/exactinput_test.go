@@ -3,10 +3,13 @@ package adapter
 import (
 	"encoding/hex"
 	"net/http"
+	"path"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestTokenReviewRequiresNoScopeThatKubernetesHasAltered(t *testing.T) {
@@ -28,4 +31,11 @@ func TestSubrequestTrimsOnlyTheWhiteSpaceOfHTTP(t *testing.T) {
 		gateway.serve(t, http.MethodGet, subrequestPath, nil, "Authorization", authorization)
 		assert.Equal(t, expected, gateway.lastCheck.GetToken())
 	}
+}
+
+// kube-apiserver applies path.Clean to its webhook's path.
+func TestTokenReviewDetectsEveryScopeThatKubernetesHasAltered(t *testing.T) {
+	gateway := new(mockGateway)
+	gateway.serve(t, http.MethodPost, path.Clean(tokenReviewPath+"/scope=a//b"), strings.NewReader(reviewBody))
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, "a/b", gateway.lastCheck.GetScope()) })
 }
