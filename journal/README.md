@@ -15,3 +15,136 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 | Testing | [Tests on real processes](real-process-tests.md), [bugs found by fault tests](fault-findings.md), [verification](verification.md), [verifying operator commands and upgrades](verification-of-lossy-commands.md), [simulating whole nodes](simulation.md), [the cost of the suite](test-suite-cost.md), [flaky tests](flaky-tests.md), [regression tests on the release](regression-tests-on-the-release.md), [verifying imports](verification-of-imports.md), [verifying failover](verification-of-failover.md), [the check of the second release](verification-of-the-second-release.md) |
 | Reviews by a language model | [The live path](review-live.md), [the vault and restores](review-vault.md), [the speed work](review-speed-work.md), [the network path](review-transport.md), [probes, callbacks and fan-out](review-fleet-work.md) |
 | Reviews against the libraries' sources, by a language model | [Gateway and network](review-final-edge.md), [Raft](review-final-core.md), [store](review-final-store.md), [vault](review-final-vault.md), [commands and tools](review-final-tools.md) |
+
+## Bugs
+
+One entry per bug. The [README](../README.md#known-issues) lists those that are open, and [the cost of the fixes](cost-of-the-fixes.md) has their joint measurement.
+
+- [The acceptance ignored a copy that missed the approval](bug-acceptance-ignored-returned-copy.md)
+- [The acceptance took an older vault's silence for agreement](bug-acceptance-trusted-older-vault.md)
+- [The acceptance used the operator's clock](bug-acceptance-used-operator-clock.md)
+- [Updates of a busy account stalled a gateway](bug-account-updates-stall-gateway.md)
+- [An agent accepted a credential that can write](bug-agent-accepted-a-credential-that-can-write.md)
+- [The agent and a gateway disagreed on a secret that is not UTF-8](bug-agent-differs-for-a-secret-that-is-not-utf-8.md)
+- [The approval ignored a store that had returned with a newer log](bug-approval-ignored-newer-replica.md)
+- [An approval installed an abandoned epoch over an intact survivor](bug-approval-installed-abandoned-epoch.md)
+- [A write took effect again after a recovery](bug-attempt-outlived-a-recovery.md)
+- [A restore's block ended on each shard as it finished](bug-block-ended-per-shard.md)
+- [A restore recreated deleted tokens of a blocked token's account](bug-block-recreated-sibling-tokens.md)
+- [The memory budgets ignore the limit of the process](bug-budgets-ignore-memory-limit.md)
+- [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
+- [A CA bundle with a byte order mark lost its first CA](bug-ca-bundle-loses-a-ca.md)
+- [The Go client's own limit refused revocations](bug-client-limit-refuses-revocations.md)
+- [After a corrected clock step, valid tokens counted as expired](bug-clock-step-expires-valid-tokens.md)
+- [A node whose log reader had ended died at the next failure of another](bug-closed-log-pipe-kills-node.md)
+- [A committed rotation exited with the code of a rejection](bug-committed-write-exits-as-rejected.md)
+- [Compactions filled all three disks](bug-compactions-fill-all-disks.md)
+- [Idle connections made a store exit under a low limit on open files](bug-connections-exhaust-open-files.md)
+- [A flipped bit in metadata-applied stopped the intact replicas](bug-damaged-metadata-applied.md)
+- [An import that had waited in a frozen gateway took effect](bug-delayed-import-takes-effect.md)
+- [Deleted accounts freed no index memory](bug-deleted-accounts-kept-index-memory.md)
+- [One deleted imported token rejected a whole batch of rotations](bug-deleted-import-rejects-a-batch-of-rotations.md)
+- [Deletes freed no space on a full disk](bug-deletes-free-no-space.md)
+- [A divergence within one term was not reported](bug-divergence-within-a-term.md)
+- [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
+- [A drain waited for a vault copy that did not exist](bug-drain-waited-for-a-second-copy.md)
+- [A seed of an earlier release set no quarantine](bug-earlier-seed-set-no-quarantine.md)
+- [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)
+- [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
+- [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
+- [A store whose flushes failed kept running](bug-failed-flush-keeps-store-running.md)
+- [A failed forced recovery took effect at a restart](bug-failed-force-took-effect-later.md)
+- [A finished restore was open again after a recovery](bug-finished-restore-reopened.md)
+- [A node of the first release was admitted after an import](bug-first-release-node-after-an-import.md)
+- [A foreign object could take a segment's name](bug-foreign-object-took-a-segment-name.md)
+- [Four gaps in the rules for lifetimes](bug-gaps-in-the-rules-for-lifetimes.md)
+- [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
+- [An import counted a valid secret as expired](bug-import-reports-a-valid-secret-as-expired.md)
+- [A vault node used the index of another manifest chain](bug-index-of-another-chain.md)
+- [An invalid TLS file blocked new entries of the deny list](bug-invalid-tls-file-blocks-deny-list.md)
+- [JSON bodies without a credential stopped the cluster](bug-json-decoded-before-authentication.md)
+- [A JSON decoding error repeated a pasted token](bug-json-error-repeats-token.md)
+- [An enable during a restore revived a disabled admin account](bug-kept-enable-revived-admin-account.md)
+- [A kept enable made a recreated token valid](bug-kept-enable-with-recreated-token.md)
+- [A key rotation as root locked the vault node out of its keyring](bug-key-rotation-changed-the-owner.md)
+- [Evidence of a later history stops nobody](bug-later-history-is-ignored.md)
+- [The revocation of a leaked secret left it valid](bug-leaked-secret-stays-valid.md)
+- [An answer from a lease depends on clocks](bug-leases-depend-on-clocks.md)
+- [A store's failure ended a plan or approval](bug-live-rows-not-resumed.md)
+- [A lost revocation covered a later token](bug-lost-revocation-covered-later-token.md)
+- [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
+- [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
+- [An OAuth revocation of a saved token succeeded without effect](bug-oauth-revocation-without-effect.md)
+- [Old addresses after a replacement or a change of address](bug-old-addresses-after-replacement.md)
+- [An older disk resumed with a voter that had joined later](bug-older-disk-with-new-voter.md)
+- [One credential can take what all callers share](bug-one-credential-takes-shared-limits.md)
+- [One gateway's rejection of a certificate stopped its zone](bug-one-gateway-rejects-the-certificate.md)
+- [One writer could cost every prefix its history](bug-one-writer-filled-the-vault.md)
+- [One store with a wrong clock made every gateway refuse valid tokens](bug-one-wrong-clock-refuses-checks.md)
+- [Only the command line required every copy's revocations](bug-only-cli-required-every-copy.md)
+- [An overloaded gateway did not recover until the writes stopped](bug-overloaded-gateway-does-not-recover.md)
+- [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
+- [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
+- [A power loss after two drains left a shard without a leader](bug-power-loss-after-drains.md)
+- [A prefix revocation spared tokens from before its commit time](bug-prefix-revocation-spares-earlier-tokens.md)
+- [A revoker of one prefix could block any import](bug-prefix-revoker-blocks-imports.md)
+- [A prepared node widened its listeners](bug-prepared-node-widened-listeners.md)
+- [Checks stopped with the leader while a replica moved](bug-probes-follow-the-placement.md)
+- [Other spellings of a path bypassed its scope](bug-proxy-paths-bypass-the-admin-scope.md)
+- [A quarantine let new tokens of older accounts pass](bug-quarantine-let-new-tokens-pass.md)
+- [Rate and disk limits depended on one leader's memory](bug-rate-limits-depended-on-one-leader.md)
+- [Repeated reboots made an intact disk count as older](bug-reboots-make-disk-older.md)
+- [An empty copy never refilled a history larger than its data directory](bug-refill-staged-the-whole-history.md)
+- [A refilled or divided copy forgot holds and extended retention](bug-refilled-copy-lost-its-policy.md)
+- [Reflection without a credential stopped the cluster](bug-reflection-without-a-credential.md)
+- [A refused import bound its secret for good](bug-refused-import-binds-its-secret.md)
+- [The refused repeat of a committed write was reported as rejected](bug-refused-repeat-reported-as-rejected.md)
+- [A repeated reissue ignored a corrected `--max-ttl`](bug-reissue-ignores-a-corrected-max-ttl.md)
+- [A reissue restored the thief's changes](bug-reissue-restores-the-suspects-changes.md)
+- [A reissue undid later disables and deletes](bug-reissue-undoes-later-writes.md)
+- [An import that was reported as rejected committed later](bug-rejected-import-commits-later.md)
+- [A rejected request revoked a secret](bug-rejected-request-writes-tombstone.md)
+- [A rejected rotation revoked its token](bug-rejected-rotation-revoked-its-token.md)
+- [Removing a store left a permanent gap in the vault](bug-removal-discards-unarchived-log.md)
+- [A replica that was removed with a higher term never rejoined](bug-removed-replica-term.md)
+- [The repeat of a partly refused batch changed its order, or replayed the refusal](bug-repeat-of-a-partly-refused-batch.md)
+- [A repeat applied twice after the admin token was renewed](bug-repeat-with-a-renewed-admin-token.md)
+- [A repeated issuance escaped the revocation of its account's tokens](bug-repeated-issuance-escaped-revocation.md)
+- [A replaced machine evicted its replacement](bug-replaced-machine-returns.md)
+- [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
+- [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
+- [Restarts could move the vault's clock ahead unnoticed](bug-restarts-advanced-the-vault-clock.md)
+- [A refused restore blamed the vault's copies for the stores' release](bug-restore-refusal-blamed-the-copies.md)
+- [A restore removed a token that was imported after its fence](bug-restore-removed-later-import.md)
+- [A machine that returned after a recovery kept its revocations to itself](bug-returned-machine-kept-its-revocations.md)
+- [A list of revocations came from a lagging copy](bug-revocations-from-a-lagging-copy.md)
+- [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
+- [A second acceptance skipped the revocations that the first recovery lost](bug-second-acceptance-skipped-revocations.md)
+- [A trusted seed gave up on absent voters after 3 s](bug-seed-gave-up-on-absent-voters.md)
+- [SIGTERM cut the requests in progress](bug-sigterm-cuts-requests.md)
+- [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
+- [A node whose log was not read stopped working](bug-stalled-log-blocks-node.md)
+- [Writes to a stalled shard blocked those to the others](bug-stalled-shard-keeps-cpu-shares.md)
+- [A snapshot with a stalled disk never ended](bug-stalled-snapshots.md)
+- [One stalled upload stopped a shard's archiving](bug-stalled-upload-stopped-archiving.md)
+- [The client probed its standby once](bug-standby-probed-once.md)
+- [A starting vault node planned only some shards](bug-starting-vault-node-listed-some-shards.md)
+- [A superseded process reported a revoked token as valid](bug-superseded-process-answers.md)
+- [A restore's target time could expire while the job ran](bug-target-expired-during-a-restore.md)
+- [`/v1/auth` accepted a token followed by U+00A0](bug-token-followed-by-unicode-space.md)
+- [`token import` misread some files](bug-token-import-misreads-files.md)
+- [kube-apiserver altered a required scope](bug-tokenreview-scope-is-altered.md)
+- [A tombstone revoked a native token](bug-tombstone-revokes-native-token.md)
+- [A move handed the leadership to a lagging follower again and again](bug-transfer-to-lagging-follower.md)
+- [Trusting a disk missed the evidence of a copy with a gap](bug-trust-missed-vault-evidence.md)
+- [Trusting too few disks reported success](bug-trust-reported-false-success.md)
+- [A trusted older disk served revoked tokens](bug-trusted-disk-without-quarantine.md)
+- [Two wrong clocks outvote a correct one](bug-two-wrong-clocks.md)
+- [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
+- [A rotation's unknown outcome had no request ID](bug-unknown-rotation-without-request-id.md)
+- [An unreadable sector blocked a revocation](bug-unreadable-sector-blocks-revocation.md)
+- [An unreadable segment ended every verification](bug-unreadable-segment-stopped-verification.md)
+- [`vault init` replaced the CA certificate](bug-vault-init-replaced-the-ca.md)
+- [A vault node's key could revoke anything during any restore](bug-vault-key-revoked-outside-job.md)
+- [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)
+- [A pause of the vault looked like a stopped cluster clock](bug-vault-pause-looked-like-a-stopped-clock.md)

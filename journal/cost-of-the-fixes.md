@@ -1,0 +1,14 @@
+# The cost of the correctness fixes
+
+`tessaly bench check --dataset varied --tokens 1000000 --duration 15s`, at 180,000 checks/s and 6,000 writes/s, on one otherwise idle 32-core AMD EPYC virtual machine. Three alternating runs of each
+commit, in their order. No answer was wrong and no request failed.
+
+| | 3c33107 | d4e5053 |
+|---|---|---|
+| Check p99, ms | 2.86, 2.17, 1.81 | 1.90, 1.78, 1.83 |
+| Write p99, ms | 14.2, 13.3, 12.9 | 12.8, 12.8, 13.9 |
+| Write p99.9, ms | 18.3, 17.4, 16.6 | 16.5, 16.6, 22.8 |
+| Server cores | 7.8, 7.7, 7.5 | 7.7, 7.5, 7.3 |
+
+The host became quieter during the series, which favors the second commit of each pair, so this shows neither a cost nor a gain. Each commit used its own Go client, whose request IDs need no
+[look-up on every shard](bug-request-id-reused-across-shards.md).
