@@ -22,4 +22,15 @@ An ID from the Go client ends with a hash of the records that its request names.
 
 **Test.** `TestReusedRequestIDHasNoEffectOnAnyShard`, on processes. It failed before the fix.
 
-**Cost.** A write whose caller chose the ID takes one more round trip between zones, and two or three point reads per shard. That includes the IDs of an earlier Go client. With such a client at 8,000 writes per second, three shards and a busy machine, the look-ups took 22% of a node's CPU. The median write took 88 to 872 ms against 16 to 53 ms, in seven pairs of runs whose builds also differed in other fixes. When a store fails, the writes of the next 300 ms wait for up to a second.
+**Cost.** A write whose caller chose the ID takes one more round trip between zones, and one or two point reads per shard. That includes the IDs of an earlier Go client. When a store fails, such writes wait for 300 ms to a second.
+
+The first version made one call per write and store, and was far too expensive. A gateway now keeps one call to each store in flight, with all waiting look-ups. The load was 6,000 writes per second
+for 5 s from the client of 3c33107, on 12 shards and a 32-core machine with a load average of 170 to 250:
+
+| Servers | Writes per second | Median in ms | Failed requests |
+|---|---|---|---|
+| 3c33107 | 5,960; 5,959; 6,001 | 46; 28; 41 | 0 |
+| One call per write | 939; 2,351 | 1,393; 1,475 | 25,435; 18,162 |
+| Batched | 5,967; 5,966 | 83; 125 | 0 |
+
+The later builds also have other fixes, so not all of the difference is this one's.

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,11 +11,14 @@ import (
 
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/transport"
 )
 
-// requestLookupTimeout bounds how long a store that has just failed delays the writes to the shards of other stores.
-const requestLookupTimeout = time.Second
+const (
+	// requestLookupTimeout bounds how long a slow store delays the writes to the shards of other stores.
+	requestLookupTimeout = time.Second
+	// lookupInterval is the shortest time between two calls with look-ups to one store.
+	lookupInterval = 2 * time.Millisecond
+)
 
 // checkRequestID rejects a request whose ID another request has used on any shard. A shard knows only the requests that
 // it has evaluated. See journal/bug-request-id-reused-across-shards.md.
@@ -32,8 +35,8 @@ func (c *writeCall) checkRequestID() error {
 	return c.lookUpAtResponsiveStores()
 }
 
-func (c *writeCall) buildLookup(shards ...uint32) *nodepb.FindRequestIDRequest {
-	return &nodepb.FindRequestIDRequest{Shards: shards, PrincipalName: c.principal.GetName(), RequestId: c.requestID, Fingerprint: c.fingerprint}
+func (c *writeCall) buildLookup() *nodepb.RequestLookup {
+	return &nodepb.RequestLookup{PrincipalName: c.principal.GetName(), RequestId: c.requestID, Fingerprint: c.fingerprint}
 }
 
 // lookUpAtResponsiveStores disregards a store that fails, so that a write depends only on its own shards.
@@ -50,25 +53,21 @@ func (c *writeCall) lookUpAtResponsiveStores() error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, requestLookupTimeout)
 	defer cancel()
-	var isReused atomic.Bool
-	runInParallel(stores, func(store *session) {
-		client, err := store.dial(transport.LaneRequest)
-		if err != nil {
-			return
+	lookup, queued := c.buildLookup(), make([]queuedLookup, len(stores))
+	for index, store := range stores {
+		queued[index] = store.queueLookup(lookup, shardsByStore[store])
+	}
+	for _, pending := range queued {
+		if pending.waitForResult(ctx) {
+			return registry.NewRequestIDReusedError(c.requestID)
 		}
-		if response, err := client.FindRequestID(ctx, c.buildLookup(shardsByStore[store]...)); err == nil && response.GetReused() {
-			isReused.Store(true)
-		}
-	})
-	if isReused.Load() {
-		return registry.NewRequestIDReusedError(c.requestID)
 	}
 	return nil
 }
 
 // listNewestReplicas returns the shard's leader or, without a responsive one, every responsive replica.
 func (r *router) listNewestReplicas(target *shard) []*session {
-	if leader := target.leader.Load(); leader != nil && (leader.session.isResponsive() || leader.session.findLocalStore() != nil) {
+	if leader := target.leader.Load(); leader != nil && leader.session.mayAnswerLookups() {
 		return []*session{leader.session}
 	}
 	return r.listReplicas(target)
@@ -80,9 +79,10 @@ func (c *writeCall) lookUpAtEveryLeader() error {
 	group, ctx := errgroup.WithContext(c.ctx)
 	for _, target := range c.gateway.getShards() {
 		group.Go(func() error {
+			request := &nodepb.FindRequestIDRequest{Shards: []uint32{target.number}, Lookups: []*nodepb.RequestLookup{c.buildLookup()}}
 			var response *nodepb.FindRequestIDResponse
 			err := c.gateway.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
-				switch response, err = client.FindRequestID(ctx, c.buildLookup(target.number)); {
+				switch response, err = client.FindRequestID(ctx, request); {
 				case status.Code(err) == codes.Unimplemented:
 					// The store is not upgraded yet.
 					return nil
@@ -92,7 +92,7 @@ func (c *writeCall) lookUpAtEveryLeader() error {
 					return err
 				}
 			})
-			if response.GetReused() {
+			if slices.Contains(response.GetReused(), true) {
 				return registry.NewRequestIDReusedError(c.requestID)
 			}
 			return err

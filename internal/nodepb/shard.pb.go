@@ -941,12 +941,9 @@ func (x *ReadResponse) GetTruncated() bool {
 }
 
 type FindRequestIDRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// As in WriteRequest.
-	PrincipalName string `protobuf:"bytes,2,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fingerprint   uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Lookups       []*RequestLookup       `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,21 +985,68 @@ func (x *FindRequestIDRequest) GetShards() []uint32 {
 	return nil
 }
 
-func (x *FindRequestIDRequest) GetPrincipalName() string {
+func (x *FindRequestIDRequest) GetLookups() []*RequestLookup {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+// RequestLookup has the fields of a WriteRequest that identify it.
+type RequestLookup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PrincipalName string                 `protobuf:"bytes,1,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestLookup) Reset() {
+	*x = RequestLookup{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestLookup) ProtoMessage() {}
+
+func (x *RequestLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestLookup.ProtoReflect.Descriptor instead.
+func (*RequestLookup) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RequestLookup) GetPrincipalName() string {
 	if x != nil {
 		return x.PrincipalName
 	}
 	return ""
 }
 
-func (x *FindRequestIDRequest) GetRequestId() string {
+func (x *RequestLookup) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
 	}
 	return ""
 }
 
-func (x *FindRequestIDRequest) GetFingerprint() uint64 {
+func (x *RequestLookup) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
 	}
@@ -1011,8 +1055,8 @@ func (x *FindRequestIDRequest) GetFingerprint() uint64 {
 
 type FindRequestIDResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of the shards has the request ID with another fingerprint.
-	Reused bool `protobuf:"varint,1,opt,name=reused,proto3" json:"reused,omitempty"`
+	// reused[i] is set if one of the shards has the request ID of lookups[i] with another fingerprint.
+	Reused []bool `protobuf:"varint,1,rep,packed,name=reused,proto3" json:"reused,omitempty"`
 	// Otherwise the answer may omit the latest writes.
 	LeadsAllShards bool `protobuf:"varint,2,opt,name=leads_all_shards,json=leadsAllShards,proto3" json:"leads_all_shards,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1021,7 +1065,7 @@ type FindRequestIDResponse struct {
 
 func (x *FindRequestIDResponse) Reset() {
 	*x = FindRequestIDResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1077,7 @@ func (x *FindRequestIDResponse) String() string {
 func (*FindRequestIDResponse) ProtoMessage() {}
 
 func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,14 +1090,14 @@ func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestIDResponse.ProtoReflect.Descriptor instead.
 func (*FindRequestIDResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *FindRequestIDResponse) GetReused() bool {
+func (x *FindRequestIDResponse) GetReused() []bool {
 	if x != nil {
 		return x.Reused
 	}
-	return false
+	return nil
 }
 
 func (x *FindRequestIDResponse) GetLeadsAllShards() bool {
@@ -1074,7 +1118,7 @@ type ChargeRevocationsRequest struct {
 
 func (x *ChargeRevocationsRequest) Reset() {
 	*x = ChargeRevocationsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1130,7 @@ func (x *ChargeRevocationsRequest) String() string {
 func (*ChargeRevocationsRequest) ProtoMessage() {}
 
 func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1143,7 @@ func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChargeRevocationsRequest) GetShard() uint32 {
@@ -1133,7 +1177,7 @@ type ChargeRevocationsResponse struct {
 
 func (x *ChargeRevocationsResponse) Reset() {
 	*x = ChargeRevocationsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1189,7 @@ func (x *ChargeRevocationsResponse) String() string {
 func (*ChargeRevocationsResponse) ProtoMessage() {}
 
 func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1202,7 @@ func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChargeRevocationsResponse) GetError() *v1.Error {
@@ -1179,7 +1223,7 @@ type ReportDebtsRequest struct {
 
 func (x *ReportDebtsRequest) Reset() {
 	*x = ReportDebtsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1235,7 @@ func (x *ReportDebtsRequest) String() string {
 func (*ReportDebtsRequest) ProtoMessage() {}
 
 func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1248,7 @@ func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsRequest.ProtoReflect.Descriptor instead.
 func (*ReportDebtsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportDebtsRequest) GetRevocationDebts() map[string]float64 {
@@ -1229,7 +1273,7 @@ type ReportDebtsResponse struct {
 
 func (x *ReportDebtsResponse) Reset() {
 	*x = ReportDebtsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1285,7 @@ func (x *ReportDebtsResponse) String() string {
 func (*ReportDebtsResponse) ProtoMessage() {}
 
 func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1298,7 @@ func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsResponse.ProtoReflect.Descriptor instead.
 func (*ReportDebtsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 type ReportIndexUsageRequest struct {
@@ -1267,7 +1311,7 @@ type ReportIndexUsageRequest struct {
 
 func (x *ReportIndexUsageRequest) Reset() {
 	*x = ReportIndexUsageRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1323,7 @@ func (x *ReportIndexUsageRequest) String() string {
 func (*ReportIndexUsageRequest) ProtoMessage() {}
 
 func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1336,7 @@ func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportIndexUsageRequest) GetUsages() map[uint32]*IndexUsage {
@@ -1310,7 +1354,7 @@ type ReportIndexUsageResponse struct {
 
 func (x *ReportIndexUsageResponse) Reset() {
 	*x = ReportIndexUsageResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1366,7 @@ func (x *ReportIndexUsageResponse) String() string {
 func (*ReportIndexUsageResponse) ProtoMessage() {}
 
 func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1379,7 @@ func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 type SnapshotRequest struct {
@@ -1349,7 +1393,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1405,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1418,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -1404,7 +1448,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1460,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1473,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -1479,7 +1523,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1535,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1548,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -1593,7 +1637,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1649,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1662,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogProbe) GetShard() uint32 {
@@ -1679,7 +1723,7 @@ type LogProbeRequest struct {
 
 func (x *LogProbeRequest) Reset() {
 	*x = LogProbeRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1735,7 @@ func (x *LogProbeRequest) String() string {
 func (*LogProbeRequest) ProtoMessage() {}
 
 func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1748,7 @@ func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
 func (*LogProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogProbeRequest) GetProbes() []*LogProbe {
@@ -1729,7 +1773,7 @@ type LogProbeResponse struct {
 
 func (x *LogProbeResponse) Reset() {
 	*x = LogProbeResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1785,7 @@ func (x *LogProbeResponse) String() string {
 func (*LogProbeResponse) ProtoMessage() {}
 
 func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1798,7 @@ func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
 func (*LogProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogProbeResponse) GetReplies() []*ProbeReply {
@@ -1799,7 +1843,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1855,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1868,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -1915,7 +1959,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1971,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +1984,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -1989,7 +2033,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2045,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2058,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -2052,7 +2096,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2108,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2121,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -2126,7 +2170,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2182,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2195,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -2188,7 +2232,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2244,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2257,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -2278,7 +2322,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2334,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2347,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -2354,7 +2398,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2410,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2423,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -2462,7 +2506,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2518,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2531,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -2507,7 +2551,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2563,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2576,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -2565,7 +2609,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2621,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2634,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -2715,15 +2759,17 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\baccounts\x18\x03 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12)\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12#\n" +
 	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\x12\x1c\n" +
-	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"\x96\x01\n" +
+	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"h\n" +
 	"\x14FindRequestIDRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\x12%\n" +
-	"\x0eprincipal_name\x18\x02 \x01(\tR\rprincipalName\x12\x1d\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x128\n" +
+	"\alookups\x18\x02 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\alookups\"w\n" +
+	"\rRequestLookup\x12%\n" +
+	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"Y\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\"Y\n" +
 	"\x15FindRequestIDResponse\x12\x16\n" +
-	"\x06reused\x18\x01 \x01(\bR\x06reused\x12(\n" +
+	"\x06reused\x18\x01 \x03(\bR\x06reused\x12(\n" +
 	"\x10leads_all_shards\x18\x02 \x01(\bR\x0eleadsAllShards\"\x80\x01\n" +
 	"\x18ChargeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
@@ -2881,7 +2927,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
@@ -2896,103 +2942,105 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*ListTokensQuery)(nil),           // 10: tessaly.node.v1.ListTokensQuery
 	(*ReadResponse)(nil),              // 11: tessaly.node.v1.ReadResponse
 	(*FindRequestIDRequest)(nil),      // 12: tessaly.node.v1.FindRequestIDRequest
-	(*FindRequestIDResponse)(nil),     // 13: tessaly.node.v1.FindRequestIDResponse
-	(*ChargeRevocationsRequest)(nil),  // 14: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil), // 15: tessaly.node.v1.ChargeRevocationsResponse
-	(*ReportDebtsRequest)(nil),        // 16: tessaly.node.v1.ReportDebtsRequest
-	(*ReportDebtsResponse)(nil),       // 17: tessaly.node.v1.ReportDebtsResponse
-	(*ReportIndexUsageRequest)(nil),   // 18: tessaly.node.v1.ReportIndexUsageRequest
-	(*ReportIndexUsageResponse)(nil),  // 19: tessaly.node.v1.ReportIndexUsageResponse
-	(*SnapshotRequest)(nil),           // 20: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),             // 21: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),             // 22: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                  // 23: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),           // 24: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),          // 25: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                // 26: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),              // 27: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),           // 28: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),              // 29: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),               // 30: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),            // 31: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                // 32: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),               // 33: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),           // 34: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),            // 35: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 36: tessaly.node.v1.Grant
-	nil,                               // 37: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                               // 38: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                               // 39: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                               // 40: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),              // 41: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 42: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 43: tessaly.v1.Error
-	(*v1.Account)(nil),                // 44: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 45: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 46: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 47: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 48: tessaly.logentry.v1.Mutation
+	(*RequestLookup)(nil),             // 13: tessaly.node.v1.RequestLookup
+	(*FindRequestIDResponse)(nil),     // 14: tessaly.node.v1.FindRequestIDResponse
+	(*ChargeRevocationsRequest)(nil),  // 15: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil), // 16: tessaly.node.v1.ChargeRevocationsResponse
+	(*ReportDebtsRequest)(nil),        // 17: tessaly.node.v1.ReportDebtsRequest
+	(*ReportDebtsResponse)(nil),       // 18: tessaly.node.v1.ReportDebtsResponse
+	(*ReportIndexUsageRequest)(nil),   // 19: tessaly.node.v1.ReportIndexUsageRequest
+	(*ReportIndexUsageResponse)(nil),  // 20: tessaly.node.v1.ReportIndexUsageResponse
+	(*SnapshotRequest)(nil),           // 21: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),             // 22: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),             // 23: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                  // 24: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),           // 25: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),          // 26: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                // 27: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),              // 28: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),           // 29: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),              // 30: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),               // 31: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),            // 32: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                // 33: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),               // 34: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),           // 35: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),            // 36: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                     // 37: tessaly.node.v1.Grant
+	nil,                               // 38: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                               // 39: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                               // 40: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                               // 41: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),              // 42: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 43: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 44: tessaly.v1.Error
+	(*v1.Account)(nil),                // 45: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 46: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 47: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 48: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 49: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	41, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	42, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	42, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	43, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	42, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	43, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	43, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	44, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	45, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
-	0,  // 14: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	43, // 15: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	37, // 16: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	38, // 17: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	39, // 18: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	46, // 19: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	47, // 20: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	30, // 21: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	27, // 22: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	28, // 23: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	29, // 24: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	23, // 25: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	26, // 26: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	40, // 27: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	32, // 28: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	33, // 29: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	36, // 30: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	35, // 31: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	48, // 32: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	2,  // 33: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 34: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 35: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 36: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 37: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	14, // 38: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	16, // 39: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	18, // 40: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	20, // 41: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	22, // 42: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	24, // 43: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 44: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 45: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 46: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	13, // 47: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	15, // 48: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	17, // 49: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	19, // 50: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	21, // 51: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	31, // 52: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	25, // 53: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	44, // [44:54] is the sub-list for method output_type
-	34, // [34:44] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	44, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	45, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	46, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	13, // 14: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
+	0,  // 15: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	44, // 16: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	38, // 17: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	39, // 18: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	40, // 19: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	47, // 20: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	48, // 21: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	31, // 22: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	28, // 23: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	29, // 24: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	30, // 25: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	24, // 26: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	27, // 27: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	41, // 28: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	33, // 29: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	34, // 30: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	37, // 31: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	36, // 32: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	49, // 33: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	2,  // 34: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 35: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 36: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 37: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 38: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	15, // 39: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	17, // 40: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	19, // 41: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	21, // 42: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	23, // 43: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	25, // 44: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 45: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 46: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 47: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	14, // 48: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	16, // 49: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	18, // 50: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	20, // 51: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	22, // 52: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	32, // 53: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	26, // 54: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	45, // [45:55] is the sub-list for method output_type
+	35, // [35:45] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3012,7 +3060,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

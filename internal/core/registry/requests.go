@@ -53,12 +53,18 @@ func (t *transaction) findRequestRow(retained requestBuckets, commitTime int64, 
 	return key, row
 }
 
-// IsRequestIDReused reports whether the shard has the request ID with another fingerprint. commitTime is that of the
-// last entry that reader shows.
-func IsRequestIDReused(reader Reader, commitTime int64, request *nodepb.FindRequestIDRequest) (bool, error) {
+// MarkReusedRequestIDs sets isReused[i] if the shard has the request ID of lookups[i] with another fingerprint. commitTime is that
+// of the last entry that reader shows.
+func MarkReusedRequestIDs(reader Reader, commitTime int64, lookups []*nodepb.RequestLookup, isReused []bool) error {
 	t := transaction{reader: reader}
-	_, row := t.findRequestRow(t.getRequestBuckets(), commitTime, request.GetPrincipalName(), request.GetRequestId())
-	return t.err == nil && row != nil && row.GetFingerprint() != request.GetFingerprint(), t.err
+	retained := t.getRequestBuckets()
+	for index, lookup := range lookups {
+		_, row := t.findRequestRow(retained, commitTime, lookup.GetPrincipalName(), lookup.GetRequestId())
+		if t.err == nil && row != nil && row.GetFingerprint() != lookup.GetFingerprint() {
+			isReused[index] = true
+		}
+	}
+	return t.err
 }
 
 // NewRequestIDReusedError rejects a request whose ID another request has used.
