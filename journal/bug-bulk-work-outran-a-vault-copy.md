@@ -12,6 +12,8 @@ batches as overloaded, which both senders repeat. Ordinary writes are not affect
 A pause at 20 s would be too late: if the work is four times as fast as the copy, its newest entry waits four times as long as its oldest. The copy's whole lag is the wrong measure too,
 since a copy with a long `flush_interval` would pause the work for ever. A copy that has stood still for 10 s or is a minute behind is ignored, so that no restore waits for an outage or a refill.
 
+An independent model-run test of the fix found that killing a copy refused a caller of 10 single imports per second for 2 s. About 40 tokens per second now pass a pause.
+
 **Tests.** `TestRestorePausesForTheSlowestCopyWhileWritesContinue`, on three stores in one process, and `TestStoppedOrRefillingCopyPacesNothing`. On processes, `token import` of 400,000 tokens
 finished through 1,009 refusals while one copy was paused four times for 6.3 s. It counted 500 of them as already imported, after a repeated batch. The import of 30 million tokens was not repeated.
 

@@ -13,6 +13,10 @@
 the last moments before a crash or a partition. A relayed debt would grow by the latency of each relay, so the periodic report subtracts its timeout. Byte debts are adopted only when a store begins to lead a shard:
 merging them always would give a writer that moves between shards a third of its limit.
 
+**A regression.** An independent model-run test cut one link, so that two gateways charged two stores at once: 1,200 revocations passed a limit of 750, because a maximum drops concurrent charges.
+Each revocation debt now carries a grow-only counter per charging store. A store adds what it lacks, and relays it at once (`TestConcurrentChargesOfTwoStoresAddUp`).
+The same test found that a restart copied one byte debt to every store. A store now adopts only one shard's fraction with each shard.
+
 **Tests.** `TestRevocationNeedsOnlyItsOwnShard` and `TestChangeOfLeaderRefillsNoLimit` on processes; `TestSpaceShortageFollowsTheVotersLastReports`. The tests of rate limits allow elections
 again, and `TestNearlyFullDisksAreKeptForRevocations` requires its first rotation to be refused.
 

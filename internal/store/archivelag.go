@@ -85,12 +85,19 @@ func (s *Store) trackVault(now time.Duration) {
 	s.isBulkWorkPaused.Store(bulkDelay >= bulkPauseDelay)
 }
 
-// checkBulkLag refuses a task of an import or restore, whose caller repeats it, while a vault copy lags behind that work.
-func (s *Store) checkBulkLag(task *Task) error {
-	if task.Pacer != nil && s.isBulkWorkPaused.Load() {
-		return status.Errorf(codes.ResourceExhausted, "imports and restores wait for a vault copy that is at least %s behind them", bulkPauseDelay)
+// checkBulkLag refuses the tasks of an import or restore, whose caller repeats them, while a vault copy lags behind that work.
+func (s *Store) checkBulkLag(tasks []Task) error {
+	if tasks[0].Pacer == nil || !s.isBulkWorkPaused.Load() {
+		return nil
 	}
-	return nil
+	pacedBytes := 0
+	for _, task := range tasks {
+		pacedBytes += task.PacedBytes
+	}
+	if tasks[0].Pacer == s.pacing.imports && s.pacing.pausedImports.AllowN(time.Now(), pacedBytes) {
+		return nil
+	}
+	return status.Errorf(codes.ResourceExhausted, "imports and restores wait for a vault copy that is at least %s behind them", bulkPauseDelay)
 }
 
 // ListUnarchivedShards returns the shards with an entry that no vault copy has acknowledged to this store within

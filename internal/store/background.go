@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tessaly/registry/internal/admission/pacing"
 )
 
@@ -26,6 +28,8 @@ const (
 	fullRateCoreCount     = 4
 	// minImportRate is about 8,000 tokens per second, each of which takes three steps.
 	minImportRate = 48 << 20
+	// pausedImportRate is about 40 tokens per second. Imports that are too few to cause a copy's lag continue during a pause.
+	pausedImportRate = 256 << 10
 	// stepCostBytes is the work for a step of a restore or import apart from its bytes: its reads, its rows on every
 	// replica, and its change on every gateway.
 	stepCostBytes = 2 << 10
@@ -41,15 +45,17 @@ const (
 type backgroundPacing struct {
 	controller                *pacing.Controller
 	restore, imports, catchUp *pacing.Pacer
+	pausedImports             *rate.Limiter
 }
 
 func newBackgroundPacing(options *Options) backgroundPacing {
 	controller := pacing.NewController(options.Clock.Monotonic)
 	return backgroundPacing{
-		controller: controller,
-		restore:    controller.AddPacer(options.MinRestoreRate, restoreSlowdown),
-		imports:    controller.AddPacer(scaleMinRate(minImportRate, runtime.GOMAXPROCS(0)), importSlowdown),
-		catchUp:    controller.AddPacer(minCatchUpRate, catchUpSlowdown),
+		controller:    controller,
+		pausedImports: rate.NewLimiter(pausedImportRate, pausedImportRate),
+		restore:       controller.AddPacer(options.MinRestoreRate, restoreSlowdown),
+		imports:       controller.AddPacer(scaleMinRate(minImportRate, runtime.GOMAXPROCS(0)), importSlowdown),
+		catchUp:       controller.AddPacer(minCatchUpRate, catchUpSlowdown),
 	}
 }
 

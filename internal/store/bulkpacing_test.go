@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
@@ -57,4 +58,12 @@ func TestStoppedOrRefillingCopyPacesNothing(t *testing.T) {
 	table.recordReport(headStallTimeout, pki.Identity{Copy: "refilling"}, buildHeadReport(&logentry.Position{Sequence: 10, CommitTime: 1}))
 	table.recordReport(headStallTimeout, pki.Identity{Copy: "current"}, buildHeadReport(committed))
 	require.EqualValues(t, 100, table.findSlowestSequence(headStallTimeout, 0, committed))
+}
+
+func TestSmallImportPassesAPause(t *testing.T) {
+	store := &Store{pacing: newBackgroundPacing(&Options{Clock: new(clock.Clock), MinRestoreRate: defaultMinRestoreRate})}
+	store.isBulkWorkPaused.Store(true)
+	part := Task{Pacer: store.pacing.imports, PacedBytes: pausedImportRate * 3 / 4}
+	require.Error(t, store.checkBulkLag([]Task{part, part}))
+	require.NoError(t, store.checkBulkLag([]Task{part}))
 }

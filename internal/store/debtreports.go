@@ -38,10 +38,26 @@ func (d *rateDebts) requestReport(debtSeconds float64) {
 	}
 }
 
-// adoptByteDebts is called when the store begins to lead a shard. The predecessor's last report may still be in transit.
-func (d *rateDebts) adoptByteDebts(now time.Duration) {
+// computeShardWeight returns one shard's fraction of the store's part of the byte limit, once the store leads its usual number.
+func (s *Store) computeShardWeight() float64 {
+	current, storeCount := s.options.Topology.Get(), 0
+	for _, node := range current.GetNodes() {
+		if node.GetStoreId() != 0 {
+			storeCount++
+		}
+	}
+	return 1 / float64(max(int(s.ledShardCount.Load()), int(current.GetShardCount())/max(storeCount, 1), 1))
+}
+
+// adoptByteDebts is called when the store begins to lead a shard. It moves each debt toward the largest reported one by
+// shardWeight, so that the same bytes do not count in full on every store. The predecessor's last report may still be in transit.
+func (d *rateDebts) adoptByteDebts(now time.Duration, shardWeight float64) {
 	d.adoptionEndTime.Store(int64(now + debtReportTimeout))
-	d.bytes.raiseDebts(now, d.peerBytes.listDebts(now))
+	adopted := d.peerBytes.listDebts(now).seconds
+	for principal, seconds := range adopted {
+		adopted[principal] = shardWeight*seconds + (1-shardWeight)*d.bytes.getSeconds(now, principal)
+	}
+	d.bytes.raiseDebts(now, adopted, nil)
 }
 
 func (d *rateDebts) removeEndedDebts(now time.Duration) {
@@ -54,19 +70,26 @@ func (d *rateDebts) removeEndedDebts(now time.Duration) {
 // does not grow by the latency of each relay.
 func (d *rateDebts) buildFullReport(now time.Duration) *nodepb.ReportDebtsRequest {
 	arrivalTime := now + debtReportTimeout
-	byteDebts := d.bytes.listDebts(arrivalTime)
-	for principal, seconds := range d.peerBytes.listDebts(arrivalTime) {
+	revocations, byteDebts := d.revocations.listDebts(arrivalTime), d.bytes.listDebts(arrivalTime).seconds
+	for principal, seconds := range d.peerBytes.listDebts(arrivalTime).seconds {
 		byteDebts[principal] = max(byteDebts[principal], seconds)
 	}
-	return &nodepb.ReportDebtsRequest{RevocationDebts: d.revocations.listDebts(arrivalTime), ByteDebts: byteDebts}
+	return &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: byteDebts}
 }
 
 func (s *shardService) ReportDebts(_ context.Context, request *nodepb.ReportDebtsRequest) (*nodepb.ReportDebtsResponse, error) {
 	debts, now := &s.store.debts, s.store.options.Clock.Monotonic()
-	debts.revocations.raiseDebts(now, request.GetRevocationDebts())
-	debts.peerBytes.raiseDebts(now, request.GetByteDebts())
+	if debts.revocations.raiseDebts(now, request.GetRevocationDebts(), request.GetRevocationCharges()) {
+		// The caller may be cut off from another store that charges the same principal.
+		wakeup.Signal(debts.grown)
+	}
+	debts.peerBytes.raiseDebts(now, request.GetByteDebts(), nil)
 	if now < time.Duration(debts.adoptionEndTime.Load()) {
-		debts.bytes.raiseDebts(now, request.GetByteDebts())
+		adopted, shardWeight := map[string]float64{}, s.store.computeShardWeight()
+		for principal, seconds := range request.GetByteDebts() {
+			adopted[principal] = shardWeight * seconds
+		}
+		debts.bytes.raiseDebts(now, adopted, nil)
 	}
 	return &nodepb.ReportDebtsResponse{}, nil
 }
@@ -86,7 +109,8 @@ func (s *Store) runDebtReports() {
 			request = s.debts.buildFullReport(s.options.Clock.Monotonic())
 		case <-s.debts.grown:
 			now := s.options.Clock.Monotonic()
-			request = &nodepb.ReportDebtsRequest{RevocationDebts: s.debts.revocations.takeUnreportedDebts(now), ByteDebts: s.debts.bytes.takeUnreportedDebts(now)}
+			revocations, bytes := s.debts.revocations.takeUnreportedDebts(now), s.debts.bytes.takeUnreportedDebts(now)
+			request = &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: bytes.seconds}
 		}
 		if request.SizeVT() == 0 {
 			continue

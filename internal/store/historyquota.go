@@ -20,6 +20,8 @@ const (
 	// No principal is refused whose excess is below minRefusedExcessBytes, or below toleratedBurst of the sustainable rate.
 	minRefusedExcessBytes = 4 << 20
 	toleratedBurst        = 30 * time.Second
+	// A principal is refused once its overdraft is an overdraftDivisor-th of the remaining space.
+	overdraftDivisor = 8
 )
 
 // historyQuota keeps one principal from using up the vault's space or the backlog budget, after which the history of
@@ -49,6 +51,9 @@ type historyState struct {
 
 type historyUsage struct {
 	excessBytes int64
+	// overdraftBytes is the part of the excess that was written since that reached the remaining space. Another
+	// principal's writes lower that space, and must not suffice to refuse this one.
+	overdraftBytes int64
 	// isFillingVault is set while the principal is refused for the vault's space. Its excess does not decay meanwhile.
 	isFillingVault bool
 }
@@ -76,6 +81,7 @@ func (q *historyQuota) addBytes(principal string, byteCount int64) {
 		q.principals[strings.Clone(principal)] = usage
 	}
 	usage.excessBytes += byteCount
+	usage.overdraftBytes += byteCount
 	q.state.unarchivedBytes += byteCount
 	q.classifyUsage(usage)
 }
@@ -91,14 +97,15 @@ func (s historyState) computeSustainableBytes(duration time.Duration) int64 {
 
 // classifyUsage requires q.mutex.
 func (q *historyQuota) classifyUsage(usage *historyUsage) {
-	if !q.state.isReported {
+	remainingBytes, usableBytes := q.state.computeRemainingBytes(), q.state.space.usableBytes
+	if !q.hasSpace || usage.excessBytes < max(remainingBytes, minRefusedExcessBytes, q.state.computeSustainableBytes(toleratedBurst)) {
+		usage.overdraftBytes, usage.isFillingVault = 0, false
 		return
 	}
 	// A principal that fills the vault reaches its limit while about as much is usable. If far less is, the space went
 	// elsewhere, and a full vault must not stop the ordinary writers.
-	usableBytes, burstBytes := q.state.space.usableBytes, q.state.computeSustainableBytes(toleratedBurst)
-	isCause := usage.isFillingVault && usableBytes > 0 || usableBytes >= usage.excessBytes/4
-	usage.isFillingVault = isCause && usage.excessBytes >= max(q.state.computeRemainingBytes(), minRefusedExcessBytes, burstBytes)
+	isCause := q.state.isReported && usableBytes >= usage.excessBytes/4 && usage.overdraftBytes > remainingBytes/overdraftDivisor
+	usage.isFillingVault = isCause || usage.isFillingVault && usableBytes > 0
 }
 
 // updateState also lets each excess decay, as of the monotonic time now.
@@ -118,6 +125,7 @@ func (q *historyQuota) updateState(now time.Duration, state historyState) {
 		if q.classifyUsage(usage); usage.isFillingVault {
 			continue
 		}
+		usage.overdraftBytes = max(usage.overdraftBytes-decayBytes, 0)
 		if usage.excessBytes -= decayBytes; usage.excessBytes <= 0 {
 			delete(q.principals, principal)
 		}
@@ -133,6 +141,9 @@ func (q *historyQuota) getShortage(principal string) registry.HistoryShortage {
 	case usage == nil:
 	case usage.isFillingVault:
 		return registry.HistoryShortage{IsFillingVault: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
+	case usage.overdraftBytes >= max(q.state.computeRemainingBytes()/overdraftDivisor, minRefusedExcessBytes):
+		// The vault is absent or full, and by its last report the backlog is about to exceed its space.
+		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
 	case min(usage.excessBytes, q.state.unarchivedBytes) >= max(remainingBacklogBytes, minRefusedExcessBytes):
 		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: remainingBacklogBytes}
 	}

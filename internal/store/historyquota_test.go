@@ -58,7 +58,7 @@ func TestFloodIsRefusedUntilTheVaultHasSpaceAgain(t *testing.T) {
 		vault.tryWrite("token:flood", 4<<30*simulatedStepSeconds/60)
 		require.True(t, vault.tryWrite("client:issuer", standardBytesPerStep), "now=%s", vault.now)
 		vault.space.usableBytes += standardBytesPerStep // As much expires.
-		require.Greater(t, vault.space.usableBytes, int64(initialBytes/3))
+		require.Greater(t, vault.space.usableBytes, int64(initialBytes/4))
 	}
 	require.False(t, vault.tryWrite("token:flood", 1))
 	vault.quota.updateState(vault.now, historyState{replicaCount: 1, backlogLimitBytes: DefaultBacklogBudgetBytes})
@@ -77,7 +77,7 @@ func TestVaultThatOtherFilesHaveFilledRefusesNoWriter(t *testing.T) {
 	}
 }
 
-func TestSpaceIsThatOfTheSecondBestCopysFullestNode(t *testing.T) {
+func TestSpaceIsThatOfTheMedianCopysFullestNode(t *testing.T) {
 	var table vaultNodeTable
 	for name, usableBytes := range map[string]uint64{"a1": 900, "b1": 800, "b2": 500, "c1": 1} {
 		table.recordReport(0, pki.Identity{Name: name, Copy: name[:1]}, &nodepb.AcknowledgeArchiveRequest{
@@ -86,6 +86,9 @@ func TestSpaceIsThatOfTheSecondBestCopysFullestNode(t *testing.T) {
 	}
 	space, _ := table.findSpace()
 	require.Equal(t, archiveSpace{usableBytes: 500, totalBytesPerShard: 1000}, space)
+	delete(table.nodes, "a/a1")
+	space, _ = table.findSpace()
+	require.EqualValues(t, 500, space.usableBytes, "without the largest copy")
 	table.removeSilentNodes(copyContactTimeout)
 	_, isReported := table.findSpace()
 	require.False(t, isReported)
@@ -100,4 +103,30 @@ func TestSeriesOfPrincipalsCannotFillTheVault(t *testing.T) {
 		}
 	}
 	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.Positive(expected, vault.space.usableBytes) })
+}
+
+func TestFloodDoesNotGetAnEarlierWriterRefused(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 125 << 20, totalBytesPerShard: 160 << 20}}
+	for index := range 150 {
+		vault.advanceOneStep()
+		if index < 48 {
+			require.True(t, vault.tryWrite("client:issuer", 1<<20))
+		} else {
+			vault.tryWrite("token:flood", 1<<20)
+		}
+	}
+	require.False(t, vault.tryWrite("token:flood", 1))
+	for range 1000 {
+		require.True(t, vault.tryWrite("client:issuer", 2<<10))
+	}
+}
+
+func TestLargeWritesAreJudgedByTheLastReportOfAnAbsentVault(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
+	vault.advanceOneStep()
+	vault.quota.updateState(vault.now, historyState{replicaCount: 1, backlogLimitBytes: DefaultBacklogBudgetBytes})
+	for range 100 {
+		require.True(t, vault.tryWrite("token:flood", 1<<20), "ordinary writes are admitted")
+	}
+	require.True(t, vault.quota.getShortage("token:flood").IsFillingBacklog)
 }

@@ -114,8 +114,8 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 	})
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
-	r.store.debts.adoptByteDebts(l.options.Clock.Monotonic())
 	r.store.ledShardCount.Add(1)
+	r.store.debts.adoptByteDebts(l.options.Clock.Monotonic(), r.store.computeShardWeight())
 	defer r.store.ledShardCount.Add(-1)
 	// A gateway writes here as soon as it hears of the term.
 	r.leader.Store(l)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +11,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	// A report to the other stores has the largest maxReportedDebts debts above minReportedDebtSeconds.
 	maxReportedDebts       = 1024
 	minReportedDebtSeconds = 1
+	// maxChargeCounters bounds debt.charges, which gains a counter with each store process that charges.
+	maxChargeCounters = 256
 )
 
 // debtTable holds each principal's debt under one rate limit: the seconds after which its limit is whole again. Times
@@ -32,8 +37,11 @@ type debtTable struct {
 type debt struct {
 	// endSeconds is the monotonic time at which the debt is zero.
 	endSeconds float64
-	// isUnreported is set if this store has added to the debt since takeUnreportedDebts.
+	// isUnreported is set if the debt has gained a charge since takeUnreportedDebts.
 	isUnreported bool
+	// charges is nodepb.ChargeCounters, in which this store has ownKey. Only chargeCount counts.
+	charges map[uint64]float64
+	ownKey  uint64
 }
 
 // getSeconds accepts a nil debt.
@@ -51,7 +59,7 @@ func (t *debtTable) findOrAdd(principal string) *debt {
 		if t.debts == nil {
 			t.debts = make(map[string]*debt)
 		}
-		found = new(debt)
+		found = &debt{charges: map[uint64]float64{}, ownKey: rand.Uint64()}
 		// The name may alias a request.
 		t.debts[strings.Clone(principal)] = found
 	}
@@ -69,7 +77,8 @@ func (t *debtTable) addDebt(now time.Duration, principal string, seconds float64
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	totalSeconds = t.debts[principal].getSeconds(now) + seconds
-	*t.findOrAdd(principal) = debt{endSeconds: now.Seconds() + totalSeconds, isUnreported: true}
+	charged := t.findOrAdd(principal)
+	charged.endSeconds, charged.isUnreported = now.Seconds()+totalSeconds, true
 	return totalSeconds
 }
 
@@ -77,55 +86,94 @@ func (t *debtTable) addDebt(now time.Duration, principal string, seconds float64
 func (t *debtTable) chargeCount(now time.Duration, principal string, perMinute, count uint32) (isAllowed bool, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	totalSeconds := t.debts[principal].getSeconds(now) + float64(count)*time.Minute.Seconds()/float64(perMinute)
+	seconds := float64(count) * time.Minute.Seconds() / float64(perMinute)
+	totalSeconds := t.debts[principal].getSeconds(now) + seconds
 	if totalSeconds > burstSeconds {
 		return false, nil
 	} else if t.debts[principal] == nil && len(t.debts) >= maxDebtors {
 		// Evicting a debt would refill its limit.
 		return false, status.Errorf(codes.ResourceExhausted, "store has reached max_rate_limited_principals=%d", maxDebtors)
 	}
-	*t.findOrAdd(principal) = debt{endSeconds: now.Seconds() + totalSeconds, isUnreported: true}
+	charged := t.findOrAdd(principal)
+	charged.endSeconds, charged.isUnreported = now.Seconds()+totalSeconds, true
+	charged.charges[charged.ownKey] += seconds
 	return true, nil
 }
 
-// raiseDebts lowers no debt, so a repeated report adds nothing.
-func (t *debtTable) raiseDebts(now time.Duration, secondsByPrincipal map[string]float64) {
+// raiseDebts lowers no debt, and a repeated report adds nothing. charges may be nil. It reports whether a charge was new.
+func (t *debtTable) raiseDebts(now time.Duration, secondsByPrincipal map[string]float64, charges map[string]*nodepb.ChargeCounters) (hasNewCharges bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for principal, seconds := range secondsByPrincipal {
-		if own := t.debts[principal]; seconds > own.getSeconds(now) && (own != nil || len(t.debts) < maxDebtors) {
-			t.findOrAdd(principal).endSeconds = now.Seconds() + seconds
+		if t.debts[principal] != nil || len(t.debts) < maxDebtors {
+			hasNewCharges = t.findOrAdd(principal).mergeReport(now, seconds, charges[principal].GetSeconds()) || hasNewCharges
 		}
 	}
+	return hasNewCharges
+}
+
+// mergeReport takes the larger debt, and adds the charges if each side has some that the other lacks.
+func (d *debt) mergeReport(now time.Duration, reportedSeconds float64, reported map[uint64]float64) (hasNewCharges bool) {
+	ownSeconds, onlyReported, onlyOwn := d.getSeconds(now), subtractCharges(reported, d.charges), subtractCharges(d.charges, reported)
+	mergedSeconds := max(ownSeconds, reportedSeconds)
+	if onlyReported > 0 && onlyOwn > 0 {
+		// Either sum is too high if it has charges that the other side forgot when its debt ended. A full report understates its debt.
+		mergedSeconds = max(mergedSeconds, min(ownSeconds+onlyReported, reportedSeconds+debtReportTimeout.Seconds()+onlyOwn))
+	}
+	if len(d.charges) > maxChargeCounters {
+		d.charges, d.ownKey = map[uint64]float64{}, rand.Uint64()
+	} else if len(reported) <= maxChargeCounters {
+		for key, seconds := range reported {
+			d.charges[key] = max(d.charges[key], seconds)
+		}
+		hasNewCharges = onlyReported > 0
+	}
+	d.endSeconds, d.isUnreported = now.Seconds()+mergedSeconds, d.isUnreported || hasNewCharges
+	return hasNewCharges
+}
+
+// subtractCharges returns the seconds that minuend includes and subtrahend does not.
+func subtractCharges(minuend, subtrahend map[uint64]float64) (seconds float64) {
+	for key, charged := range minuend {
+		seconds += max(charged-subtrahend[key], 0)
+	}
+	return seconds
+}
+
+// debtSelection is a consistent copy of debts, by principal.
+type debtSelection struct {
+	seconds map[string]float64
+	charges map[string]*nodepb.ChargeCounters
 }
 
 // listDebts returns the debts that are worth a report as of now, which may be in the future.
-func (t *debtTable) listDebts(now time.Duration) map[string]float64 {
+func (t *debtTable) listDebts(now time.Duration) debtSelection {
 	return t.selectDebts(now, func(*debt) bool { return true })
 }
 
-// takeUnreportedDebts is listDebts for the debts that this store has added to since the last call.
-func (t *debtTable) takeUnreportedDebts(now time.Duration) map[string]float64 {
+// takeUnreportedDebts is listDebts for the debts that have gained a charge since the last call.
+func (t *debtTable) takeUnreportedDebts(now time.Duration) debtSelection {
 	return t.selectDebts(now, func(candidate *debt) (wasUnreported bool) {
 		wasUnreported, candidate.isUnreported = candidate.isUnreported, false
 		return wasUnreported
 	})
 }
 
-func (t *debtTable) selectDebts(now time.Duration, isSelected func(*debt) bool) map[string]float64 {
+func (t *debtTable) selectDebts(now time.Duration, isSelected func(*debt) bool) debtSelection {
 	t.mutex.Lock()
-	selected := map[string]float64{}
+	selected, charges := map[string]float64{}, map[string]*nodepb.ChargeCounters{}
 	for principal, candidate := range t.debts {
 		if seconds := candidate.getSeconds(now); isSelected(candidate) && seconds > minReportedDebtSeconds {
-			selected[principal] = seconds
+			selected[principal], charges[principal] = seconds, &nodepb.ChargeCounters{Seconds: maps.Clone(candidate.charges)}
 		}
 	}
 	t.mutex.Unlock()
 	descending := slices.SortedFunc(maps.Keys(selected), func(left, right string) int { return cmp.Compare(selected[right], selected[left]) })
 	for _, principal := range descending[min(len(descending), maxReportedDebts):] {
 		delete(selected, principal)
+		delete(charges, principal)
 	}
-	return selected
+	return debtSelection{selected, charges}
 }
 
 func (t *debtTable) removeEndedDebts(now time.Duration) {

@@ -91,7 +91,7 @@ func (t *vaultNodeTable) hasOnlyOneCopy() bool {
 	return len(t.nodes) > 0
 }
 
-// findSpace returns the space of the copy with the second most, so that one small or faulty copy refuses no write.
+// findSpace returns the median space of the copies, and of two the larger, so that one small or faulty copy refuses no write.
 func (t *vaultNodeTable) findSpace() (space archiveSpace, isReported bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -109,7 +109,7 @@ func (t *vaultNodeTable) findSpace() (space archiveSpace, isReported bool) {
 		return archiveSpace{}, false
 	}
 	spaces := slices.SortedFunc(maps.Values(byCopy), func(left, right archiveSpace) int { return cmp.Compare(right.usableBytes, left.usableBytes) })
-	return spaces[min(1, len(spaces)-1)], true
+	return spaces[(len(spaces)-1)/2], true
 }
 
 // findSlowestSequence returns the lowest head among the nodes that follow the shard, or math.MaxUint64 if none does.

@@ -129,7 +129,8 @@ func (e *evaluator) checkHistorySpace(operation *tessalyv1.Operation) error {
 			e.access.principalName, shortage.ExcessBytes, shortage.RemainingBytes)
 	case shortage.IsFillingBacklog && isLarge && !e.access.isOperator:
 		return apierror.New(reasonLimitExceeded,
-			"principal=%q has written %d bytes more than the vault sustains, and %d remain of vault.backlog_budget; operations above %d bytes are refused until the vault catches up",
+			"principal=%q has written %d bytes more than the vault sustains, and %d remain of its space or of vault.backlog_budget; "+
+				"operations above %d bytes are refused until the vault catches up",
 			e.access.principalName, shortage.ExcessBytes, shortage.RemainingBytes, maxOrdinaryOperationBytes)
 	default:
 		return nil
