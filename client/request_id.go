@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,31 +22,30 @@ const (
 // unsettledWrites has the request IDs of the client's recent writes with an unknown outcome. The zero value is ready to use,
 // and it is safe for concurrent use.
 type unsettledWrites struct {
-	mutex sync.Mutex
-	// older and newer map each ID to the admin token that sent it, which is nil for a certificate.
-	older, newer   map[string]*string
+	mutex          sync.Mutex
+	older, newer   map[string]writeIdentity
 	newerStartTime time.Duration
 }
 
-func (u *unsettledWrites) addWrite(now time.Duration, requestID string, adminToken *string) {
+func (u *unsettledWrites) addWrite(now time.Duration, identity writeIdentity) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.newer == nil || len(u.newer) >= maxUnsettledWrites || now-u.newerStartTime >= registry.RetryWindow {
-		u.older, u.newer, u.newerStartTime = u.newer, make(map[string]*string), now
+		u.older, u.newer, u.newerStartTime = u.newer, make(map[string]writeIdentity), now
 	}
-	u.newer[requestID] = adminToken
+	u.newer[identity.requestID] = identity
 }
 
-func (u *unsettledWrites) findWrite(now time.Duration, requestID string) (adminToken *string, found bool) {
+func (u *unsettledWrites) findWrite(now time.Duration, requestID string) (identity writeIdentity, found bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if now-u.newerStartTime >= 2*registry.RetryWindow {
 		u.older, u.newer = nil, nil
 	}
-	if adminToken, found = u.newer[requestID]; !found {
-		adminToken, found = u.older[requestID]
+	if identity, found = u.newer[requestID]; !found {
+		identity, found = u.older[requestID]
 	}
-	return adminToken, found
+	return identity, found
 }
 
 // writeIdentity is that by which a shard recognizes the repeat of a write: its request ID and its principal.
@@ -55,17 +55,23 @@ type writeIdentity struct {
 	adminToken *string
 	// isRepeat is set if an earlier call is known to have used the request ID.
 	isRepeat bool
+	// mayHaveArrived is set once an attempt of this call or an earlier one may have reached a gateway.
+	mayHaveArrived bool
 }
 
 // identifyWrite gives a repeat the admin token of its first call. It fails if it no longer has that, because with another
 // token the write would take effect again.
 func (c *Client) identifyWrite(options []WriteOption, operations ...*tessalyv1.Operation) (writeIdentity, *Error) {
 	identity := writeIdentity{requestID: getSuppliedRequestID(options), adminToken: getPinnedToken(c.pinAdminToken(context.Background()))}
+	// The revocation of one token is idempotent, and must not fail because the first admin token has been revoked.
+	needsSamePrincipal := slices.ContainsFunc(operations, func(operation *tessalyv1.Operation) bool { return operation.GetRevokeToken() == nil })
 	if identity.requestID == "" {
 		identity.requestID = requestid.AddTag(requestid.Generate(operations...), computeCredentialTag(identity.adminToken))
-	} else if adminToken, found := c.unsettledWrites.findWrite(c.readElapsed(), identity.requestID); found {
-		identity.adminToken, identity.isRepeat = adminToken, true
-	} else if identity.isRepeat = requestid.IsGeneratedFor(identity.requestID, operations...); identity.isRepeat {
+	} else if earlier, found := c.unsettledWrites.findWrite(c.readElapsed(), identity.requestID); found {
+		if identity.isRepeat = earlier.mayHaveArrived; identity.isRepeat && needsSamePrincipal {
+			identity.adminToken = earlier.adminToken
+		}
+	} else if identity.isRepeat = requestid.IsGeneratedFor(identity.requestID, operations...); identity.isRepeat && needsSamePrincipal {
 		if tag := requestid.GetTag(identity.requestID); tag != "" && tag != computeCredentialTag(identity.adminToken) {
 			return identity, &Error{
 				Reason: ReasonUnavailable, RequestID: identity.requestID,
@@ -73,6 +79,7 @@ func (c *Client) identifyWrite(options []WriteOption, operations ...*tessalyv1.O
 			}
 		}
 	}
+	identity.mayHaveArrived = identity.isRepeat
 	return identity, nil
 }
 
@@ -102,7 +109,7 @@ func (i writeIdentity) pinAdminToken(ctx context.Context) context.Context {
 // recordOutcome remembers a write whose outcome is unknown.
 func (c *Client) recordOutcome(identity writeIdentity, err error) {
 	if OutcomeOf(err) == OutcomeUnknown {
-		c.unsettledWrites.addWrite(c.readElapsed(), identity.requestID, identity.adminToken)
+		c.unsettledWrites.addWrite(c.readElapsed(), identity)
 	}
 }
 
@@ -115,5 +122,8 @@ func (c *Client) reportUnsentWrite(options []WriteOption, operations []Operation
 	}
 	identity, failure := c.identifyWrite(options, messages...)
 	_, err = new(writeState).buildResult(identity, cmp.Or(failure, convertError(err)))
+	if failure == nil {
+		c.recordOutcome(identity, err)
+	}
 	return err
 }

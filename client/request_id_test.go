@@ -72,6 +72,11 @@ func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
 	require.NoError(t, err)
 	writer := cluster.openClient(t, func(options *client.Options) { *options = loaded })
 	generatedID := cluster.writeWithoutAnswer(t, writer, deletion)
+	_, tokenID := client.GenerateToken("a", time.Now().Add(time.Hour))
+	revocation := client.RevokeToken{TokenID: tokenID}
+	revocationID := cluster.writeWithoutAnswer(t, writer, revocation)
+	unsent := client.RotateToken{TokenID: tokenID}
+	unsentID := cluster.writeWithoutAnswer(t, writer, unsent)
 
 	var lastAuthorization atomic.Value
 	cluster.setHandler(func(ctx context.Context, _ int, request proto.Message) (proto.Message, error) {
@@ -94,4 +99,12 @@ func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
 	_, err = otherProcess.Write(t.Context(), deletion, client.WithRequestID(generatedID))
 	require.Equal(t, client.OutcomeUnknown, client.OutcomeOf(err))
 	require.Equal(t, "Bearer "+first, lastAuthorization.Load())
+
+	// Neither of these can take effect twice.
+	unsent.TTL = time.Hour
+	for requestID, operation := range map[string]client.Operation{revocationID: revocation, unsentID: unsent} {
+		_, err = writer.Write(t.Context(), operation, client.WithRequestID(requestID))
+		require.NoError(t, err)
+		require.Equal(t, "Bearer "+renewed, lastAuthorization.Load())
+	}
 }

@@ -68,6 +68,7 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	state := writeState{prepared: prepared}
 	failure = c.runWrite(identity.pinAdminToken(ctx), []*tessalyv1.Operation{prepared.message}, func(ctx context.Context, connection *attempt) error {
 		result, err := sendOperation(ctx, connection, prepared.message)
+		identity.mayHaveArrived = identity.mayHaveArrived || connection.mayHaveArrived()
 		if err != nil {
 			state.recordFailure(convertError(err), connection.mayHaveArrived())
 			return err
@@ -117,7 +118,9 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 		return failAll(convertError(err))
 	}
 	failure = c.runWrite(identity.pinAdminToken(ctx), request.Operations, func(ctx context.Context, connection *attempt) error {
-		return sendBatch(ctx, connection, request, states)
+		err := sendBatch(ctx, connection, request, states)
+		identity.mayHaveArrived = identity.mayHaveArrived || connection.mayHaveArrived()
+		return err
 	})
 	var firstErr error
 	for index := range results {

@@ -6,7 +6,7 @@
 
 **Cause.** The format level guarded only the import, not later changes of the membership.
 
-**Fix.** The metadata leader refuses any change that lowers the level which all members have reached. Whether an import has happened is not asked, since one may be in progress. From then on, stores also give such a gateway no snapshot,
+**Fix.** The metadata leader refuses a node without the level for imports once all members have it. Whether an import has happened is not asked, since one may be in progress. From then on, stores also give such a gateway no snapshot,
 so a member that is restarted with the old binary never becomes ready.
 
 **Not covered.** That release calls a foreign secret malformed without asking any other node, even while it is not ready. No change of this release can prevent that for a caller that ignores its readiness.

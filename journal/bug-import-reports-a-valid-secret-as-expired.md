@@ -7,6 +7,7 @@
 **Cause.** An expired token left the import before its alias was read.
 
 **Fix.** The gateway reads the alias of an expired token too. If the secret has another ID, the record fails, as it does with any other change of its expiry.
+The first version read it before the call's own aliases were bound, and missed a secret that one file has twice.
 
 **Test.** `TestLimitsOfANewTokensLifetime`, on processes. This case failed before the fix.
 

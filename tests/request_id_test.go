@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -134,4 +138,71 @@ func TestConcurrentRequestsWithOneIDAreNotBothExecuted(t *testing.T) {
 		}
 	}
 	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Zero(t, duplicateCount) })
+}
+
+func TestRepeatIsRecognizedAfterItsRefusedSecretIsImported(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	writer := c.openWriter("payments/", client.IssueToken{})
+	batch := []client.Operation{client.CreateAccount{Name: ledgerAccount}, client.RevokeImportedToken{SHA256: client.ComputeSHA256("secret")}}
+	first, err := writer.WriteBatch(c.ctx, batch, client.WithRequestID("batch"))
+	require.ErrorContains(t, err, "without a prefix")
+	// The second token has the same secret, so it must not count as expired.
+	ended := describeImport(ledgerAccount, "secret")
+	ended.ExpireTime = time.Now().Add(-time.Minute)
+	_, err = c.operator.ImportTokens(c.ctx, []client.ImportedToken{describeImport(ledgerAccount, "secret"), ended}, client.ImportOptions{})
+	assert.ErrorContains(t, err, "already imported")
+
+	repeated, _ := writer.WriteBatch(c.ctx, batch, client.WithRequestID("batch"))
+	require.Equal(t, first[0], repeated[0])
+	require.ErrorContains(t, repeated[1].Err, "is not revoked")
+}
+
+func TestPrefixRevocationCoversExactlyTheTokensBeforeItsCommitTime(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	names := c.createAccountOnEveryShard()
+	issued := make([]client.WriteResult, 60)
+	var revocation client.WriteResult
+	var writes errgroup.Group
+	for index := range issued {
+		writes.Go(func() (err error) {
+			issued[index], err = c.operator.Write(c.ctx, client.IssueToken{Account: names[index%len(names)]})
+			return err
+		})
+		if time.Sleep(300 * time.Microsecond); index == len(issued)/3 {
+			writes.Go(func() (err error) {
+				revocation, err = c.operator.Write(c.ctx, client.RevokePrefix{Prefix: "app/"})
+				return err
+			})
+		}
+	}
+	require.NoError(t, writes.Wait())
+	knownbug.AllowFailure(t, func(t assert.TestingT) {
+		for _, result := range issued {
+			assert.Equal(t, result.CommitTime.After(revocation.CommitTime), c.checkUntilAnswered(c.operator, result.Token).Valid)
+		}
+	})
+}
+
+func TestRepeatIsRecognizedAfterTheLimitOnLifetimesIsLowered(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	_, id := client.GenerateToken(ledgerAccount, time.Now().Add(10*day))
+	issuance, writer := client.IssueToken{Account: ledgerAccount, TokenID: id}, c.openGatewayClient("a1")
+	c.pinLeader(ledgerAccount, "a1")
+	first, err := writer.Write(c.ctx, issuance, client.WithRequestID("issue"))
+	require.NoError(t, err)
+
+	path := filepath.Join(c.Directory(), "nodes", "c1", "node.toml")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, c.KillNodes("c1"))
+	require.NoError(t, os.WriteFile(path, regexp.MustCompile(`max_token_lifetime = .*`).ReplaceAll(content, []byte(`max_token_lifetime = "48h"`)), 0o600))
+	c.startNodes("c1")
+	c.waitUntil(func() error {
+		_, err := writer.Write(c.ctx, client.IssueToken{Account: ledgerAccount, TTL: 10 * day})
+		return checkCount("reason", int(client.ReasonOf(err)), int(client.ReasonInvalidArgument))
+	})
+	repeated, err := writer.Write(c.ctx, issuance, client.WithRequestID("issue"))
+	require.NoError(t, err)
+	require.Equal(t, first, repeated)
 }

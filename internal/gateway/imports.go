@@ -88,10 +88,10 @@ func (b *importBatch) run(ctx context.Context, isDryRun bool) error {
 		return !isExpired
 	})
 	if err == nil {
-		err = b.checkExpiredSecrets(ctx, expired)
+		err = b.bindAliases(ctx, isDryRun)
 	}
 	if err == nil {
-		err = b.bindAliases(ctx, isDryRun)
+		err = b.checkExpiredSecrets(ctx, expired)
 	}
 	if err == nil {
 		err = b.writeTokens(ctx)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -29,18 +30,22 @@ func (c *writeCall) checkRequestID() error {
 		return errMustWait
 	}
 	c.needsLookup = false
-	if c.operations[0].GetRevokePrefix() != nil {
+	if c.operations[0].GetRevokePrefix() != nil && !requestid.IsGenerated(c.requestID) {
 		return c.lookUpAtEveryLeader()
 	}
-	return c.lookUpAtResponsiveStores()
+	if c.findOtherFingerprint(c.fingerprint) {
+		return registry.NewRequestIDReusedError(c.requestID)
+	}
+	return nil
 }
 
-func (c *writeCall) buildLookup() *nodepb.RequestLookup {
-	return &nodepb.RequestLookup{PrincipalName: c.principal.GetName(), RequestId: c.requestID, Fingerprint: c.fingerprint}
+func (c *writeCall) buildLookup(fingerprint uint64) *nodepb.RequestLookup {
+	return &nodepb.RequestLookup{PrincipalName: c.principal.GetName(), RequestId: c.requestID, Fingerprint: fingerprint}
 }
 
-// lookUpAtResponsiveStores disregards a store that fails, so that a write depends only on its own shards.
-func (c *writeCall) lookUpAtResponsiveStores() error {
+// findOtherFingerprint reports whether a shard has the request ID with another fingerprint.
+// It disregards a store that fails, so that a write depends only on its own shards.
+func (c *writeCall) findOtherFingerprint(fingerprint uint64) bool {
 	var stores []*session
 	shardsByStore := make(map[*session][]uint32)
 	for _, target := range c.gateway.getShards() {
@@ -53,16 +58,11 @@ func (c *writeCall) lookUpAtResponsiveStores() error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, requestLookupTimeout)
 	defer cancel()
-	lookup, queued := c.buildLookup(), make([]queuedLookup, len(stores))
+	lookup, queued := c.buildLookup(fingerprint), make([]queuedLookup, len(stores))
 	for index, store := range stores {
 		queued[index] = store.queueLookup(lookup, shardsByStore[store])
 	}
-	for _, pending := range queued {
-		if pending.waitForResult(ctx) {
-			return registry.NewRequestIDReusedError(c.requestID)
-		}
-	}
-	return nil
+	return slices.ContainsFunc(queued, func(pending queuedLookup) bool { return pending.waitForResult(ctx) })
 }
 
 // listNewestReplicas returns the shard's leader or, without a responsive one, every responsive replica.
@@ -79,7 +79,7 @@ func (c *writeCall) lookUpAtEveryLeader() error {
 	group, ctx := errgroup.WithContext(c.ctx)
 	for _, target := range c.gateway.getShards() {
 		group.Go(func() error {
-			request := &nodepb.FindRequestIDRequest{Shards: []uint32{target.number}, Lookups: []*nodepb.RequestLookup{c.buildLookup()}}
+			request := &nodepb.FindRequestIDRequest{Shards: []uint32{target.number}, Lookups: []*nodepb.RequestLookup{c.buildLookup(c.fingerprint)}}
 			var response *nodepb.FindRequestIDResponse
 			err := c.gateway.callLeader(ctx, target, func(ctx context.Context, client nodepb.ShardServiceClient) (err error) {
 				switch response, err = client.FindRequestID(ctx, request); {

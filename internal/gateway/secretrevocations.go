@@ -51,6 +51,23 @@ func (g *Gateway) resolveSecrets(ctx context.Context, revocations []secretRevoca
 	return unresolved, err
 }
 
+// matchEarlierResolution undoes resolveSecrets if an earlier attempt of the batch was refused its tombstones, and the secrets have
+// been imported since. The shards recognize the repeat only in that form. An operator is refused none.
+func (c *writeCall) matchEarlierResolution(revocations []secretRevocation) {
+	if len(c.operations) == 1 || !c.hasSuppliedID || c.principal.GetOperator() || !c.findOtherFingerprint(registry.ComputeFingerprint(c.operations)) {
+		return
+	}
+	resolvedIDs := make([]string, len(revocations))
+	for position, revocation := range revocations {
+		resolvedIDs[position], revocation.request.TokenId = revocation.request.TokenId, revocation.digestID.String()
+	}
+	if c.findOtherFingerprint(registry.ComputeFingerprint(c.operations)) {
+		for position, revocation := range revocations {
+			revocation.request.TokenId = resolvedIDs[position]
+		}
+	}
+}
+
 // validateBeforeTombstones runs every check that can reject the request as a whole, because the tombstones of its
 // unresolved secrets commit before the rest of it.
 func (c *writeCall) validateBeforeTombstones(unresolved []secretRevocation) error {
@@ -64,6 +81,9 @@ func (c *writeCall) validateBeforeTombstones(unresolved []secretRevocation) erro
 		return err
 	}
 	c.fingerprint = registry.ComputeFingerprint(c.operations)
+	if err := c.checkLifetimesOf(copies); err != nil {
+		return err
+	}
 	if rejection := c.checkRequestID(); rejection != nil {
 		// A concurrent attempt of this request has another fingerprint if it has seen a new alias.
 		if remaining, err := c.gateway.resolveSecrets(c.ctx, unresolved); err != nil || len(remaining) < len(unresolved) {

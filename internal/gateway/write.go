@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -74,13 +77,15 @@ type writeCall struct {
 	unchargedCount uint32
 	// needsLookup is set while the request ID may be in use on a shard that the request does not reach.
 	needsLookup bool
+	// hasSuppliedID is false if the gateway generated the request ID.
+	hasSuppliedID bool
 	// tombstoneResults holds the tombstones that have committed ahead of the request, by the index of their operation.
 	tombstoneResults map[int]*tessalyv1.WriteResult
 }
 
 var writeSteps = [...]func(*writeCall) error{
 	(*writeCall).classifyRequest, (*writeCall).admitRequest, (*writeCall).resolveReferences, (*writeCall).prepareParts,
-	(*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets,
+	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets,
 }
 
 func (c *writeCall) run() {
@@ -126,7 +131,7 @@ func (c *writeCall) classifyRequest() (err error) {
 	if c.requestID == "" {
 		c.requestID = requestid.Generate()
 	} else {
-		c.needsLookup = !requestid.IsGeneratedFor(c.requestID, c.operations...)
+		c.hasSuppliedID, c.needsLookup = true, !requestid.IsGeneratedFor(c.requestID, c.operations...)
 	}
 	if c.class, c.size, err = c.gateway.admission.classifyWrite(c.principal, c.operations); err != nil {
 		c.gateway.metrics.denials.recordDenials(c.principal.GetName(), len(c.operations), err.Error())
@@ -152,6 +157,9 @@ func (c *writeCall) resolveReferences() error {
 	unresolved, err := g.resolveSecrets(c.ctx, revocations)
 	if err != nil {
 		return err
+	}
+	if len(unresolved) < len(revocations) {
+		c.matchEarlierResolution(revocations)
 	}
 	if len(unresolved) > 0 {
 		if err := c.validateBeforeTombstones(unresolved); err != nil {
@@ -241,7 +249,25 @@ func (w *sentWrite) finishPart() {
 			results[index] = mergeResults(results[index], part.results[partIndex])
 		}
 	}
+	if len(results) == 1 && len(w.parts) > 1 && topology.ComputeFormatLevel(w.sender.gateway.options.Topology.Get()) >= logentry.PrefixTimeFormatLevel {
+		results[0] = correctInterruptedResult(results[0], w.parts)
+	}
 	w.done(results)
+}
+
+// maxCommitSpread is the time between the first and the last shard's commit above which a prefix revocation counts as interrupted.
+const maxCommitSpread = time.Second
+
+// correctInterruptedResult gives an interrupted operation the time of its first shard, which spares the tokens from after that. It depends
+// only on the stored results, so every repeat agrees. A gateway of an earlier release would not.
+func correctInterruptedResult(merged *tessalyv1.WriteResult, parts []*writePart) *tessalyv1.WriteResult {
+	first := slices.MinFunc(parts, func(left, right *writePart) int {
+		return left.results[0].GetCommitTime().AsTime().Compare(right.results[0].GetCommitTime().AsTime())
+	}).results[0]
+	if merged.GetError() == nil && merged.GetCommitTime().AsTime().Sub(first.GetCommitTime().AsTime()) > maxCommitSpread {
+		return first
+	}
+	return merged
 }
 
 // sendIdempotent sends operations whose repeat changes nothing, so that no shard has to remember the request.
@@ -299,20 +325,41 @@ func (s *writeSender) iterateForCompression(count int) iter.Seq[int] {
 }
 
 func (s *writeSender) prepareOperations(operations []*tessalyv1.Operation, now time.Time) ([]registry.Prepared, error) {
-	prepared, maxLifetime := make([]registry.Prepared, len(operations)), s.gateway.options.Topology.GetMaxTokenLifetime()
+	prepared := make([]registry.Prepared, len(operations))
 	for index := range s.iterateForCompression(len(operations)) {
 		var err error
-		if prepared[index], err = registry.PrepareOperation(operations[index], now); err == nil {
-			err = registry.CheckNewLifetime(operations[index], now, maxLifetime)
-		}
-		if err != nil {
-			if len(operations) > 1 {
-				err = apierror.New(apierror.ReasonOf(err), "operations[%d]: %v", index, err)
-			}
-			return nil, err
+		if prepared[index], err = registry.PrepareOperation(operations[index], now); err != nil {
+			return nil, addOperationIndex(err, index, len(operations))
 		}
 	}
 	return prepared, nil
+}
+
+func addOperationIndex(err error, index, operationCount int) error {
+	if operationCount == 1 {
+		return err
+	}
+	return apierror.New(apierror.ReasonOf(err), "operations[%d]: %v", index, err)
+}
+
+func (c *writeCall) checkLifetimes() error { return c.checkLifetimesOf(c.operations) }
+
+// checkLifetimesOf leaves the prepared operations of a repeat to the shards, because the limit may have been lowered since they committed.
+func (c *writeCall) checkLifetimesOf(operations []*tessalyv1.Operation) error {
+	now, maxLifetime := c.gateway.readWriteTime(), c.gateway.options.Topology.GetMaxTokenLifetime()
+	for index, operation := range operations {
+		switch err := registry.CheckNewLifetime(operation, now, maxLifetime); {
+		case err == nil:
+		case !c.mayWait:
+			return errMustWait
+		// Every row of this request differs from the complement of its fingerprint.
+		case c.hasSuppliedID && c.findOtherFingerprint(^c.fingerprint):
+			return nil
+		default:
+			return addOperationIndex(err, index, len(operations))
+		}
+	}
+	return nil
 }
 
 // writePart is the operations of one request that go to one shard.
@@ -348,8 +395,8 @@ func (g *Gateway) splitByShard(operations []*tessalyv1.Operation, prepared []reg
 	return parts, nil
 }
 
-// mergeResults combines two shards' results of one operation. It is rejected if both rejected it. If both committed it,
-// it has the earlier time, since one of them spares the tokens from after that. Otherwise the caller must repeat it.
+// mergeResults combines two shards' results of one operation. It is committed at the later time if both
+// committed it, and rejected if both rejected it. Otherwise the caller must repeat it.
 func mergeResults(merged, next *tessalyv1.WriteResult) *tessalyv1.WriteResult {
 	switch {
 	case merged == nil:
@@ -359,7 +406,7 @@ func mergeResults(merged, next *tessalyv1.WriteResult) *tessalyv1.WriteResult {
 			Reason:  tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 			Message: "the operation may have reached only some shards; repeat it",
 		}}
-	case next.GetCommitTime().AsTime().Before(merged.GetCommitTime().AsTime()):
+	case next.GetCommitTime().AsTime().After(merged.GetCommitTime().AsTime()):
 		return next
 	default:
 		return merged

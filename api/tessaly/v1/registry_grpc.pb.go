@@ -71,7 +71,7 @@ type RegistryServiceClient interface {
 	// RevokeAccountTokens permanently revokes all tokens issued so far under one account name.
 	RevokeAccountTokens(ctx context.Context, in *RevokeAccountTokensRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// RevokePrefix permanently revokes all tokens issued so far under a name prefix. It requires an
-	// operator certificate and returns once every shard has the revocation. Its commit_time is that of the first shard.
+	// operator certificate and returns once every shard has the revocation.
 	RevokePrefix(ctx context.Context, in *RevokePrefixRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// BatchWrite runs independent operations. Those of one account run in order. It is not atomic.
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
@@ -310,7 +310,7 @@ type RegistryServiceServer interface {
 	// RevokeAccountTokens permanently revokes all tokens issued so far under one account name.
 	RevokeAccountTokens(context.Context, *RevokeAccountTokensRequest) (*WriteResult, error)
 	// RevokePrefix permanently revokes all tokens issued so far under a name prefix. It requires an
-	// operator certificate and returns once every shard has the revocation. Its commit_time is that of the first shard.
+	// operator certificate and returns once every shard has the revocation.
 	RevokePrefix(context.Context, *RevokePrefixRequest) (*WriteResult, error)
 	// BatchWrite runs independent operations. Those of one account run in order. It is not atomic.
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error)

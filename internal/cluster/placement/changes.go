@@ -8,6 +8,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -38,8 +39,8 @@ func applyChange(view *clusterView, change *nodepb.TopologyChange) (*nodepb.Topo
 	if err != nil {
 		return nil, err
 	}
-	if expected, actual := topology.ComputeFormatLevel(view.topology), topology.ComputeFormatLevel(next); actual < expected {
-		return nil, apierror.New(reasonPrecondition, "the node has format_level=%d, expected at least %d like every member: upgrade it first", actual, expected)
+	if expected, actual := min(topology.ComputeFormatLevel(view.topology), logentry.AliasFormatLevel), topology.ComputeFormatLevel(next); actual < expected {
+		return nil, apierror.New(reasonPrecondition, "the node has format_level=%d, expected at least %d: upgrade it first", actual, expected)
 	}
 	if err := ValidateLayout(next.Nodes, next.ShardCount); err != nil {
 		return nil, apierror.New(reasonPrecondition, "after this change, %v", err)

@@ -41,9 +41,19 @@ func Generate(operations ...*tessalyv1.Operation) string {
 // IsGeneratedFor reports whether Generate returned requestID for operations on the same records. Those went to the same
 // shards, so no other shard has the ID.
 func IsGeneratedFor(requestID string, operations ...*tessalyv1.Operation) bool {
+	id := decodeID(requestID)
+	return id != nil && binary.BigEndian.Uint32(id[hashOffset:]) == hashTargets(operations)
+}
+
+// IsGenerated reports whether requestID has the form of a result of Generate.
+func IsGenerated(requestID string) bool { return decodeID(requestID) != nil }
+
+func decodeID(requestID string) []byte {
 	requestID, _, _ = strings.Cut(requestID, tagSeparator)
-	id, err := encoding.DecodeString(requestID)
-	return err == nil && len(id) == idSize && binary.BigEndian.Uint32(id[hashOffset:]) == hashTargets(operations)
+	if id, err := encoding.DecodeString(requestID); err == nil && len(id) == idSize {
+		return id
+	}
+	return nil
 }
 
 // AddTag appends a tag, which may be empty, to a result of Generate.
