@@ -33,5 +33,6 @@ for 5 s from the client of 3c33107, on 12 shards and a 32-core machine with a lo
 | One call per write | 939; 2,351 | 1,393; 1,475 | 25,435; 18,162 |
 | Batched | 5,967; 5,966 | 83; 125 | 0 |
 | Batched, for 15 s, with one zone paused after 2 s | 5,979 | 127 | 799 |
+| 3c33107, likewise | 5,998 | 52 | 404 |
 
 The later builds also have other fixes, so not all of the difference is this one's.
