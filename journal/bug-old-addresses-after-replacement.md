@@ -32,3 +32,6 @@ Dropping the configured one would let one store's description keep the vault fro
 The vault keeps this in memory only, so a vault node that restarts with the old file has the problem again. The guide now includes that file.
 
 Test: `TestOnlyAConfiguredAddressThatWasAdvertisedFollowsAChange`, a unit test; the finder's scenario on processes passes too. Cost: every second attempt to connect goes to the old address.
+
+An independent model-run test of the fix found two more cases. A store whose peers were all replaced does not rejoin with an empty disk, and a rebuild is refused if only the gateways' `[peers]` gain the new node.
+The guide now has the operator update every node's list. That procedure was not run again.

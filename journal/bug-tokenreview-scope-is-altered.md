@@ -14,3 +14,6 @@ authentication of every cluster that requires a scope such as `kubernetes/login`
 **Tests.** `TestTokenReviewRequiresNoScopeThatKubernetesHasAltered`.
 
 **Cost.** A webhook path with `:/` must be rewritten.
+
+An independent model-run test of the fix noted that this also refuses a scope such as `storage.read:/data`, which had worked, and that no spelling of it works throughout a rolling upgrade. It also found
+that an introspection's form ignored `scope_hex`; forms and queries now share one rule (`TestIntrospectionFormRequiresAHexadecimalScope`).

@@ -12,3 +12,12 @@ commit, in their order. No answer was wrong and no request failed.
 
 The host became quieter during the series, which favors the second commit of each pair, so this shows neither a cost nor a gain. Each commit used its own Go client, whose request IDs need no
 [look-up on every shard](bug-request-id-reused-across-shards.md).
+
+The same load with `--failover --fault kill-zone --duration 20s`, and with `--restore-bytes 1GiB`. Again nothing was wrong or failed, and no restored record differed.
+
+| | 3c33107 | 73f6adc |
+|---|---|---|
+| Check p99 in the 10 s after the kill, ms | 2.29, 2.42, 2.10 | 2.40, 2.33, 2.35 |
+| Longest write, ms | 252, 254, 251 | 254, 254, 254 |
+| Restore, s | 6.73, 6.81, 6.39 | 6.35, 6.03, 6.37 |
+| Check p99 during it, ms | 34, 19, 33 | 60, 12, 12 |

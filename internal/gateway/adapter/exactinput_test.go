@@ -39,3 +39,9 @@ func TestTokenReviewDetectsEveryScopeThatKubernetesHasAltered(t *testing.T) {
 	gateway.serve(t, http.MethodPost, path.Clean(tokenReviewPath+"/scope=a//b"), strings.NewReader(reviewBody))
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, "a/b", gateway.lastCheck.GetScope()) })
 }
+
+func TestIntrospectionFormRequiresAHexadecimalScope(t *testing.T) {
+	gateway := new(mockGateway)
+	gateway.serve(t, http.MethodPost, "/oauth2/introspect", strings.NewReader("token=secret&scope_hex=61"))
+	assert.Equal(t, "a", gateway.lastCheck.GetScope())
+}

@@ -136,7 +136,7 @@ func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, re
 		switch {
 		case err != nil:
 			return nil, "", newArgumentError("the body is not a valid form")
-		case name == scopeParameter || name == audienceParameter:
+		case isRequirementParameter(name):
 			if err := buffers.parameters.addRequirement(name, value); err != nil {
 				return nil, "", err
 			}

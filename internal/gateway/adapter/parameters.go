@@ -53,10 +53,8 @@ func (p *checkParameters) addQuery(query, ignoredName string) error {
 		case err != nil:
 			err = newArgumentError("parse the query: %v", err)
 		case parameter == "" || (name == ignoredName && name != ""):
-		case name == scopeParameter || name == audienceParameter:
+		case isRequirementParameter(name):
 			err = p.addRequirement(name, value)
-		case name == scopeParameter+hexSuffix || name == audienceParameter+hexSuffix:
-			err = p.addHexRequirement(name, value)
 		case name != trustSendTimeParameter:
 			err = newArgumentError("unknown query parameter %.40q, expected %s, %s or %s", name, scopeParameter, audienceParameter, trustSendTimeParameter)
 		case p.trustSendTime != "" || (value != "true" && value != "false"):
@@ -78,11 +76,18 @@ func validateParameterCount(encoded string) error {
 	return nil
 }
 
+func isRequirementParameter(name string) bool {
+	name = strings.TrimSuffix(name, hexSuffix)
+	return name == scopeParameter || name == audienceParameter
+}
+
 // addRequirement refuses an empty value, which an unset variable in a proxy's configuration would produce.
 func (p *checkParameters) addRequirement(name, value string) error {
 	switch {
 	case value == "":
 		return newArgumentError("%s is empty: omit it to require none", name)
+	case strings.HasSuffix(name, hexSuffix):
+		return p.addHexRequirement(name, value)
 	case name == scopeParameter:
 		if len(p.scope) > 0 {
 			p.scope = append(p.scope, ' ')
