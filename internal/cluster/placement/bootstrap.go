@@ -109,6 +109,10 @@ func (m *Manager) ProbeConfiguredMembers(ctx context.Context) (nodes []*nodepb.N
 // that was added later is absent from the lists of the earlier ones, so the decider is the first store among the nodes that all
 // list. Those must list exactly each other. Any two calls that have a member in common then select the same decider.
 func selectDecider(reports []*nodepb.ProbeResponse, own *nodepb.ProbeResponse) (decider *nodepb.Node, err error) {
+	// A node with a topology reports no configured members.
+	if len(own.ConfiguredMembers) == 0 {
+		return nil, apierror.New(reasonUnavailable, "bootstrap: node %q has received a topology meanwhile", own.Node.GetName())
+	}
 	common := slices.Clone(own.ConfiguredMembers)
 	for _, report := range reports {
 		common = slices.DeleteFunc(common, func(name string) bool { return !slices.Contains(report.ConfiguredMembers, name) })
