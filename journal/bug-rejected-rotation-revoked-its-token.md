@@ -6,7 +6,7 @@
 
 **Cause.** The shard decided the request while an absent store could still supply an earlier attempt.
 
-**Fix.** While a former voter has not confirmed the shard's log, such a rotation is `UNAVAILABLE`, and its request ID stays undecided.
+**Fix.** [In every quarantine](bug-rebuild-rejected-a-rotation.md), such a rotation is `UNAVAILABLE`, and its request ID stays undecided.
 
 **Still open:** the merge applies the revocation without the replacement. The same test showed that for an upgrade, which merges the abandoned replicas of earlier recoveries. Such a log looks the same as one whose rotation was acknowledged
 with a disk that was then rolled back, so omitting it could leave a leaked token valid. Sending the replacement too would let one store create tokens.

@@ -238,8 +238,12 @@ func TestRebuildFromTheVaultAlone(t *testing.T) {
 	status := c.waitForQuarantine("vault:", lostRevocation)
 
 	c.requireQuarantined(ledgerAccount, append(secrets, subject.Token, lostToken.Token)...)
-	_, err := c.operator.Write(c.ctx, client.RotateToken{TokenID: subject.TokenID})
-	require.Equal(t, client.ReasonFailedPrecondition, client.ReasonOf(err))
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	c.waitUntil(func() error {
+		_, err := service.RotateToken(c.ctx, &tessalyv1.RotateTokenRequest{TokenId: subject.TokenID, RequestId: "rotate"})
+		require.Equal(t, client.OutcomeUnknown, client.OutcomeOf(err), "error=%v", err)
+		return expectTrue(strings.Contains(err.Error(), "quarantine"), "error=%v, expected the shard's answer", err)
+	})
 	c.liveRunner.runRecoveryCommand(exitFailure, "accept", "--missing-since", formatTime(status.MissingSince.Add(time.Nanosecond)))
 	c.requireQuarantined(ledgerAccount, subject.Token)
 	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})

@@ -163,8 +163,11 @@ func TestRotationStaysUndecidedWhileAnAbsentStoreMayHaveLoggedIt(t *testing.T) {
 		f.Commit(outcome.Mutations)
 		return outcome.Results[0].GetError()
 	}
-	f.startEpoch(&logentry.RecoveryRow{UnconfirmedVoters: []uint64{3}})
-	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, rotate().GetReason())
+	// A rebuild does not know the former voters.
+	for _, voters := range [][]uint64{{3}, nil} {
+		f.startEpoch(&logentry.RecoveryRow{UnconfirmedVoters: voters})
+		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, rotate().GetReason(), "voters=%v", voters)
+	}
 	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
 	require.Nil(t, rotate())
 }

@@ -134,11 +134,8 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	account := e.loadAccount(old.account)
 	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
 	if result, reason := Decide(facts, e.getClockTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
-		// A rejection would be wrong if an absent store has logged an earlier attempt, whose revocation it sends when it returns.
-		if len(ListUnconfirmedVoters(e.getRecovery())) > 0 {
-			return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
-		}
-		return effect{}, newPreconditionError("token_id=%s predates a recovery whose loss no operator has accepted", old.id)
+		// A rejection would be wrong if an absent store or vault copy has an earlier attempt, whose revocation it sends when it returns.
+		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
 	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
 	}
