@@ -112,6 +112,7 @@ func (b *epochBuilder) installNewestState() error {
 	// The vault may know that more of the log has committed. A time of another history would hide lost writes.
 	if archived := b.Archived.getPosition(); b.own.hasInTail(archived) {
 		own.CommittedTime = max(own.GetCommittedTime(), archived.GetCommitTime())
+		own.CommittedSequence = max(own.GetCommittedSequence(), archived.GetSequence())
 	}
 	return b.installOwnState(own)
 }
@@ -124,7 +125,8 @@ func (b *epochBuilder) describeOwnHistory() (*logentry.HistoryEnd, error) {
 	}
 	inspected := b.retired.raft.Inspect()
 	return &logentry.HistoryEnd{
-		Epoch: recovery.GetEpoch(), Position: b.own.last, CommittedTime: b.own.committed.GetCommitTime(), LastTerm: inspected.GetLastTerm(), LastIndex: inspected.GetLastIndex(),
+		Epoch: recovery.GetEpoch(), Position: b.own.last, LastTerm: inspected.GetLastTerm(), LastIndex: inspected.GetLastIndex(),
+		CommittedTime: b.own.committed.GetCommitTime(), CommittedSequence: b.own.committed.GetSequence(),
 	}, err
 }
 
@@ -296,7 +298,8 @@ func (b *epochBuilder) readOwnRow(key []byte) ([]byte, error) {
 }
 
 func (b *epochBuilder) installArchivedState() (err error) {
-	state, err := b.buildState("vault:"+b.Archived.Copy, &logentry.HistoryEnd{Position: b.Archived.Position, CommittedTime: b.Archived.Position.GetCommitTime()})
+	position := b.Archived.Position
+	state, err := b.buildState("vault:"+b.Archived.Copy, &logentry.HistoryEnd{Position: position, CommittedTime: position.GetCommitTime(), CommittedSequence: position.GetSequence()})
 	if err != nil {
 		return err
 	}

@@ -1048,10 +1048,12 @@ type HistoryEnd struct {
 	// The commit time of the newest position that is known to have committed.
 	CommittedTime int64 `protobuf:"varint,3,opt,name=committed_time,json=committedTime,proto3" json:"committed_time,omitempty"`
 	// The end of the Raft log. last_term is zero if that is unknown.
-	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastTerm  uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The sequence at committed_time. Another leader may have committed other entries with the later sequences.
+	CommittedSequence uint64 `protobuf:"varint,6,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HistoryEnd) Reset() {
@@ -1115,6 +1117,13 @@ func (x *HistoryEnd) GetLastTerm() uint64 {
 func (x *HistoryEnd) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetCommittedSequence() uint64 {
+	if x != nil {
+		return x.CommittedSequence
 	}
 	return 0
 }
@@ -1595,7 +1604,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\atrusted\x18\x0e \x01(\bR\atrusted\x12-\n" +
 	"\x12unconfirmed_voters\x18\x0f \x03(\x06R\x11unconfirmedVoters\x12O\n" +
 	"\x12earlier_recoveries\x18\x10 \x03(\v2 .tessaly.logentry.v1.RecoveryRowR\x11earlierRecoveries\x12'\n" +
-	"\x0freplaced_copies\x18\x11 \x03(\tR\x0ereplacedCopies\"\xc0\x01\n" +
+	"\x0freplaced_copies\x18\x11 \x03(\tR\x0ereplacedCopies\"\xef\x01\n" +
 	"\n" +
 	"HistoryEnd\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +
@@ -1603,7 +1612,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\x0ecommitted_time\x18\x03 \x01(\x03R\rcommittedTime\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"K\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12-\n" +
+	"\x12committed_sequence\x18\x06 \x01(\x04R\x11committedSequence\"K\n" +
 	"\tRosterRow\x12\x1d\n" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +

@@ -47,7 +47,7 @@ type issuanceScanner struct {
 }
 
 func (s *issuanceScanner) mayBeLost(sequence uint64) bool {
-	return sequence > max(s.recovery.GetSourceEnd().GetPosition().GetSequence(), importedSequence) && sequence < s.recovery.GetStartSequence()
+	return sequence > max(s.recovery.GetSourceEnd().GetCommittedSequence(), importedSequence) && sequence < s.recovery.GetStartSequence()
 }
 
 func (s *issuanceScanner) visitRevocation(key, value []byte) error {

@@ -28,7 +28,7 @@ type lostRevocation struct {
 }
 
 // ApplyLostRevocations evaluates archived revocations that the shard may have lost, for a job and from the vault copy
-// copyName. Each keeps its sequence, so it covers the records that it covered then. A repeat changes nothing.
+// copyName. Each covers the records that it covered then, and those of an uncommitted tail. A repeat changes nothing.
 //
 // A live operator has opened only the job's range to the vault. So a row outside it is ignored, unless MergeRevocations
 // would take it from this copy too.
@@ -169,6 +169,8 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		return marker.GetAccount()
 	}
 	if name = string(revocation.key.Name); r.getRevokedThrough(kind, name) < revocation.sequence {
+		// A source log that has another entry at the revocation's sequence continues with a deposed leader's entries, which never committed.
+		row.Sequence = max(revocation.sequence, findSourceBelow(r.getRecovery(), revocation.sequence).GetPosition().GetSequence())
 		if r.putRow(logentry.NameKey(kind, name), row); kind == logentry.KindPrefixRevocation {
 			r.addPrefixLength(name)
 		}

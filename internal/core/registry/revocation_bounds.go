@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 )
@@ -23,6 +24,10 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 			t.getRevokedThrough(kind, string(revocation.key.Name)) >= revocation.sequence {
 			continue
 		}
+		// No committed record of the source is newer than such a revocation, and the times of the others prove no order.
+		if source := findSourceBelow(t.getRecovery(), revocation.sequence); source != nil && latestCommitTimes[index] > source.GetCommittedTime() {
+			continue
+		}
 		bounded := new(logentry.RevocationRow)
 		if bounded.Sequence, err = findRevocationBound(reader, revocation, latestCommitTimes[index]); err == nil {
 			rows[index].Value, err = bounded.MarshalVT()
@@ -32,6 +37,16 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 		}
 	}
 	return t.err
+}
+
+// findSourceBelow returns the source of the first recovery after sequence, if its committed sequence is lower, or nil.
+func findSourceBelow(row *logentry.RecoveryRow, sequence uint64) *logentry.HistoryEnd {
+	recoveries := ListRecoveries(row)
+	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return sequence < recovery.GetStartSequence() })
+	if index < 0 || sequence <= recoveries[index].GetSourceEnd().GetCommittedSequence() {
+		return nil
+	}
+	return recoveries[index].GetSourceEnd()
 }
 
 // createdRow is the row of an account or a token.
