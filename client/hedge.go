@@ -46,6 +46,10 @@ func (e *latencyEstimate) observe(sample time.Duration) {
 	e.nanoseconds.Store(int64(max(sample, time.Microsecond)))
 }
 
+func (e *latencyEstimate) lowerTo(sample time.Duration) {
+	e.nanoseconds.Store(int64(min(e.load(), max(sample, time.Microsecond))))
+}
+
 // hedgeBudget counts the answers that are owed for early hedges.
 type hedgeBudget struct{ debt atomic.Int64 }
 

@@ -22,7 +22,10 @@ const (
 func (g *gateway) runProber() {
 	for waitForSignal(g.lifetime, g.probeSignal) {
 		if g.loadHealth() == healthy {
+			startTime := g.client.readElapsed()
 			if isAnswered, _ := g.sendProbe(); isAnswered {
+				// A standby has too few samples for a moving estimate.
+				g.checkLatency.lowerTo(g.client.readElapsed() - startTime)
 				continue
 			}
 			g.markUnhealthy(degraded)

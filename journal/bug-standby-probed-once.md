@@ -6,6 +6,8 @@
 
 **Fix.** While a used gateway answers checks in over 5 ms, an unused one is probed every second. Probing always would add 10,000 checks/s for a fleet of that many clients, and below 5 ms no answer counts as slow anyway.
 
+At first each probe moved the estimate by a quarter, so the correction needed five fast probes, and the test timed out once on a host with a load average of about 200. One fast probe now replaces the estimate.
+
 **Test.** `TestChecksLeaveAGatewayThatIsSlowerThanAnother` has lost the 100 samples, and now makes the first one slow.
 
 **Cost.** One probe per second and slow gateway.
