@@ -15,3 +15,5 @@ The health service amplified too. The gateway set its status on every 20 ms tick
 **Test.** `TestReflectionWithoutACredentialHasARateLimit`.
 
 **Cost.** One caller without a credential can use up the reflection of the others that have none.
+
+The test failed once on a starved host, because its operator opened 1,000 streams without reading. A blocked stream is charged 4 MiB, so that exceeded the documented budget for calls. It now opens 105 at a time.

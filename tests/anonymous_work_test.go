@@ -55,10 +55,14 @@ func TestReflectionWithoutACredentialHasARateLimit(t *testing.T) {
 		return firstErr
 	}
 	anonymous := c.openTokenCaller("a1", "")
-	require.NoError(t, sendRequests(anonymous, 5))
+	require.NoError(t, sendRequests(anonymous, 50))
 	err := sendRequests(anonymous, requestCount)
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	require.ErrorContains(t, err, "requests_per_second=50")
-	require.NoError(t, sendRequests(c.openProtocolCaller("a1", c.getOperatorFiles()), requestCount))
+	// The rate limit would let 100 requests wait, and a principal's memory budget holds about 110 blocked streams.
+	operator := c.openProtocolCaller("a1", c.getOperatorFiles())
+	for range 10 {
+		require.NoError(t, sendRequests(operator, 105))
+	}
 	c.waitUntil(func() error { return sendRequests(anonymous, 1) })
 }
