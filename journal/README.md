@@ -39,6 +39,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A node whose log reader had ended died at the next failure of another](bug-closed-log-pipe-kills-node.md)
 - [A committed rotation exited with the code of a rejection](bug-committed-write-exits-as-rejected.md)
 - [Compactions filled all three disks](bug-compactions-fill-all-disks.md)
+- [A concurrent bootstrap crashed a node](bug-concurrent-bootstrap-panicked.md)
 - [Idle connections made a store exit under a low limit on open files](bug-connections-exhaust-open-files.md)
 - [A flipped bit in metadata-applied stopped the intact replicas](bug-damaged-metadata-applied.md)
 - [An import that had waited in a frozen gateway took effect](bug-delayed-import-takes-effect.md)
@@ -56,6 +57,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A failed forced recovery took effect at a restart](bug-failed-force-took-effect-later.md)
 - [A finished restore was open again after a recovery](bug-finished-restore-reopened.md)
 - [A node of the first release was admitted after an import](bug-first-release-node-after-an-import.md)
+- [Three fixes each broke a kind of repeat](bug-fixes-broke-three-kinds-of-repeat.md)
 - [A foreign object could take a segment's name](bug-foreign-object-took-a-segment-name.md)
 - [Four gaps in the rules for lifetimes](bug-gaps-in-the-rules-for-lifetimes.md)
 - [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
@@ -94,6 +96,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A quarantine let new tokens of older accounts pass](bug-quarantine-let-new-tokens-pass.md)
 - [Rate and disk limits depended on one leader's memory](bug-rate-limits-depended-on-one-leader.md)
 - [Repeated reboots made an intact disk count as older](bug-reboots-make-disk-older.md)
+- [After a rebuild, a rejected rotation revoked its token](bug-rebuild-rejected-a-rotation.md)
 - [An empty copy never refilled a history larger than its data directory](bug-refill-staged-the-whole-history.md)
 - [A refilled or divided copy forgot holds and extended retention](bug-refilled-copy-lost-its-policy.md)
 - [Reflection without a credential stopped the cluster](bug-reflection-without-a-credential.md)
@@ -141,6 +144,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A trusted older disk served revoked tokens](bug-trusted-disk-without-quarantine.md)
 - [Two wrong clocks outvote a correct one](bug-two-wrong-clocks.md)
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
+- [The uncommitted tail of a log escaped a lost revocation](bug-uncommitted-tail-escaped-revocation.md)
 - [A rotation's unknown outcome had no request ID](bug-unknown-rotation-without-request-id.md)
 - [An unreadable sector blocked a revocation](bug-unreadable-sector-blocks-revocation.md)
 - [An unreadable segment ended every verification](bug-unreadable-segment-stopped-verification.md)
