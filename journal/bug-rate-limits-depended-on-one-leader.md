@@ -22,3 +22,7 @@ again, and `TestNearlyFullDisksAreKeptForRevocations` requires its first rotatio
 
 **Cost.** Up to 100 small calls per second between two stores while a principal is over a second in debt, and none otherwise. A charge that times out may count twice. A store takes ordinary writes
 only after its first placement step, about half a second after its start. A restart of all stores still refills the limits, as does a leader of an earlier release.
+
+A second independent model-run test found two faults in the relayed reports. A charge came back to its sender one round trip later and raised the debt by that time, so at 30 ms between zones 39 of 288 permitted revocations
+were refused. A report without a new charge now changes nothing (`TestDelayedEchoOfADebtAddsNothing`). The other is open: byte debts are not kept per shard, so an election refilled 18 of 33 writes of a token that
+used one shard of 12 (`TestElectionRefillsNoBytesThatOneOfManyShardsUsed`).

@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**A later simulation failure.** Seed 700790 at 3420516 did not recover after `trust-disk`. A shard had moved to b1 between the copy of the disks and their rollback, so b1 had no state of it while a1 was down. Refusing that shard is right,
+**A later simulation failure.** Seeds 700790 and 701906 at 3420516 did not recover after `trust-disk`. A shard had moved to b1 between the copy of the disks and their rollback, so b1 had no state of it while a1 was down. Refusing that shard is right,
 since it needs a forced recovery, which the simulated operator does not know. The command named it but exited with 0, because it helped the other shards. Neither the exit code nor the scenario was changed.

@@ -116,7 +116,10 @@ func (t *debtTable) raiseDebts(now time.Duration, secondsByPrincipal map[string]
 func (d *debt) mergeReport(now time.Duration, reportedSeconds float64, reported map[uint64]float64) (hasNewCharges bool) {
 	ownSeconds, onlyReported, onlyOwn := d.getSeconds(now), subtractCharges(reported, d.charges), subtractCharges(d.charges, reported)
 	mergedSeconds := max(ownSeconds, reportedSeconds)
-	if onlyReported > 0 && onlyOwn > 0 {
+	if len(reported) > 0 && onlyReported == 0 {
+		// The report of known charges exceeds the own debt by its time in transit.
+		mergedSeconds = ownSeconds
+	} else if onlyReported > 0 && onlyOwn > 0 {
 		// Either sum is too high if it has charges that the other side forgot when its debt ended. A full report understates its debt.
 		mergedSeconds = max(mergedSeconds, min(ownSeconds+onlyReported, reportedSeconds+debtReportTimeout.Seconds()+onlyOwn))
 	}

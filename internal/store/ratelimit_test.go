@@ -37,3 +37,12 @@ func TestGainedShardBringsOnlyItsFractionOfAByteDebt(t *testing.T) {
 	debts.adoptByteDebts(0, 0.125)
 	require.EqualValues(t, 10, debts.bytes.getSeconds(0, "token:a"))
 }
+
+func TestDelayedEchoOfADebtAddsNothing(t *testing.T) {
+	var table debtTable
+	_, err := table.chargeCount(0, "principal", 60, 30)
+	require.NoError(t, err)
+	echo := table.listDebts(0)
+	table.raiseDebts(time.Second, echo.seconds, echo.charges)
+	require.InDelta(t, 29, table.getSeconds(time.Second, "principal"), 0.001)
+}
