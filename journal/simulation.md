@@ -88,3 +88,10 @@ later it was one of 90. The first guess was the random name of the run's directo
 A trace of every draw, with its stack and the goroutine that it chose, showed one extra scheduling of the bubble's root goroutine, 922,052 draws into the run. The root runs
 at the earliest deadline in the timer heap, even if that timer has been stopped and nothing is due. Which stopped timers remain in the heap differs between runs, most likely
 because `select` adds and removes its timers in the order of the channels' addresses. The root then runs alone, so the scheduler now draws only when it has a choice.
+
+## Seeds after the correctness fixes
+
+About 4,500 seeds from 700000 ran at 3420516, and three failed. None lost a write or gave a wrong answer. Two [needed a forced recovery](bug-trust-reported-false-success.md) that the simulated operator lacks.
+
+Seed 703527 stops at 7 s of virtual time, also in a replay. One goroutine was in gRPC's retry loop for a new stream, called by a gateway's report of its index usage, while about 100 others were runnable. That loop has no
+wait, and the simulator has no preemption, so this is probably not possible on real processes. It was not confirmed or fixed.
