@@ -48,6 +48,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Deletes freed no space on a full disk](bug-deletes-free-no-space.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
 - [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
+- [A drain ends early after a restart](bug-drain-ends-early-after-a-restart.md)
 - [A drain waited for a vault copy that did not exist](bug-drain-waited-for-a-second-copy.md)
 - [A seed of an earlier release set no quarantine](bug-earlier-seed-set-no-quarantine.md)
 - [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)

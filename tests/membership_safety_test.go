@@ -7,11 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // waitUntilNoVoter waits until the leader of ledgerAccount's shard has none of the named stores as a voter.
@@ -105,7 +107,16 @@ func TestStoreWithTheOnlyUnarchivedLogIsNotRemoved(t *testing.T) {
 	c.startNodes(drained...)
 	c.startNodes(c.listVaultNodes()...)
 	c.changeMembership("drain-node", drained[0])
-	c.changeMembership("remove-node", drained[0])
+	removeNode := func() error {
+		output, err := c.liveRunner.buildCommand("--timeout", "1m", "--yes", "cluster", "remove-node", drained[0]).CombinedOutput()
+		return expectTrue(err == nil, "output=%s, expected the removal of a drained store", output)
+	}
+	// Just after the store's restart, its drain can end before the vault has its entries.
+	err := removeNode()
+	if knownbug.AllowFailure(t, func(t assert.TestingT) { assert.NoError(t, err) }) {
+		require.ErrorContains(t, err, "that the vault has not archived")
+		c.waitUntil(removeNode)
+	}
 	c.waitForCompleteHistory(unarchived.CommitTime)
 }
 

@@ -22,11 +22,20 @@ type trustDiskOutput struct {
 	} `json:"shards"`
 }
 
-// trustDisks runs the command once the named stores are listening.
+// trustDisks runs the command once the running stores reach each other, so that its plan is not refused.
 func (c *restoreCluster) trustDisks(running []string, args ...string) (output trustDiskOutput) {
 	c.t.Helper()
 	for _, name := range running {
 		c.getReplica(name, ledgerAccount)
+	}
+	// Any node may take the command, and each reconnects by itself.
+	for _, name := range c.listGateways() {
+		if node := c.getNode(name); node.PID != 0 {
+			c.waitUntil(func() error {
+				stdout, err := c.liveRunner.buildCommand(append([]string{"--json", "cluster", "trust-disk", "--dry-run", "--endpoint", node.GRPCAddress}, args...)...).Output()
+				return expectTrue(err == nil, "node=%s plan=%s error=%v, expected no refusal", name, stdout, err)
+			})
+		}
 	}
 	c.liveRunner.decodeJSON(&output, exitSuccess, append([]string{"--timeout", "1m", "--yes", "cluster", "trust-disk"}, args...)...)
 	return output
