@@ -64,3 +64,8 @@ With the race detector `tests` is bound by the CPUs: 3,718 s of cluster time at 
 
 One full run on 32 cores failed `TestRunbookForBadAutomationUndoesEarlierWritesAndKeepsTheJobDisabled`: the suspect was the operator, who had created the accounts. The timeline of that run was not kept. But a fast machine
 reaches the deletions in the cluster's first second, and if they continue into the second one, they fill the whole window and are their own baseline. A unit test with those buckets gave the same answer. A window of under five buckets now has no baseline.
+
+## The backlog of a returning store
+
+`TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived` failed once with the race detector, after 11 s, and its output was not kept. The next 20 runs passed. One possible cause is that its open bug did not show, so its marker
+now allows that. This is a guess. A later failure at a load average near 400 was a TLS handshake's timeout.

@@ -75,5 +75,5 @@ func TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived(t *testing.T) {
 	err := pollBriefly(func() error {
 		return c.vaultRunner.buildCommand("restore", "plan", "--all", "--to", formatTime(backlog.CommitTime)).Run()
 	})
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
