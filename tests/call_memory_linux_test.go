@@ -154,8 +154,7 @@ func (c *testCluster) readLiveHeapBytes(name string) int {
 }
 
 func TestOneCallerCannotExhaustTheMemoryOfCalls(t *testing.T) {
-	// Without a limit that the collector knows, the garbage that the gateway holds would depend on the machine's load.
-	c := startCluster(t, devcluster.Options{Environment: []string{fmt.Sprint("GOMEMLIMIT=", gatewayMemoryCap/2)}})
+	c := startCluster(t, devcluster.Options{})
 	c.extendTimeout(longTestTimeout)
 	processID := c.getNode("a1").PID
 	if !hasRaceDetector() {

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"github.com/spf13/cobra"
 
+	"github.com/tessaly/registry/internal/admission/budget"
 	"github.com/tessaly/registry/internal/base/memory"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/node"
@@ -32,7 +34,10 @@ leases and exits with code 0.`,
 				return withExitCode(exitUsage, err)
 			}
 			defer memory.TuneHeap(int(configuration.HeapHeadroom))()
-			if err := node.Run(command.Context(), configuration, logger); err != nil {
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			go memory.FollowLimit(ctx, func(limitBytes int64) { budget.SetAvailableBytes(configuration.ComputeRequestMemory(limitBytes)) })
+			if err := node.Run(ctx, configuration, logger); err != nil {
 				return withExitCode(exitFailure, err)
 			}
 			if !app.jsonOutput {

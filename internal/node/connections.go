@@ -4,12 +4,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/base/memory"
 	"github.com/tessaly/registry/internal/base/openfiles"
 	"github.com/tessaly/registry/internal/config"
 )
 
-// maxAnonymousBytes admits about 28,000 connections that have not presented a credential yet.
-const maxAnonymousBytes = 512 << 20
+const (
+	// maxAnonymousBytes admits about 28,000 connections that have not presented a credential yet.
+	maxAnonymousBytes = 512 << 20
+	// memoryPerConnection of the process's limit allows one connection, whose own buffers are outside the budgets.
+	memoryPerConnection = 128 << 10
+)
 
 // createConnectionLimiter creates the limiter that both public listeners share.
 func (n *node) createConnectionLimiter() error {
@@ -20,6 +25,10 @@ func (n *node) createConnectionLimiter() error {
 	maxConnections := min(n.config.MaxConnections, files.Connections)
 	if maxConnections < n.config.MaxConnections {
 		n.logger.Info("the limit on open files lowers max_connections", "open_file_limit", files.Limit, "max_connections", maxConnections)
+	}
+	if limitBytes := memory.ReadLimit(); limitBytes > 0 && limitBytes/memoryPerConnection < int64(maxConnections) {
+		maxConnections = int(limitBytes / memoryPerConnection)
+		n.logger.Info("the memory limit lowers max_connections", "memory_limit_bytes", limitBytes, "max_connections", maxConnections)
 	}
 	limiter := connlimit.NewLimiter(maxConnections, maxAnonymousBytes)
 	n.connections = limiter

@@ -15,7 +15,9 @@ import (
 func computeShare(availableBytes int64) int64 { return availableBytes - availableBytes/8 }
 
 // ComputeConnectionLimit returns the most that one connection can hold of a budget of limitBytes.
-func ComputeConnectionLimit(limitBytes int64) int64 { return computeShare(computeShare(limitBytes)) }
+func ComputeConnectionLimit(limitBytes int64) int64 {
+	return computeShare(computeShare(ScaleLimit(limitBytes)))
+}
 
 // Owner is who a reservation is charged to.
 type Owner struct {
@@ -26,6 +28,9 @@ type Owner struct {
 
 // Budget is safe for concurrent use. It never waits.
 type Budget struct {
+	// MinLimitBytes is the size below which SetAvailableBytes does not shrink the budget. It is set before the first use.
+	MinLimitBytes int64
+
 	name       string
 	limitBytes int64
 
@@ -36,16 +41,17 @@ type Budget struct {
 	bytesByOwner     map[Owner]int64
 }
 
-// New returns an unused budget. name completes "the memory for" in a refusal.
+// New returns an unused budget whose full size is limitBytes. name completes "the memory for" in a refusal.
 func New(name string, limitBytes int64) *Budget {
 	return &Budget{name: name, limitBytes: limitBytes, bytesByPrincipal: map[string]int64{}, bytesByOwner: map[Owner]int64{}}
 }
 
 // Reserve charges owner until Release, or returns an OVERLOADED error.
 func (b *Budget) Reserve(owner Owner, byteCount int64) error {
+	limitBytes := max(ScaleLimit(b.limitBytes), b.MinLimitBytes)
 	b.mutex.Lock()
 	principalBytes, ownerBytes := b.bytesByPrincipal[owner.Principal], b.bytesByOwner[owner]
-	principalLimit := computeShare(b.limitBytes - (b.usedBytes - principalBytes))
+	principalLimit := computeShare(limitBytes - (b.usedBytes - principalBytes))
 	isAllowed := ownerBytes+byteCount <= computeShare(principalLimit-(principalBytes-ownerBytes))
 	if isAllowed {
 		b.addBytes(owner, byteCount)
@@ -56,7 +62,7 @@ func (b *Budget) Reserve(owner Owner, byteCount int64) error {
 	}
 	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED,
 		"the caller has used up its share of the memory for %s: limit=%d bytes, of which its principal holds %d and this connection %d, and needs %d more",
-		b.name, b.limitBytes, principalBytes, ownerBytes, byteCount)
+		b.name, limitBytes, principalBytes, ownerBytes, byteCount)
 }
 
 // Release returns bytes that owner has reserved.

@@ -17,8 +17,10 @@ const (
 	// A full batch in which every operation has the most scopes and audiences stays below it.
 	maxJSONCommas = 1_000_000
 
-	// largeBodyBudgetBytes bounds the memory of all bodies above maxSmallBodyBytes. One connection's share holds the largest.
+	// largeBodyBudgetBytes bounds the memory of all bodies above maxSmallBodyBytes.
 	largeBodyBudgetBytes = 512 << 20
+	// One connection's share of minLargeBodyBudgetBytes holds the largest body.
+	minLargeBodyBudgetBytes = 288 << 20
 	// A body is buffered, copied and decoded, and each of its values may become a message.
 	memoryPerBodyByte = 6
 	memoryPerComma    = 128

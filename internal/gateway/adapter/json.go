@@ -52,6 +52,7 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 		return nil, fmt.Errorf("register the HTTP/JSON routes: %w", err)
 	}
 	bodies := budget.New("large request bodies", largeBodyBudgetBytes)
+	bodies.MinLimitBytes = minLargeBodyBudgetBytes
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		charge := &connlimit.Charge{Ticket: getTicket(request)}
 		defer charge.Close()
