@@ -4,6 +4,7 @@ import (
 	"context"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -103,14 +104,14 @@ func (c *check) submitAlias() {
 			go c.submitID(lookup.alias.ID)
 		}
 	}
-	c.shard.submit(c.arrival, c.sendTime, lookup)
+	c.shard.submit(c.findWaitingPrincipal(), c.arrival, c.sendTime, lookup)
 }
 
 func (c *check) submitID(id token.ID) {
 	if c.tryID(id) {
 		c.onResult(c)
 	} else {
-		c.shard.submit(c.arrival, c.sendTime, c)
+		c.shard.submit(c.findWaitingPrincipal(), c.arrival, c.sendTime, c)
 	}
 }
 
@@ -146,7 +147,7 @@ func (g *Gateway) proveAliases(ctx context.Context, digests []token.Digest) ([]i
 			return nil, err
 		}
 		lookups[position] = aliasQuery{shard: target, digest: digest, onResult: func(isProven bool) { proofs <- isProven }}
-		target.submit(arrival, 0, &lookups[position])
+		target.submit(connlimit.FromContext(ctx).GetPrincipal(), arrival, 0, &lookups[position])
 	}
 	for range lookups {
 		select {

@@ -82,7 +82,7 @@ func (c *check) submit(onResult func(*check)) {
 	if c.awaitsAlias {
 		waiting.submitAlias()
 	} else {
-		c.shard.submit(c.arrival, c.sendTime, &waiting)
+		c.shard.submit(waiting.findWaitingPrincipal(), c.arrival, c.sendTime, &waiting)
 	}
 }
 

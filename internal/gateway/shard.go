@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/admission/budget"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -28,6 +29,8 @@ type shard struct {
 	leader  atomic.Pointer[leadership]
 	backlog *shardBacklog
 	prober  *prober
+	// waitingSlots has the queries of submit.
+	waitingSlots *budget.Slots
 	// witness is nil if the process has no store.
 	witness freshness.Witness
 
@@ -74,7 +77,10 @@ func (l *leadership) abandonCalls() {
 }
 
 func newShard(number uint32, prober *prober) *shard {
-	return &shard{number: number, prober: prober, backlog: newShardBacklog(), reloadSignal: make(chan struct{}, 1), leaderFound: make(chan struct{})}
+	return &shard{
+		number: number, prober: prober, backlog: newShardBacklog(), waitingSlots: budget.NewSlots(freshness.MaxWaiters),
+		reloadSignal: make(chan struct{}, 1), leaderFound: make(chan struct{}),
+	}
 }
 
 // observeLeadership consumes a store's announcement. A wrong guess costs time only: a deposed leader
@@ -218,8 +224,13 @@ func (s *shard) readUnproven(attempt query) {
 	}
 }
 
-// submit is freshness.Holder.Submit under the shard's lock.
-func (s *shard) submit(arrival freshness.Instant, sendTime int64, submitted query) {
+// submit is freshness.Holder.Submit under the shard's lock. It refuses a principal that has used up its share of the waiting queries.
+func (s *shard) submit(principal string, arrival freshness.Instant, sendTime int64, submitted query) {
+	if !s.waitingSlots.TryAcquire(principal) {
+		submitted.Refuse()
+		return
+	}
+	submitted = &countedQuery{query: submitted, shard: s, principal: principal}
 	if !s.updateHolderForCaller(func() { s.holder.Submit(arrival, sendTime, submitted) }) {
 		submitted.Refuse()
 	}

@@ -32,7 +32,7 @@ func TestOnlyOneCallerQueuesForTheShardsLock(t *testing.T) {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	for range callerCount {
-		callers.Go(func() { target.submit(freshness.Instant{}, 0, make(sequenceQuery)) })
+		callers.Go(func() { target.submit("", freshness.Instant{}, 0, make(sequenceQuery)) })
 	}
 	for countLockWaiters("(*shard).submit(") < callerCount {
 		time.Sleep(time.Millisecond)

@@ -47,7 +47,7 @@ func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
 
 	require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Leaderships: announceTerm(1)}))
 	waiting := &baseRecordingQuery{target: target}
-	target.submit(freshness.Instant{Monotonic: time.Millisecond}, 0, waiting)
+	target.submit("", freshness.Instant{Monotonic: time.Millisecond}, 0, waiting)
 	grants := subscribeAndBuildGrant(2 * time.Millisecond)
 	// These entries of term 1 never commit. Term 2 has replaced them, and released its own.
 	target.receiveProbeReply(laggingVoter, &nodepb.ProbeReply{HolderId: holderID, Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: lastSequence}, clock.Interval{})

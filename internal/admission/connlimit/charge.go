@@ -13,6 +13,8 @@ const (
 	// exemptCallBytes of each connection are outside that budget. So a connection with a few small calls takes no shared
 	// lock, and is never refused.
 	exemptCallBytes = 64 << 10
+	// maxTotalExemptBytes lowers exemptCallBytes when there are many connections.
+	maxTotalExemptBytes = 256 << 20
 	// CallOverheadBytes estimates the goroutine and the state of one call.
 	CallOverheadBytes = 16 << 10
 )
@@ -37,6 +39,16 @@ func (t *Ticket) SetPrincipal(name string) {
 	}
 }
 
+// GetPrincipal returns the argument of SetPrincipal, or an empty name.
+func (t *Ticket) GetPrincipal() string {
+	if t == nil {
+		return ""
+	}
+	t.calls.mutex.Lock()
+	defer t.calls.mutex.Unlock()
+	return t.calls.principal
+}
+
 // addCallBytes never fails for a negative byteCount. The limits on an anonymous connection apply instead of the budget.
 func (t *Ticket) addCallBytes(byteCount int64) error {
 	if t == nil || byteCount == 0 {
@@ -46,7 +58,8 @@ func (t *Ticket) addCallBytes(byteCount int64) error {
 	calls.mutex.Lock()
 	defer calls.mutex.Unlock()
 	owner := budget.Owner{Principal: calls.principal, Connection: t}
-	switch increase := max(calls.byteCount+byteCount-exemptCallBytes, 0) - calls.reservedBytes; {
+	exemptBytes := min(exemptCallBytes, budget.ScaleLimit(maxTotalExemptBytes)/max(t.limiter.recognizedCount.Load(), 1))
+	switch increase := max(calls.byteCount+byteCount-exemptBytes, 0) - calls.reservedBytes; {
 	case increase < 0:
 		t.limiter.calls.Release(owner, -increase)
 		calls.reservedBytes += increase

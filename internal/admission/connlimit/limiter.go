@@ -28,6 +28,9 @@ type Limiter struct {
 	maxConnections    int
 	maxAnonymousBytes int64
 	calls             *budget.Budget
+	// recognized has a slot for each connection with a credential, and recognizedCount counts them.
+	recognized      *budget.Slots
+	recognizedCount atomic.Int64
 	// handshakeSlots has a size of handshakeCapacity.
 	handshakeSlots *semaphore.Weighted
 
@@ -51,7 +54,7 @@ type Statistics struct {
 func NewLimiter(maxConnections int, maxAnonymousBytes int64) *Limiter {
 	return &Limiter{
 		maxConnections: maxConnections, maxAnonymousBytes: maxAnonymousBytes, calls: budget.New("calls", callBudgetBytes),
-		handshakeSlots: semaphore.NewWeighted(handshakeCapacity),
+		recognized: budget.NewSlots(maxConnections), handshakeSlots: semaphore.NewWeighted(handshakeCapacity),
 	}
 }
 
@@ -76,11 +79,13 @@ type Ticket struct {
 	element    *list.Element
 	byteCount  int64
 	isReleased bool
-	input      inputPeak
+	// slotPrincipal is set while the ticket has one of the limiter's recognized slots.
+	slotPrincipal *string
+	input         inputPeak
 }
 
 // Admit returns false if the connection must be refused, because all others are recognized. A nil Limiter admits all.
-// closeConnection must not block. Admit, AddInput and StartCall may call that of any ticket, so their caller must hold
+// closeConnection must not block. Admit, AddInput, StartCall and Recognize may call that of any ticket, so their caller must hold
 // no lock that it needs.
 func (l *Limiter) Admit(closeConnection func()) (ticket *Ticket, isAdmitted bool) {
 	if l == nil {
@@ -103,7 +108,7 @@ func (l *Limiter) Admit(closeConnection func()) (ticket *Ticket, isAdmitted bool
 func (l *Limiter) selectVictim() *Ticket {
 	element := l.anonymous.Front()
 	if l.statistics.ConnectionCount <= l.maxConnections {
-		if l.statistics.AnonymousBytes <= l.maxAnonymousBytes {
+		if l.statistics.AnonymousBytes <= budget.ScaleLimit(l.maxAnonymousBytes) {
 			return nil
 		}
 		// By age alone, one large connection would close all earlier ones. By size alone, many small ones would close each new one.
@@ -170,14 +175,32 @@ func (t *Ticket) chargeAndUnlock(byteCount int64) {
 	}
 }
 
-// Recognize records that a credential was presented. The limiter then never closes the connection.
+// Recognize records that a credential was presented. It closes the connection if its principal has used up its share of the
+// connections. Otherwise the limiter never closes it.
 func (t *Ticket) Recognize() {
-	if t.IsAnonymous() {
-		t.limiter.mutex.Lock()
-		defer t.limiter.mutex.Unlock()
-		t.isRecognized.Store(true)
-		t.removeCharge()
+	if t.IsAnonymous() && !t.tryRecognize(t.GetPrincipal()) {
+		t.closeConnection()
 	}
+}
+
+// tryRecognize returns false if it has released the ticket instead.
+func (t *Ticket) tryRecognize(principal string) bool {
+	l := t.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if t.element == nil {
+		return true
+	}
+	if !l.recognized.TryAcquire(principal) {
+		l.statistics.ShedCount++
+		t.releaseLocked()
+		return false
+	}
+	l.recognizedCount.Add(1)
+	t.slotPrincipal = &principal
+	t.isRecognized.Store(true)
+	t.removeCharge()
+	return true
 }
 
 // Release records that the connection has closed. It may be called more than once.
@@ -194,6 +217,10 @@ func (t *Ticket) releaseLocked() {
 		t.isReleased = true
 		t.limiter.statistics.ConnectionCount--
 		t.removeCharge()
+		if t.slotPrincipal != nil {
+			t.limiter.recognized.Release(*t.slotPrincipal)
+			t.limiter.recognizedCount.Add(-1)
+		}
 	}
 }
 

@@ -5,8 +5,8 @@ import "time"
 const (
 	// QueryTimeout is the longest time that a query waits. It outlasts an election and an assumed lease.
 	QueryTimeout = 2 * time.Second
-	// maxWaiters bounds the queries that wait for one shard. Further ones are refused.
-	maxWaiters = 1 << 15
+	// MaxWaiters bounds the queries that wait for one shard. Further ones are refused.
+	MaxWaiters = 1 << 15
 )
 
 // Dependencies lists the keys that a query read, those of absent rows included.
@@ -150,7 +150,7 @@ func (h *Holder[Change]) enqueue(now Instant, candidate *waiter[Change]) bool {
 	case !h.isClosed && h.tryAnyProof(candidate):
 		candidate.query.Answer(candidate.floor)
 		return false
-	case h.isClosed || h.isUnreachable(now, candidate.kind) || h.waiterCount >= maxWaiters:
+	case h.isClosed || h.isUnreachable(now, candidate.kind) || h.waiterCount >= MaxWaiters:
 		candidate.query.Refuse()
 		return false
 	}

@@ -25,7 +25,7 @@ func (c *resultCounter) Refuse()                  { c.refusalCount++ }
 func TestUpdateOfALaggingStreamVisitsOnlyTheGroupsThatItAdvances(t *testing.T) {
 	const waitersPerRound = 32
 	holder, counter := NewHolder[struct{}](1, emptyTable{}, Position{}, nil), new(resultCounter)
-	for sequence := uint64(1); sequence <= maxWaiters/waitersPerRound; sequence++ {
+	for sequence := uint64(1); sequence <= MaxWaiters/waitersPerRound; sequence++ {
 		for range waitersPerRound {
 			holder.Submit(Instant{}, 0, counter)
 		}

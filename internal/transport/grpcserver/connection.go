@@ -183,7 +183,7 @@ func (c *connection) open(secure net.Conn) bool {
 	if c.state == stateClosed {
 		return false
 	}
-	c.state, c.secure = stateOpen, secure
+	c.state, c.secure, c.output.charge.Ticket = stateOpen, secure, c.socket.ticket
 	options := &c.server.options
 	c.output.addSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(options.MaxStreams)},
@@ -254,7 +254,7 @@ func (c *connection) prepareToBlock() {
 	}
 	defer c.mutex.Unlock()
 	c.flushInBackground()
-	for c.output.size() > maxOutputBytes && c.state != stateClosed {
+	for c.output.size() > c.output.getReaderLimit() && c.state != stateClosed {
 		c.socket.ReleaseRunner()
 		c.output.shrunk.Wait()
 	}
@@ -343,6 +343,7 @@ func (c *connection) close() {
 	for _, call := range c.streams {
 		call.close()
 	}
+	c.output.charge.Close()
 	c.output.shrunk.Broadcast()
 	c.finishIfUnused()
 }

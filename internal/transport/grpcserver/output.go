@@ -5,14 +5,12 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
+
+	"github.com/tessaly/registry/internal/admission/connlimit"
 )
 
 const (
 	frameHeaderBytes = 9
-	// maxDataOutputBytes is the size of the output at which senders of messages wait.
-	maxDataOutputBytes = 128 << 10
-	// maxOutputBytes is the size at which the reader waits. It is larger, so that messages alone never stop it.
-	maxOutputBytes = 2 * maxDataOutputBytes
 	// maxReaderWriteBytes is the most that the reader writes itself. A larger write is likely to block.
 	maxReaderWriteBytes = 16 << 10
 )
@@ -31,6 +29,9 @@ type output struct {
 	blockedSenders map[*stream]struct{}
 	// shrunk wakes the reader.
 	shrunk sync.Cond
+	// addedLimitBytes is what charge has added to the limit, until the queue is empty.
+	addedLimitBytes int
+	charge          connlimit.Charge
 }
 
 func (o *output) size() int {
@@ -138,7 +139,7 @@ func (c *connection) writeUntilEmpty() {
 func (c *connection) writeFrames() (hasMore bool) {
 	frames := c.output.frames
 	c.output.frames = nil
-	if len(*frames) >= maxDataOutputBytes {
+	if len(*frames) >= minDataOutputBytes {
 		c.output.wakeSenders()
 		c.output.shrunk.Broadcast()
 	}
@@ -146,11 +147,13 @@ func (c *connection) writeFrames() (hasMore bool) {
 	if _, err := c.secure.Write(*frames); err != nil {
 		c.close()
 	}
-	if *frames = (*frames)[:0]; cap(*frames) <= maxOutputBytes {
+	if *frames = (*frames)[:0]; cap(*frames) <= maxPooledOutputBytes {
 		outputPool.Put(frames)
 	}
 	c.mutex.Lock()
-	c.output.isFlushing = c.output.frames != nil
+	if c.output.isFlushing = c.output.frames != nil; !c.output.isFlushing {
+		c.output.releaseSpace()
+	}
 	c.finishIfUnused()
 	return c.output.isFlushing
 }

@@ -196,14 +196,14 @@ func (s *stream) queueMessage(message any) error {
 
 // canQueueAtOnce reports whether acquireWindow would not wait for a message of that size.
 func (s *stream) canQueueAtOnce(size int) bool {
-	return int64(size) <= min(s.sendWindow, s.connection.sendWindow) && s.connection.output.size()+size <= maxDataOutputBytes
+	return int64(size) <= min(s.sendWindow, s.connection.sendWindow) && s.connection.output.reserveSpace(size)
 }
 
 // acquireWindow waits until some DATA may be queued, and takes up to maxSize bytes from both windows.
 func (s *stream) acquireWindow(maxSize int) (int, error) {
 	c := s.connection
 	for !s.isClosed {
-		if size := min(int64(maxSize), s.sendWindow, c.sendWindow); size > 0 && c.output.size() < maxDataOutputBytes {
+		if size := min(int64(maxSize), s.sendWindow, c.sendWindow); size > 0 && c.output.reserveSpace(1) {
 			s.sendWindow, c.sendWindow = s.sendWindow-size, c.sendWindow-size
 			return int(size), nil
 		}
