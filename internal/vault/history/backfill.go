@@ -48,6 +48,9 @@ func (s *Shard) BackfillEnd(ctx context.Context, afterSequence uint64, batches i
 func (s *Shard) fillGap(ctx context.Context, afterSequence uint64, receive func(*gapFiller, iter.Seq2[[][]byte, error]) error, batches iter.Seq2[[][]byte, error]) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	if err := s.chain.completeFailedCommit(ctx); err != nil {
+		return err
+	}
 	gaps := s.ListGaps()
 	index := slices.IndexFunc(gaps, func(gap Gap) bool { return gap.After.GetSequence() == afterSequence })
 	if index < 0 {

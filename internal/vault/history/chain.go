@@ -50,10 +50,8 @@ func (c *manifestChain) commitState(ctx context.Context, update func(*vaultpb.Sh
 func (c *manifestChain) commit(ctx context.Context, descriptor *vaultpb.Segment, update func(*vaultpb.ShardState) error) error {
 	c.commitMutex.Lock()
 	defer c.commitMutex.Unlock()
-	if c.uncertain != nil {
-		if err := c.storeManifest(ctx, c.uncertain); err != nil {
-			return err
-		}
+	if err := c.storeUncertainManifest(ctx); err != nil {
+		return err
 	}
 	state := proto.CloneOf(c.newest.GetState())
 	if err := update(state); err != nil {
@@ -73,6 +71,22 @@ func (c *manifestChain) commit(ctx context.Context, descriptor *vaultpb.Segment,
 		return err
 	}
 	return c.storeManifest(ctx, manifest)
+}
+
+// completeFailedCommit makes the state include the change of a commit that has failed. An operation must call it before it
+// decides by the state which segments to write, or those could overlap the ones that this change lists.
+func (c *manifestChain) completeFailedCommit(ctx context.Context) error {
+	c.commitMutex.Lock()
+	defer c.commitMutex.Unlock()
+	return c.storeUncertainManifest(ctx)
+}
+
+// storeUncertainManifest requires commitMutex.
+func (c *manifestChain) storeUncertainManifest(ctx context.Context) error {
+	if c.uncertain == nil {
+		return nil
+	}
+	return c.storeManifest(ctx, c.uncertain)
 }
 
 func (c *manifestChain) storeManifest(ctx context.Context, manifest *signedManifest) error {

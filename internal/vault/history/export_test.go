@@ -2,6 +2,8 @@ package history
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -43,3 +45,19 @@ func (s *Shard) SetIndexedManifestNumber(number int) error {
 
 // StartIndexFlush returns a channel that is closed when the index's memtable is written.
 func (a *Archive) StartIndexFlush() (<-chan struct{}, error) { return a.index.database.AsyncFlush() }
+
+// BuildSecondImage lists another image at the sequence of the newest one, as a repeated BuildImage of an earlier release could.
+func (s *Shard) BuildSecondImage(ctx context.Context) error {
+	images := s.GetState().GetImages()
+	last := len(images) - 1
+	return errors.Join(
+		s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+			state.Images = state.GetImages()[:last]
+			return nil
+		}),
+		s.BuildImage(ctx),
+		s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+			state.Images = slices.Insert(state.GetImages(), last, images[last])
+			return nil
+		}))
+}

@@ -25,6 +25,9 @@ type RowBatches = iter.Seq2[[]*logentry.Row, error]
 func (s *Shard) BuildImage(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	if err := s.chain.completeFailedCommit(ctx); err != nil {
+		return err
+	}
 	committed, _ := s.chain.getCommitted()
 	return s.buildImage(ctx, &vaultpb.Image{Position: getHead(committed), Checked: true})
 }
@@ -50,6 +53,9 @@ func (s *Shard) buildImage(ctx context.Context, image *vaultpb.Image) error {
 func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	if err := s.chain.completeFailedCommit(ctx); err != nil {
+		return err
+	}
 	isInGap := slices.ContainsFunc(s.ListGaps(), func(gap Gap) bool {
 		return gap.After.GetSequence() < position.GetSequence() && position.GetSequence() < gap.Last.GetSequence()
 	})
@@ -77,7 +83,7 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 // other is accepted only while the head is not restorable. With a pending epoch it must be beyond the head, and
 // it starts that epoch. Without one, an image of another epoch or cluster gives ErrFork.
 func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
-	if err := s.Seal(ctx); err != nil {
+	if err := cmp.Or(s.Seal(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
 	head, epoch := s.GetHead(), s.GetState().GetPendingEpoch()
@@ -116,7 +122,7 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 // has an epoch beyond the head: a vault operator has accepted the stores' history there. If the image starts an epoch,
 // this copy signs that too, so that the acceptance outlasts the copies on which it was given.
 func (s *Shard) AddAcceptedImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
-	if err := s.Seal(ctx); err != nil {
+	if err := cmp.Or(s.Seal(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
 	head := s.GetHead()

@@ -67,6 +67,27 @@ func (s *Shard) compareImage(ctx context.Context, image *vaultpb.Image) error {
 	})
 }
 
+// discardRepeatedImages keeps only the first image of each sequence. An earlier release could list a second one. Both have
+// the same index keys, so a verification of the first hides the rows of the second. The records of either are valid for the first.
+func (s *Shard) discardRepeatedImages(ctx context.Context) error {
+	isSameSequence := func(left, right *vaultpb.Image) bool {
+		return left.GetPosition().GetSequence() == right.GetPosition().GetSequence()
+	}
+	if images := s.GetState().GetImages(); len(slices.CompactFunc(slices.Clone(images), isSameSequence)) == len(images) {
+		return nil
+	}
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		isAfterRepeat := false
+		for index, image := range state.GetImages()[1:] {
+			// A later image may have been built while rows were hidden.
+			image.Checked = image.GetChecked() && !isAfterRepeat
+			isAfterRepeat = isAfterRepeat || isSameSequence(state.GetImages()[index], image)
+		}
+		state.Images = slices.CompactFunc(state.GetImages(), isSameSequence)
+		return nil
+	})
+}
+
 // rebuildImage removes the wrong image first, because the new one overwrites its index records.
 func (s *Shard) rebuildImage(ctx context.Context, wrong *vaultpb.Image) error {
 	s.maintenanceMutex.Lock()

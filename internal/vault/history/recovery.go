@@ -59,6 +59,9 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 	if err == nil {
 		err = shard.segments.recoverLastSegmentID()
 	}
+	if err == nil {
+		err = shard.discardRepeatedImages(ctx)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open shard: shard=%d: %w", number, err)
 	}
