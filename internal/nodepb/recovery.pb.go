@@ -577,8 +577,10 @@ type ReplaceTopologyRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	Topology        *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
-	// The nodes to which the called one offers the topology before it stores it.
-	Recipients    []string `protobuf:"bytes,3,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	// The nodes to which the called one offers the topology. It stores it only after one of them has.
+	Recipients []string `protobuf:"bytes,3,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	// The time after which the call fails, in Unix nanoseconds. Zero sets no limit.
+	Deadline      int64 `protobuf:"varint,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *ReplaceTopologyRequest) GetRecipients() []string {
 		return x.Recipients
 	}
 	return nil
+}
+
+func (x *ReplaceTopologyRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
 }
 
 type ReplaceTopologyResponse struct {
@@ -1150,8 +1159,10 @@ type MergeRevocationsRequest struct {
 	StoreId uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// With complete: the copy's storage is newer than the lost writes, so a former storage of the copy may have more of them.
 	HasReplacedStorage bool `protobuf:"varint,9,opt,name=has_replaced_storage,json=hasReplacedStorage,proto3" json:"has_replaced_storage,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only a store may send these. It sends each before the revocation of its token_id.
+	Rotations     []*LostRotation `protobuf:"bytes,10,rep,name=rotations,proto3" json:"rotations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MergeRevocationsRequest) Reset() {
@@ -1247,6 +1258,83 @@ func (x *MergeRevocationsRequest) GetHasReplacedStorage() bool {
 	return false
 }
 
+func (x *MergeRevocationsRequest) GetRotations() []*LostRotation {
+	if x != nil {
+		return x.Rotations
+	}
+	return nil
+}
+
+// LostRotation says that an abandoned replica has new_token_id as the replacement of token_id.
+type LostRotation struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TokenId    string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	NewTokenId string                 `protobuf:"bytes,2,opt,name=new_token_id,json=newTokenId,proto3" json:"new_token_id,omitempty"`
+	// The fields of the replacement's TokenRow.
+	CreatedSequence uint64 `protobuf:"varint,3,opt,name=created_sequence,json=createdSequence,proto3" json:"created_sequence,omitempty"`
+	CreateTime      int64  `protobuf:"varint,4,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LostRotation) Reset() {
+	*x = LostRotation{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRotation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRotation) ProtoMessage() {}
+
+func (x *LostRotation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRotation.ProtoReflect.Descriptor instead.
+func (*LostRotation) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LostRotation) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *LostRotation) GetNewTokenId() string {
+	if x != nil {
+		return x.NewTokenId
+	}
+	return ""
+}
+
+func (x *LostRotation) GetCreatedSequence() uint64 {
+	if x != nil {
+		return x.CreatedSequence
+	}
+	return 0
+}
+
+func (x *LostRotation) GetCreateTime() int64 {
+	if x != nil {
+		return x.CreateTime
+	}
+	return 0
+}
+
 var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
@@ -1301,13 +1389,14 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"older_copy\x18\v \x01(\bR\tolderCopy\x12>\n" +
 	"\rlogged_voters\x18\f \x03(\v2\x19.tessaly.node.v1.VoterSetR\floggedVoters\x12%\n" +
-	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\"\x9a\x01\n" +
+	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\"\xb6\x01\n" +
 	"\x16ReplaceTopologyRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x125\n" +
 	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\x12\x1e\n" +
 	"\n" +
 	"recipients\x18\x03 \x03(\tR\n" +
-	"recipients\"\x19\n" +
+	"recipients\x12\x1a\n" +
+	"\bdeadline\x18\x04 \x01(\x03R\bdeadline\"\x19\n" +
 	"\x17ReplaceTopologyResponse\"/\n" +
 	"\x17GetShardRecoveryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xb9\x01\n" +
@@ -1342,7 +1431,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"stateEpoch\x88\x01\x01B\x0e\n" +
 	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xff\x02\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xbc\x03\n" +
 	"\x17MergeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1353,7 +1442,16 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\vreplica_end\x18\a \x01(\v2\x1f.tessaly.logentry.v1.HistoryEndR\n" +
 	"replicaEnd\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x120\n" +
-	"\x14has_replaced_storage\x18\t \x01(\bR\x12hasReplacedStorage2\xbf\x05\n" +
+	"\x14has_replaced_storage\x18\t \x01(\bR\x12hasReplacedStorage\x12;\n" +
+	"\trotations\x18\n" +
+	" \x03(\v2\x1d.tessaly.node.v1.LostRotationR\trotations\"\x97\x01\n" +
+	"\fLostRotation\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12 \n" +
+	"\fnew_token_id\x18\x02 \x01(\tR\n" +
+	"newTokenId\x12)\n" +
+	"\x10created_sequence\x18\x03 \x01(\x04R\x0fcreatedSequence\x12\x1f\n" +
+	"\vcreate_time\x18\x04 \x01(\x03R\n" +
+	"createTime2\xbf\x05\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
 	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +
@@ -1379,7 +1477,7 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),    // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),   // 1: tessaly.node.v1.InspectGroupsResponse
@@ -1400,64 +1498,66 @@ var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*ImportOffer)(nil),             // 16: tessaly.node.v1.ImportOffer
 	(*ImportShardResponse)(nil),     // 17: tessaly.node.v1.ImportShardResponse
 	(*MergeRevocationsRequest)(nil), // 18: tessaly.node.v1.MergeRevocationsRequest
-	nil,                             // 19: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	nil,                             // 20: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	(*Node)(nil),                    // 21: tessaly.node.v1.Node
-	(*logentry.Position)(nil),       // 22: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),          // 23: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                // 24: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                // 25: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),            // 26: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),    // 27: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),     // 28: tessaly.logentry.v1.HistoryEnd
+	(*LostRotation)(nil),            // 19: tessaly.node.v1.LostRotation
+	nil,                             // 20: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	nil,                             // 21: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	(*Node)(nil),                    // 22: tessaly.node.v1.Node
+	(*logentry.Position)(nil),       // 23: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),          // 24: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                // 25: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                // 26: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),            // 27: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),    // 28: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),     // 29: tessaly.logentry.v1.HistoryEnd
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	21, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	19, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	22, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	20, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	20, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	22, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	21, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	23, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
 	2,  // 6: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 7: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	22, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	23, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	24, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	25, // 11: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	23, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	24, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	25, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	26, // 11: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
 	14, // 12: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
 	16, // 13: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	26, // 14: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	22, // 15: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	22, // 16: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	27, // 17: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	26, // 18: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	28, // 19: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	7,  // 20: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	0,  // 21: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 22: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	5,  // 23: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	8,  // 24: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 25: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	11, // 26: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	18, // 27: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	12, // 28: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	15, // 29: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	18, // 30: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 31: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 32: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 33: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 34: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	27, // 35: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	27, // 36: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	27, // 37: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	13, // 38: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	17, // 39: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	27, // 40: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	31, // [31:41] is the sub-list for method output_type
-	21, // [21:31] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 14: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	23, // 15: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	23, // 16: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	28, // 17: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	27, // 18: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	29, // 19: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	19, // 20: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
+	7,  // 21: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	0,  // 22: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	3,  // 23: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	5,  // 24: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	8,  // 25: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	10, // 26: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	11, // 27: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	18, // 28: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	12, // 29: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	15, // 30: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	18, // 31: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 32: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 33: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 34: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 35: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	28, // 36: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	28, // 37: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	28, // 38: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	13, // 39: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	17, // 40: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	28, // 41: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1474,7 +1574,7 @@ func file_internal_nodepb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

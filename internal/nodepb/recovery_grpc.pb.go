@@ -391,7 +391,8 @@ type RecoveryImportServiceClient interface {
 	// includes that state, the store asks for the rows, and the vault sends them.
 	ImportShard(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ImportShardRequest, ImportShardResponse], error)
 	// MergeRevocations commits, on the shard's leader, those revocations of the calling copy that the shard lacks. It
-	// changes nothing once that copy has completed its merge in the epoch.
+	// changes nothing once that copy has completed its merge in the epoch, and then fails with FAILED_PRECONDITION if
+	// the shard lacks one.
 	MergeRevocations(ctx context.Context, in *MergeRevocationsRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
 }
 
@@ -448,7 +449,8 @@ type RecoveryImportServiceServer interface {
 	// includes that state, the store asks for the rows, and the vault sends them.
 	ImportShard(grpc.BidiStreamingServer[ImportShardRequest, ImportShardResponse]) error
 	// MergeRevocations commits, on the shard's leader, those revocations of the calling copy that the shard lacks. It
-	// changes nothing once that copy has completed its merge in the epoch.
+	// changes nothing once that copy has completed its merge in the epoch, and then fails with FAILED_PRECONDITION if
+	// the shard lacks one.
 	MergeRevocations(context.Context, *MergeRevocationsRequest) (*logentry.RecoveryRow, error)
 	mustEmbedUnimplementedRecoveryImportServiceServer()
 }

@@ -334,8 +334,10 @@ type PendingRecovery struct {
 	Trusted bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// No operator has given up the absent stores, so the seed waits for those that may have committed without it.
 	RequiresNewestLog bool `protobuf:"varint,4,opt,name=requires_newest_log,json=requiresNewestLog,proto3" json:"requires_newest_log,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The earliest Contradiction.commit_time of the group, or zero.
+	ContradictedTime int64 `protobuf:"varint,5,opt,name=contradicted_time,json=contradictedTime,proto3" json:"contradicted_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PendingRecovery) Reset() {
@@ -396,6 +398,138 @@ func (x *PendingRecovery) GetRequiresNewestLog() bool {
 	return false
 }
 
+func (x *PendingRecovery) GetContradictedTime() int64 {
+	if x != nil {
+		return x.ContradictedTime
+	}
+	return 0
+}
+
+// Contradiction is evidence that the stores' history of a shard lacks committed writes.
+type Contradiction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The evidence counts only while this is the shard's epoch.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// "gateway:NAME" or "vault:NODE".
+	Witness string `protobuf:"bytes,3,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The missing writes begin at or before this time, in Unix nanoseconds.
+	CommitTime int64 `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// The witness may withdraw the evidence. It stops only checks, and is neither stored nor passed on by a third node.
+	Provisional   bool `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contradiction) Reset() {
+	*x = Contradiction{}
+	mi := &file_internal_nodepb_topology_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contradiction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contradiction) ProtoMessage() {}
+
+func (x *Contradiction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_topology_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
+func (*Contradiction) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Contradiction) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Contradiction) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Contradiction) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *Contradiction) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *Contradiction) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+type ContradictionList struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Contradictions []*Contradiction       `protobuf:"bytes,1,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ContradictionList) Reset() {
+	*x = ContradictionList{}
+	mi := &file_internal_nodepb_topology_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContradictionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContradictionList) ProtoMessage() {}
+
+func (x *ContradictionList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_topology_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContradictionList.ProtoReflect.Descriptor instead.
+func (*ContradictionList) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ContradictionList) GetContradictions() []*Contradiction {
+	if x != nil {
+		return x.Contradictions
+	}
+	return nil
+}
+
 var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
@@ -428,13 +562,23 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12<\n" +
-	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"\x9d\x01\n" +
+	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"\xca\x01\n" +
 	"\x0fPendingRecovery\x12!\n" +
 	"\fawaits_vault\x18\x01 \x01(\bR\vawaitsVault\x12\x1d\n" +
 	"\n" +
 	"started_by\x18\x02 \x01(\tR\tstartedBy\x12\x18\n" +
 	"\atrusted\x18\x03 \x01(\bR\atrusted\x12.\n" +
-	"\x13requires_newest_log\x18\x04 \x01(\bR\x11requiresNewestLogB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\x13requires_newest_log\x18\x04 \x01(\bR\x11requiresNewestLog\x12+\n" +
+	"\x11contradicted_time\x18\x05 \x01(\x03R\x10contradictedTime\"\x98\x01\n" +
+	"\rContradiction\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\awitness\x18\x03 \x01(\tR\awitness\x12\x1f\n" +
+	"\vcommit_time\x18\x04 \x01(\x03R\n" +
+	"commitTime\x12 \n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"[\n" +
+	"\x11ContradictionList\x12F\n" +
+	"\x0econtradictions\x18\x01 \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictionsB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_topology_proto_rawDescOnce sync.Once
@@ -448,23 +592,26 @@ func file_internal_nodepb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_topology_proto_rawDescData
 }
 
-var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_nodepb_topology_proto_goTypes = []any{
-	(*Topology)(nil),        // 0: tessaly.node.v1.Topology
-	(*Node)(nil),            // 1: tessaly.node.v1.Node
-	(*GroupPlacement)(nil),  // 2: tessaly.node.v1.GroupPlacement
-	(*PendingRecovery)(nil), // 3: tessaly.node.v1.PendingRecovery
+	(*Topology)(nil),          // 0: tessaly.node.v1.Topology
+	(*Node)(nil),              // 1: tessaly.node.v1.Node
+	(*GroupPlacement)(nil),    // 2: tessaly.node.v1.GroupPlacement
+	(*PendingRecovery)(nil),   // 3: tessaly.node.v1.PendingRecovery
+	(*Contradiction)(nil),     // 4: tessaly.node.v1.Contradiction
+	(*ContradictionList)(nil), // 5: tessaly.node.v1.ContradictionList
 }
 var file_internal_nodepb_topology_proto_depIdxs = []int32{
 	1, // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
 	2, // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
 	2, // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
 	3, // 3: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_topology_proto_init() }
@@ -478,7 +625,7 @@ func file_internal_nodepb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_topology_proto_rawDesc), len(file_internal_nodepb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
