@@ -66,8 +66,12 @@ type DescribeFeedResponse struct {
 	Replicas   []*FeedReplica         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The shards whose replicas cannot serve yet, and may have entries.
 	UnverifiedShards []uint32 `protobuf:"varint,5,rep,packed,name=unverified_shards,json=unverifiedShards,proto3" json:"unverified_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest time that the cluster's clocks allow, in Unix nanoseconds. It is zero if the store has compared none.
+	LatestTime int64 `protobuf:"fixed64,20,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	// The clocks of three zones have agreed since the stores' machines started.
+	HasAgreedTime bool `protobuf:"varint,21,opt,name=has_agreed_time,json=hasAgreedTime,proto3" json:"has_agreed_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeFeedResponse) Reset() {
@@ -133,6 +137,20 @@ func (x *DescribeFeedResponse) GetUnverifiedShards() []uint32 {
 		return x.UnverifiedShards
 	}
 	return nil
+}
+
+func (x *DescribeFeedResponse) GetLatestTime() int64 {
+	if x != nil {
+		return x.LatestTime
+	}
+	return 0
+}
+
+func (x *DescribeFeedResponse) GetHasAgreedTime() bool {
+	if x != nil {
+		return x.HasAgreedTime
+	}
+	return false
 }
 
 type FeedStore struct {
@@ -601,7 +619,7 @@ var File_internal_nodepb_feed_proto protoreflect.FileDescriptor
 const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/nodepb/feed.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1binternal/nodepb/shard.proto\"\x15\n" +
-	"\x13DescribeFeedRequest\"\xf1\x01\n" +
+	"\x13DescribeFeedRequest\"\xba\x02\n" +
 	"\x14DescribeFeedResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -609,7 +627,10 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"shardCount\x122\n" +
 	"\x06stores\x18\x03 \x03(\v2\x1a.tessaly.node.v1.FeedStoreR\x06stores\x128\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1c.tessaly.node.v1.FeedReplicaR\breplicas\x12+\n" +
-	"\x11unverified_shards\x18\x05 \x03(\rR\x10unverifiedShards\"V\n" +
+	"\x11unverified_shards\x18\x05 \x03(\rR\x10unverifiedShards\x12\x1f\n" +
+	"\vlatest_time\x18\x14 \x01(\x10R\n" +
+	"latestTime\x12&\n" +
+	"\x0fhas_agreed_time\x18\x15 \x01(\bR\rhasAgreedTime\"V\n" +
 	"\tFeedStore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +

@@ -104,8 +104,10 @@ type ProbeResponse struct {
 	DiskStalled bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// backlogs is complete. An earlier release leaves both unset.
 	DescribesBacklogs bool `protobuf:"varint,20,opt,name=describes_backlogs,json=describesBacklogs,proto3" json:"describes_backlogs,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock, or zero.
+	AgreedTime    int64 `protobuf:"fixed64,30,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -241,6 +243,13 @@ func (x *ProbeResponse) GetDescribesBacklogs() bool {
 		return x.DescribesBacklogs
 	}
 	return false
+}
+
+func (x *ProbeResponse) GetAgreedTime() int64 {
+	if x != nil {
+		return x.AgreedTime
+	}
+	return 0
 }
 
 type ArchiveBacklog struct {
@@ -561,7 +570,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"f\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
-	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\"\xfa\x05\n" +
+	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\"\x9b\x06\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -582,7 +591,9 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x10unsettled_groups\x18\f \x03(\rR\x0funsettledGroups\x12H\n" +
 	"\bbacklogs\x18\r \x03(\v2,.tessaly.node.v1.ProbeResponse.BacklogsEntryR\bbacklogs\x12!\n" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12-\n" +
-	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x1a\\\n" +
+	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x12\x1f\n" +
+	"\vagreed_time\x18\x1e \x01(\x10R\n" +
+	"agreedTime\x1a\\\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
 	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"\xa7\x01\n" +

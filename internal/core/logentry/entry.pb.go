@@ -175,9 +175,11 @@ type Entry struct {
 	RequestId string      `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Mutations []*Mutation `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The operations that changed rows, in order, for the audit log.
-	Operations    []*OperationRecord `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operations []*OperationRecord `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The nanoseconds by which commit_time may be early, because the zones' clocks disagree. It is zero up to MaxCommitTimeUncertainty.
+	CommitTimeUncertainty int64 `protobuf:"varint,15,opt,name=commit_time_uncertainty,json=commitTimeUncertainty,proto3" json:"commit_time_uncertainty,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -257,6 +259,13 @@ func (x *Entry) GetOperations() []*OperationRecord {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Entry) GetCommitTimeUncertainty() int64 {
+	if x != nil {
+		return x.CommitTimeUncertainty
+	}
+	return 0
 }
 
 // Mutation changes one row. keys.go gives the key and value of each kind of row.
@@ -1523,7 +1532,7 @@ var File_internal_core_logentry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/core/logentry/entry.proto\x12\x13tessaly.logentry.v1\"\xa9\x02\n" +
+	"\"internal/core/logentry/entry.proto\x12\x13tessaly.logentry.v1\"\xe1\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vcommit_time\x18\x02 \x01(\x03R\n" +
@@ -1535,7 +1544,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\tmutations\x18\x06 \x03(\v2\x1d.tessaly.logentry.v1.MutationR\tmutations\x12D\n" +
 	"\n" +
 	"operations\x18\a \x03(\v2$.tessaly.logentry.v1.OperationRecordR\n" +
-	"operations\"\x98\x01\n" +
+	"operations\x126\n" +
+	"\x17commit_time_uncertainty\x18\x0f \x01(\x03R\x15commitTimeUncertainty\"\x98\x01\n" +
 	"\bMutation\x125\n" +
 	"\x04type\x18\x01 \x01(\x0e2!.tessaly.logentry.v1.MutationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
