@@ -973,6 +973,112 @@ func (x *InspectReplicasResponse) GetKnownIncarnations() map[uint64]uint64 {
 	return nil
 }
 
+type DepositSealRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RaftHeader            `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The caller's replicas of these groups have stopped.
+	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Nonce         uint64   `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositSealRequest) Reset() {
+	*x = DepositSealRequest{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositSealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositSealRequest) ProtoMessage() {}
+
+func (x *DepositSealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositSealRequest.ProtoReflect.Descriptor instead.
+func (*DepositSealRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DepositSealRequest) GetHeader() *RaftHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *DepositSealRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *DepositSealRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+type DepositSealResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requested groups for which the called store has kept the nonce.
+	AcceptedGroups []uint32 `protobuf:"varint,1,rep,packed,name=accepted_groups,json=acceptedGroups,proto3" json:"accepted_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DepositSealResponse) Reset() {
+	*x = DepositSealResponse{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositSealResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositSealResponse) ProtoMessage() {}
+
+func (x *DepositSealResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositSealResponse.ProtoReflect.Descriptor instead.
+func (*DepositSealResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DepositSealResponse) GetAcceptedGroups() []uint32 {
+	if x != nil {
+		return x.AcceptedGroups
+	}
+	return nil
+}
+
 // ReadLogRequest asks for the entries that follow one position of the caller's log.
 type ReadLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -986,7 +1092,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1104,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[12]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1117,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadLogRequest) GetHeader() *RaftHeader {
@@ -1060,7 +1166,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1178,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[13]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1191,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadLogResponse) GetLastIndex() uint64 {
@@ -1142,14 +1248,17 @@ type ReplicaReport struct {
 	// The applied configuration, at the applied index.
 	Applied *VoterSet `protobuf:"bytes,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The voters that each unapplied configuration entry adds.
-	Pending       []*VoterSet `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`
+	Pending []*VoterSet `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`
+	// The nonce that the caller's store has deposited, if no other incarnation of it has asked since, and the
+	// configuration is unchanged.
+	SealNonce     uint64 `protobuf:"fixed64,7,opt,name=seal_nonce,json=sealNonce,proto3" json:"seal_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1270,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1283,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaReport) GetTerm() uint64 {
@@ -1219,6 +1328,13 @@ func (x *ReplicaReport) GetPending() []*VoterSet {
 	return nil
 }
 
+func (x *ReplicaReport) GetSealNonce() uint64 {
+	if x != nil {
+		return x.SealNonce
+	}
+	return 0
+}
+
 type VoterSet struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1234,7 +1350,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1362,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1375,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VoterSet) GetIndex() uint64 {
@@ -1319,14 +1435,18 @@ type ReplicaRecord struct {
 	// In the same record: no replica has been verified in this store's highest incarnation.
 	IncarnationUnused bool `protobuf:"varint,10,opt,name=incarnation_unused,json=incarnationUnused,proto3" json:"incarnation_unused,omitempty"`
 	// In the same record: the disk is known to be an older copy, and some replica has not been verified since.
-	OlderCopy     bool `protobuf:"varint,11,opt,name=older_copy,json=olderCopy,proto3" json:"older_copy,omitempty"`
+	OlderCopy bool `protobuf:"varint,11,opt,name=older_copy,json=olderCopy,proto3" json:"older_copy,omitempty"`
+	// In the same record: the incarnation that created the store ID, or zero.
+	FirstIncarnation uint64 `protobuf:"fixed64,12,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	// Set from an orderly stop during another voter's outage until the replica starts again.
+	Seal          *Seal `protobuf:"bytes,13,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1458,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1471,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaRecord) GetFormatVersion() uint32 {
@@ -1429,6 +1549,92 @@ func (x *ReplicaRecord) GetOlderCopy() bool {
 		return x.OlderCopy
 	}
 	return false
+}
+
+func (x *ReplicaRecord) GetFirstIncarnation() uint64 {
+	if x != nil {
+		return x.FirstIncarnation
+	}
+	return 0
+}
+
+func (x *ReplicaRecord) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// Seal is a disk format. A replica with one does not resume without a report of the witness.
+type Seal struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	WitnessStoreId uint64                 `protobuf:"fixed64,1,opt,name=witness_store_id,json=witnessStoreId,proto3" json:"witness_store_id,omitempty"`
+	// It replaces ReplicaRecord.verified_epoch, on which a release without seals would resume.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The replica's term. A recovery raises that, which voids the nonce.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Zero until the other fields are durable and covered by the high-water mark.
+	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Seal) GetWitnessStoreId() uint64 {
+	if x != nil {
+		return x.WitnessStoreId
+	}
+	return 0
+}
+
+func (x *Seal) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Seal) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Seal) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 var File_internal_nodepb_raft_proto protoreflect.FileDescriptor
@@ -1515,7 +1721,13 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x12known_incarnations\x18\x03 \x03(\v2?.tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"w\n" +
+	"\x12DepositSealRequest\x123\n" +
+	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\">\n" +
+	"\x13DepositSealResponse\x12'\n" +
+	"\x0faccepted_groups\x18\x01 \x03(\rR\x0eacceptedGroups\"\x9b\x01\n" +
 	"\x0eReadLogRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -1533,20 +1745,22 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x12known_incarnations\x18\x06 \x03(\v27.tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfe\x01\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x123\n" +
 	"\aapplied\x18\x05 \x01(\v2\x19.tessaly.node.v1.VoterSetR\aapplied\x123\n" +
-	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\"\xaf\x01\n" +
+	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\x12\x1d\n" +
+	"\n" +
+	"seal_nonce\x18\a \x01(\x06R\tsealNonce\"\xaf\x01\n" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
 	"\x05joint\x18\x03 \x01(\bR\x05joint\x12,\n" +
 	"\x12incoming_store_ids\x18\x04 \x03(\x06R\x10incomingStoreIds\x12,\n" +
-	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xf3\x04\n" +
+	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xcb\x05\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +
@@ -1562,20 +1776,28 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x12incarnation_unused\x18\n" +
 	" \x01(\bR\x11incarnationUnused\x12\x1d\n" +
 	"\n" +
-	"older_copy\x18\v \x01(\bR\tolderCopy\x1a?\n" +
+	"older_copy\x18\v \x01(\bR\tolderCopy\x12+\n" +
+	"\x11first_incarnation\x18\f \x01(\x06R\x10firstIncarnation\x12)\n" +
+	"\x04seal\x18\r \x01(\v2\x15.tessaly.node.v1.SealR\x04seal\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
+	"\x04Seal\x12(\n" +
+	"\x10witness_store_id\x18\x01 \x01(\x06R\x0ewitnessStoreId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce*\x92\x01\n" +
 	"\x10ReplicaLifecycle\x12!\n" +
 	"\x1dREPLICA_LIFECYCLE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_LIFECYCLE_ACTIVE\x10\x01\x12\x1e\n" +
 	"\x1aREPLICA_LIFECYCLE_REMOVING\x10\x02\x12\x1d\n" +
-	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\xe7\x02\n" +
+	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\xc1\x03\n" +
 	"\vRaftService\x12N\n" +
 	"\fSendMessages\x12\x1a.tessaly.node.v1.RaftBatch\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x010\x01\x12T\n" +
 	"\fSendSnapshot\x12\".tessaly.node.v1.RaftSnapshotChunk\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x01\x12d\n" +
 	"\x0fInspectReplicas\x12'.tessaly.node.v1.InspectReplicasRequest\x1a(.tessaly.node.v1.InspectReplicasResponse\x12L\n" +
-	"\aReadLog\x12\x1f.tessaly.node.v1.ReadLogRequest\x1a .tessaly.node.v1.ReadLogResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\aReadLog\x12\x1f.tessaly.node.v1.ReadLogRequest\x1a .tessaly.node.v1.ReadLogResponse\x12X\n" +
+	"\vDepositSeal\x12#.tessaly.node.v1.DepositSealRequest\x1a$.tessaly.node.v1.DepositSealResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_raft_proto_rawDescOnce sync.Once
@@ -1590,7 +1812,7 @@ func file_internal_nodepb_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_nodepb_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_nodepb_raft_proto_goTypes = []any{
 	(ReplicaLifecycle)(0),           // 0: tessaly.node.v1.ReplicaLifecycle
 	(*RaftHeader)(nil),              // 1: tessaly.node.v1.RaftHeader
@@ -1605,18 +1827,21 @@ var file_internal_nodepb_raft_proto_goTypes = []any{
 	(*RaftAppliedState)(nil),        // 10: tessaly.node.v1.RaftAppliedState
 	(*InspectReplicasRequest)(nil),  // 11: tessaly.node.v1.InspectReplicasRequest
 	(*InspectReplicasResponse)(nil), // 12: tessaly.node.v1.InspectReplicasResponse
-	(*ReadLogRequest)(nil),          // 13: tessaly.node.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),         // 14: tessaly.node.v1.ReadLogResponse
-	(*ReplicaReport)(nil),           // 15: tessaly.node.v1.ReplicaReport
-	(*VoterSet)(nil),                // 16: tessaly.node.v1.VoterSet
-	(*ReplicaRecord)(nil),           // 17: tessaly.node.v1.ReplicaRecord
-	nil,                             // 18: tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
-	nil,                             // 19: tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
-	nil,                             // 20: tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
-	nil,                             // 21: tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	(*DepositSealRequest)(nil),      // 13: tessaly.node.v1.DepositSealRequest
+	(*DepositSealResponse)(nil),     // 14: tessaly.node.v1.DepositSealResponse
+	(*ReadLogRequest)(nil),          // 15: tessaly.node.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),         // 16: tessaly.node.v1.ReadLogResponse
+	(*ReplicaReport)(nil),           // 17: tessaly.node.v1.ReplicaReport
+	(*VoterSet)(nil),                // 18: tessaly.node.v1.VoterSet
+	(*ReplicaRecord)(nil),           // 19: tessaly.node.v1.ReplicaRecord
+	(*Seal)(nil),                    // 20: tessaly.node.v1.Seal
+	nil,                             // 21: tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
+	nil,                             // 22: tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
+	nil,                             // 23: tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
+	nil,                             // 24: tessaly.node.v1.ReplicaRecord.IncarnationsEntry
 }
 var file_internal_nodepb_raft_proto_depIdxs = []int32{
-	18, // 0: tessaly.node.v1.RaftHeader.known_incarnations:type_name -> tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
+	21, // 0: tessaly.node.v1.RaftHeader.known_incarnations:type_name -> tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
 	1,  // 1: tessaly.node.v1.RaftBatch.header:type_name -> tessaly.node.v1.RaftHeader
 	4,  // 2: tessaly.node.v1.RaftBatch.messages:type_name -> tessaly.node.v1.RaftMessage
 	6,  // 3: tessaly.node.v1.RaftBatch.confirmation_requests:type_name -> tessaly.node.v1.ConfirmationRequest
@@ -1626,30 +1851,34 @@ var file_internal_nodepb_raft_proto_depIdxs = []int32{
 	1,  // 7: tessaly.node.v1.RaftSnapshotChunk.header:type_name -> tessaly.node.v1.RaftHeader
 	10, // 8: tessaly.node.v1.RaftSnapshotChunk.applied:type_name -> tessaly.node.v1.RaftAppliedState
 	1,  // 9: tessaly.node.v1.InspectReplicasRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	15, // 10: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
-	19, // 11: tessaly.node.v1.InspectReplicasResponse.known_incarnations:type_name -> tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
-	1,  // 12: tessaly.node.v1.ReadLogRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	5,  // 13: tessaly.node.v1.ReadLogResponse.entries:type_name -> tessaly.node.v1.RaftEntry
-	20, // 14: tessaly.node.v1.ReadLogResponse.known_incarnations:type_name -> tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
-	16, // 15: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
-	16, // 16: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
-	0,  // 17: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
-	15, // 18: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
-	16, // 19: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
-	21, // 20: tessaly.node.v1.ReplicaRecord.incarnations:type_name -> tessaly.node.v1.ReplicaRecord.IncarnationsEntry
-	3,  // 21: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
-	9,  // 22: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
-	11, // 23: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
-	13, // 24: tessaly.node.v1.RaftService.ReadLog:input_type -> tessaly.node.v1.ReadLogRequest
-	2,  // 25: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
-	2,  // 26: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
-	12, // 27: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
-	14, // 28: tessaly.node.v1.RaftService.ReadLog:output_type -> tessaly.node.v1.ReadLogResponse
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 10: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
+	22, // 11: tessaly.node.v1.InspectReplicasResponse.known_incarnations:type_name -> tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
+	1,  // 12: tessaly.node.v1.DepositSealRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	1,  // 13: tessaly.node.v1.ReadLogRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	5,  // 14: tessaly.node.v1.ReadLogResponse.entries:type_name -> tessaly.node.v1.RaftEntry
+	23, // 15: tessaly.node.v1.ReadLogResponse.known_incarnations:type_name -> tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
+	18, // 16: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
+	18, // 17: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
+	0,  // 18: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
+	17, // 19: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
+	18, // 20: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
+	24, // 21: tessaly.node.v1.ReplicaRecord.incarnations:type_name -> tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	20, // 22: tessaly.node.v1.ReplicaRecord.seal:type_name -> tessaly.node.v1.Seal
+	3,  // 23: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
+	9,  // 24: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
+	11, // 25: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
+	15, // 26: tessaly.node.v1.RaftService.ReadLog:input_type -> tessaly.node.v1.ReadLogRequest
+	13, // 27: tessaly.node.v1.RaftService.DepositSeal:input_type -> tessaly.node.v1.DepositSealRequest
+	2,  // 28: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
+	2,  // 29: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
+	12, // 30: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
+	16, // 31: tessaly.node.v1.RaftService.ReadLog:output_type -> tessaly.node.v1.ReadLogResponse
+	14, // 32: tessaly.node.v1.RaftService.DepositSeal:output_type -> tessaly.node.v1.DepositSealResponse
+	28, // [28:33] is the sub-list for method output_type
+	23, // [23:28] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_raft_proto_init() }
@@ -1663,7 +1892,7 @@ func file_internal_nodepb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_raft_proto_rawDesc), len(file_internal_nodepb_raft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	RaftService_SendSnapshot_FullMethodName    = "/tessaly.node.v1.RaftService/SendSnapshot"
 	RaftService_InspectReplicas_FullMethodName = "/tessaly.node.v1.RaftService/InspectReplicas"
 	RaftService_ReadLog_FullMethodName         = "/tessaly.node.v1.RaftService/ReadLog"
+	RaftService_DepositSeal_FullMethodName     = "/tessaly.node.v1.RaftService/DepositSeal"
 )
 
 // RaftServiceClient is the client API for RaftService service.
@@ -41,6 +42,8 @@ type RaftServiceClient interface {
 	InspectReplicas(ctx context.Context, in *InspectReplicasRequest, opts ...grpc.CallOption) (*InspectReplicasResponse, error)
 	// ReadLog returns durable entries, committed or not, to a store that is verifying its own disk.
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
+	// DepositSeal leaves a stopping store's seal with the called process, which keeps it in memory.
+	DepositSeal(ctx context.Context, in *DepositSealRequest, opts ...grpc.CallOption) (*DepositSealResponse, error)
 }
 
 type raftServiceClient struct {
@@ -97,6 +100,16 @@ func (c *raftServiceClient) ReadLog(ctx context.Context, in *ReadLogRequest, opt
 	return out, nil
 }
 
+func (c *raftServiceClient) DepositSeal(ctx context.Context, in *DepositSealRequest, opts ...grpc.CallOption) (*DepositSealResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DepositSealResponse)
+	err := c.cc.Invoke(ctx, RaftService_DepositSeal_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RaftServiceServer is the server API for RaftService service.
 // All implementations must embed UnimplementedRaftServiceServer
 // for forward compatibility.
@@ -113,6 +126,8 @@ type RaftServiceServer interface {
 	InspectReplicas(context.Context, *InspectReplicasRequest) (*InspectReplicasResponse, error)
 	// ReadLog returns durable entries, committed or not, to a store that is verifying its own disk.
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
+	// DepositSeal leaves a stopping store's seal with the called process, which keeps it in memory.
+	DepositSeal(context.Context, *DepositSealRequest) (*DepositSealResponse, error)
 	mustEmbedUnimplementedRaftServiceServer()
 }
 
@@ -134,6 +149,9 @@ func (UnimplementedRaftServiceServer) InspectReplicas(context.Context, *InspectR
 }
 func (UnimplementedRaftServiceServer) ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
+}
+func (UnimplementedRaftServiceServer) DepositSeal(context.Context, *DepositSealRequest) (*DepositSealResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DepositSeal not implemented")
 }
 func (UnimplementedRaftServiceServer) mustEmbedUnimplementedRaftServiceServer() {}
 func (UnimplementedRaftServiceServer) testEmbeddedByValue()                     {}
@@ -206,6 +224,24 @@ func _RaftService_ReadLog_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RaftService_DepositSeal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DepositSealRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServiceServer).DepositSeal(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RaftService_DepositSeal_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServiceServer).DepositSeal(ctx, req.(*DepositSealRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RaftService_ServiceDesc is the grpc.ServiceDesc for RaftService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -220,6 +256,10 @@ var RaftService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadLog",
 			Handler:    _RaftService_ReadLog_Handler,
+		},
+		{
+			MethodName: "DepositSeal",
+			Handler:    _RaftService_DepositSeal_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -29,7 +29,7 @@ func FuzzLoadStoreID(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		fileSystem := vfs.NewMem()
 		require.NoError(t, writeFileDurably(fileSystem, "/"+storeIDFileName, append([]byte(nil), content...)))
-		if id, err := loadStoreID(fileSystem, "/"); err == nil {
+		if id, _, err := loadStoreID(fileSystem, "/"); err == nil {
 			require.Equal(t, fmt.Sprintf(storeIDFormat, id), string(content))
 		} else {
 			require.True(t, IsCorrupt(err))

@@ -152,13 +152,13 @@ func IsCorrupt(err error) bool {
 }
 
 func (s *Store) openHost() (err error) {
-	if s.id, err = loadStoreID(s.options.FS, s.options.DataDirectory); err != nil {
+	options := s.options.Raft
+	if s.id, options.IsNewStore, err = loadStoreID(s.options.FS, s.options.DataDirectory); err != nil {
 		return err
 	}
 	if s.savedLog, err = openSavedLog(s.options.FS, s.options.DataDirectory); err != nil {
 		return err
 	}
-	options := s.options.Raft
 	options.StoreID, options.OpenStateMachine = s.id, s.openStateMachine
 	options.FS, options.Directory = s.options.FS, s.options.FS.PathJoin(s.options.DataDirectory, raftDirectoryName)
 	options.Logger, options.Metrics = s.options.Logger, s.options.Metrics

@@ -28,32 +28,31 @@ const (
 )
 
 // loadStoreID returns the ID of the data directory, and creates one if the directory has no Raft log yet.
-func loadStoreID(fileSystem vfs.FS, directory string) (uint64, error) {
+func loadStoreID(fileSystem vfs.FS, directory string) (id uint64, isNew bool, err error) {
 	path := fileSystem.PathJoin(directory, storeIDFileName)
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, raftDirectoryName)); err == nil {
-			return 0, fmt.Errorf("%w: %s is missing", multiraft.ErrCorrupt, path)
+			return 0, false, fmt.Errorf("%w: %s is missing", multiraft.ErrCorrupt, path)
 		}
 		// The Raft library reserves zero and the highest values.
-		id := 1 + rand.Uint64N(math.MaxInt64)
+		id = 1 + rand.Uint64N(math.MaxInt64)
 		if err := writeFileDurably(fileSystem, path, fmt.Appendf(nil, storeIDFormat, id)); err != nil {
-			return 0, fmt.Errorf("create store ID: %w", err)
+			return 0, false, fmt.Errorf("create store ID: %w", err)
 		}
-		return id, nil
+		return id, true, nil
 	}
 	if err != nil {
-		return 0, fmt.Errorf("read store ID: %w", err)
+		return 0, false, fmt.Errorf("read store ID: %w", err)
 	}
 	content, err := io.ReadAll(file)
 	if err := errors.Join(err, file.Close()); err != nil {
-		return 0, fmt.Errorf("read store ID: %w", err)
+		return 0, false, fmt.Errorf("read store ID: %w", err)
 	}
-	var id uint64
 	if _, err := fmt.Sscanf(string(content), storeIDFormat, &id); err != nil || fmt.Sprintf(storeIDFormat, id) != string(content) {
-		return 0, fmt.Errorf("%w: %s has content=%.40q, expected the format %q", multiraft.ErrCorrupt, path, content, storeIDFormat)
+		return 0, false, fmt.Errorf("%w: %s has content=%.40q, expected the format %q", multiraft.ErrCorrupt, path, content, storeIDFormat)
 	}
-	return id, nil
+	return id, false, nil
 }
 
 // writeFileDurably is atomicfile.Write on a vfs.FS.

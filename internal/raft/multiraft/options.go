@@ -55,6 +55,8 @@ type Options struct {
 	// RuntimeDirectory holds the high-water mark that proves, within one boot, that Directory is not
 	// an older copy. If it is empty or not on tmpfs, every restart needs replies from all other voters.
 	RuntimeDirectory string
+	// IsNewStore means that this process has created StoreID, so no other has used it.
+	IsNewStore bool
 	// Multiplexer, if set, runs the first apply worker as its task, which usually needs no other thread.
 	Multiplexer *transport.Multiplexer
 	// BootID identifies the current boot. The default is the kernel's boot ID.
@@ -66,6 +68,8 @@ type Options struct {
 	// CanLead is polled several times per election timeout and must not block. While it returns
 	// false the store refuses proposals, hands over its leaderships and leaves elections to others.
 	CanLead func() bool
+	// IsStopping must not block. While it returns true, the store accepts no peer's seal.
+	IsStopping func() bool
 	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
 	// leader that hands over chooses such a store only if it has no other successor.
 	IsLagging func() bool
@@ -110,6 +114,9 @@ func (o *Options) normalize() error {
 	}
 	if o.HasApplyBacklog == nil {
 		o.HasApplyBacklog = func() bool { return false }
+	}
+	if o.IsStopping == nil {
+		o.IsStopping = func() bool { return false }
 	}
 	if o.IsLagging == nil {
 		o.IsLagging = func() bool { return false }
