@@ -69,7 +69,7 @@ func (c *testCluster) startAgent(address string, scopes ...string) protocolCalle
 }
 
 func TestAgentGivesTheGatewaysVerdicts(t *testing.T) {
-	c := startCluster(t, devcluster.Options{})
+	c := startCluster(t, devcluster.Options{EnableLeases: true})
 	valid := c.createAccountWithProtocolToken(ledgerAccount, "ledger:read")
 	revoked, outside := c.issueProtocolToken(ledgerAccount, 0), c.createAccountWithProtocolToken("search/indexer")
 	agent := c.startAgent(filepath.Join(t.TempDir(), "s"), "tessaly:check:payments/")

@@ -38,7 +38,7 @@ func TestChecksContinueWithoutALeader(t *testing.T) {
 }
 
 func TestCrashedGatewayServesWithoutLeasesDuringItsProbation(t *testing.T) {
-	c := startCluster(t, devcluster.Options{GatewaysPerZone: 1})
+	c := startCluster(t, devcluster.Options{EnableLeases: true, GatewaysPerZone: 1})
 	issued := c.createAccountWithToken(ledgerAccount)
 	c.waitForLeases()
 	const gateway, crashCount = "gateway-a1", 3

@@ -135,7 +135,7 @@ func TestCommandsWithAnAdminToken(t *testing.T) {
 }
 
 func TestCommandsAgainstAnIsolatedGateway(t *testing.T) {
-	c := startCluster(t, devcluster.Options{DisableLeases: true})
+	c := startCluster(t, devcluster.Options{})
 	runner := c.newRunner()
 	issued := c.createAccountWithToken(ledgerAccount)
 	require.NoError(t, c.Isolate("zone-a"))

@@ -51,7 +51,7 @@ func startClusterWithVault(t *testing.T, options devcluster.Options) *testCluste
 	cluster, err := devcluster.UpTemporary(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() { inspectAndDestroy(t, cluster) })
-	c := &testCluster{Cluster: cluster, t: t, ctx: ctx, hasLeases: !options.DisableLeases}
+	c := &testCluster{Cluster: cluster, t: t, ctx: ctx, hasLeases: options.EnableLeases}
 	c.operator = c.openClient(func(*client.Options) {})
 	if c.hasLeases {
 		c.waitForFirstLeases()
@@ -68,10 +68,10 @@ func avoidElections(options devcluster.Options) devcluster.Options {
 // runOnBothPaths runs scenario on a cluster with leases, and on one with only the barrier path.
 func runOnBothPaths(t *testing.T, options devcluster.Options, scenario func(*testing.T, *testCluster)) {
 	t.Parallel()
-	for name, disableLeases := range map[string]bool{"lease": false, "barrier": true} {
+	for name, enableLeases := range map[string]bool{"lease": true, "barrier": false} {
 		t.Run(name, func(t *testing.T) {
 			pathOptions := options
-			pathOptions.DisableLeases = disableLeases
+			pathOptions.EnableLeases = enableLeases
 			scenario(t, startCluster(t, pathOptions))
 		})
 	}

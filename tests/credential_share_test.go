@@ -20,7 +20,7 @@ import (
 
 func TestOneCredentialCannotTakeEveryConnection(t *testing.T) {
 	const maxConnections = 100
-	c := startCluster(t, devcluster.Options{DisableLeases: true, ShardCount: 1, ConfigOverrides: map[string]any{"max_connections": maxConnections}})
+	c := startCluster(t, devcluster.Options{ShardCount: 1, ConfigOverrides: map[string]any{"max_connections": maxConnections}})
 	files, acceptedCount := c.issueClientCertificate("greedy", "tessaly:check"), 0
 	for range maxConnections {
 		if _, err := healthpb.NewHealthClient(c.openProtocolCaller("a1", files).connection).Check(c.ctx, &healthpb.HealthCheckRequest{}); err == nil {
@@ -38,7 +38,7 @@ func TestOneCredentialCannotTakeEveryConnection(t *testing.T) {
 func TestOneCredentialCannotTakeEveryWaitingCheck(t *testing.T) {
 	// A stream may have 4 full messages waiting, and a shard 8.
 	const streamCount, messageCount, tokenCount = 3, 4, 4096
-	c := startCluster(t, avoidElections(devcluster.Options{DisableLeases: true, ShardCount: 1}))
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
 	subject, bystander := c.createAccountWithToken(ledgerAccount), c.dialGateway("a1")
 	service := tessalyv1.NewCheckServiceClient(c.openProtocolCaller("a1", c.issueClientCertificate("greedy", "tessaly:check")).connection)
 	require.NoError(t, c.SetNetworkDelay("zone-a", 300*time.Millisecond))
@@ -69,7 +69,7 @@ func TestOneCredentialCannotTakeEveryWaitingCheck(t *testing.T) {
 
 func TestWriteFloodCausesNoElection(t *testing.T) {
 	const clientCount, callerCount = 30, 100
-	c := startCluster(t, devcluster.Options{DisableLeases: true, ShardCount: 1, Environment: []string{"GOMAXPROCS=1"}})
+	c := startCluster(t, devcluster.Options{ShardCount: 1, Environment: []string{"GOMAXPROCS=1"}})
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	c.pinLeader(ledgerAccount, "a1")
 	expected := c.getReplica("a1", ledgerAccount).GetTerm()

@@ -107,7 +107,7 @@ func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, devcluster.Options{Environment: []string{"GOMAXPROCS=1"}})
+			c := startCluster(t, devcluster.Options{EnableLeases: true, Environment: []string{"GOMAXPROCS=1"}})
 			c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 			ctx, stopFlood := context.WithCancel(c.ctx)
 			f := &flood{cluster: c, ctx: ctx}

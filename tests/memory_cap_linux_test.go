@@ -50,7 +50,7 @@ func TestOneCallerCannotExceedTheMemoryCapOfAGateway(t *testing.T) {
 }
 
 func fillBudgetsUnderCap(t *testing.T, capBytes int) {
-	c := startCluster(t, devcluster.Options{DisableLeases: true, ShardCount: 1})
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	c.commitWrite(client.CreateAccount{Name: "random", Document: generateDocument(1 << 20)})
 	require.NoError(t, c.StopNodes("a1"))
 	// The process has its own log, because a crash in the cluster's logs fails the test.
@@ -84,7 +84,7 @@ func fillBudgetsUnderCap(t *testing.T, capBytes int) {
 // Each connection sends PING frames without reading, until the gateway has stopped reading too.
 func TestOutputQueuesAreChargedToABudget(t *testing.T) {
 	const connectionCount, maxUnchargedBytes = 16, 128 << 10
-	c := startCluster(t, devcluster.Options{DisableLeases: true, ShardCount: 1})
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	admin := c.createAccountWithToken("admin/checker", "tessaly:check")
 	c.requireValid(admin.Token)
 	var ping bytes.Buffer

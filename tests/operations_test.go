@@ -95,7 +95,7 @@ func TestDeadStoreIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestGatewayIsReplacedUnderLoad(t *testing.T) {
-	c := startCluster(t, devcluster.Options{GatewaysPerZone: 1})
+	c := startCluster(t, devcluster.Options{EnableLeases: true, GatewaysPerZone: 1})
 	load := c.startSteadyLoad()
 	c.removeNode("gateway-a1")
 	load.waitForProgress()

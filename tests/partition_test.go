@@ -184,7 +184,7 @@ func TestClientFailsOverFromItsOwnZone(t *testing.T) {
 // still call the token valid after the acknowledgement unless the leader waits for those leases to end.
 func TestRevocationDuringZoneCutWaitsForIsolatedLeases(t *testing.T) {
 	// The lease is long enough to outlast a release that does not wait, also on a slow machine.
-	c := startCluster(t, devcluster.Options{GatewaysPerZone: 1, ConfigOverrides: map[string]any{"lease.duration": "3s"}})
+	c := startCluster(t, devcluster.Options{EnableLeases: true, GatewaysPerZone: 1, ConfigOverrides: map[string]any{"lease.duration": "3s"}})
 	issued := c.createAccountWithToken(ledgerAccount)
 	c.pinLeader(ledgerAccount, "b1")
 	writer, requests := c.openGatewayClient("b1"), map[string]func(context.Context) error{}

@@ -107,7 +107,7 @@ func pauseWhileAwaitingResponses(c *testCluster, queue *checkQueue, electionTime
 // The wall clocks of the gateway and of its caller are stepped back, so that by both the lease seems to continue.
 func TestClockStepDoesNotExtendALease(t *testing.T) {
 	const clockOffset = -time.Minute
-	c := startCluster(t, devcluster.Options{GatewaysPerZone: 1})
+	c := startCluster(t, devcluster.Options{EnableLeases: true, GatewaysPerZone: 1})
 	monitor, token := c.startMonitor(ledgerAccount)
 	c.pinLeader(ledgerAccount, "a1")
 	queue := c.openCheckQueue("gateway-c1", token.Token)

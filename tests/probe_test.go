@@ -18,7 +18,7 @@ import (
 
 // The copy takes a minute, and the survivors' stalled disks prevent an election.
 func TestChecksContinueWithoutALeaderDuringAMove(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2, DisableLeases: true, ConfigOverrides: map[string]any{"raft.snapshot_rate": "64KiB"}})
+	c := startCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2, ConfigOverrides: map[string]any{"raft.snapshot_rate": "64KiB"}})
 	issued, document := c.createAccountWithToken(ledgerAccount), make([]byte, 1<<20)
 	for range 4 {
 		_, _ = rand.Read(document) // It never fails.
@@ -48,7 +48,7 @@ func TestChecksContinueWithoutALeaderDuringAMove(t *testing.T) {
 
 func TestStoreWithAnUncomparedClockRefusesNoCheckElsewhere(t *testing.T) {
 	const offset = 2 * time.Hour
-	c := startCluster(t, devcluster.Options{DisableLeases: true})
+	c := startCluster(t, devcluster.Options{})
 	shortLived := c.createAccountWithToken(ledgerAccount)
 	c.waitUntilHealthy()
 	require.NoError(t, c.StopNodes("a1"))

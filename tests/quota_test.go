@@ -168,7 +168,7 @@ func TestAdminTokenIsLimitedByTheBytesThatItsWritesCause(t *testing.T) {
 // A paused gateway holds every release for a lease. Meanwhile the writer must not fill the streams to the others.
 func TestBulkWriterHasBoundedBytesAheadOfOtherCallers(t *testing.T) {
 	const account, batchCount, partSize = "bulk/large", 12, 256
-	c := startCluster(t, devcluster.Options{ShardCount: 1, ConfigOverrides: map[string]any{"lease.duration": "1s"}})
+	c := startCluster(t, devcluster.Options{EnableLeases: true, ShardCount: 1, ConfigOverrides: map[string]any{"lease.duration": "1s"}})
 	c.pinLeader(account, "a1")
 	c.commitWrite(client.CreateAccount{Name: account, Scopes: buildLongestNames("scope", registry.MaxScopeCount)})
 	victim, writer := c.createAccountWithToken(ledgerAccount), c.openWriter("bulk/", client.IssueToken{})

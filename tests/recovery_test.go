@@ -397,7 +397,7 @@ func (c *restoreCluster) requireAbandonedSequence(name string, shard uint32, seq
 
 // Two paused stores resume with a leader, a quorum and leases of the abandoned history in memory.
 func TestForcedRecoveryLeavesOtherShardsAndFencesPausedStores(t *testing.T) {
-	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 2})
+	c := startIdleRestoreCluster(t, devcluster.Options{EnableLeases: true, DisableVault: true, NodesPerZone: 2, ShardCount: 2})
 	otherAccount := "other"
 	for c.GetShard(otherAccount) == c.GetShard(ledgerAccount) {
 		otherAccount += "x"

@@ -60,7 +60,7 @@ func TestTrustSettingsSelectTheCheckPath(t *testing.T) {
 		"trust_own_clock":         {false, true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, devcluster.Options{ConfigOverrides: map[string]any{
+			c := startCluster(t, devcluster.Options{EnableLeases: true, ConfigOverrides: map[string]any{
 				"gateway.trust_same_host_callers": scenario.trustSameHostCallers, "gateway.trust_own_clock": scenario.trustOwnClock,
 			}})
 			issued := c.createAccountWithToken(ledgerAccount)
@@ -105,7 +105,7 @@ func (c *testCluster) openGRPCChecks(gateway, secret string, hasSendTime bool) [
 
 // A send time protects against a paused machine only if it is plausible and comes from another kernel.
 func TestImplausibleSendTimeTakesTheBarrierPath(t *testing.T) {
-	c := startCluster(t, devcluster.Options{})
+	c := startCluster(t, devcluster.Options{EnableLeases: true})
 	issued := c.createAccountWithToken(ledgerAccount)
 	service := tessalyv1.NewCheckServiceClient(c.dialGateway("a1"))
 	buildCheck := func(readSendTime func() int64) func(context.Context) error {

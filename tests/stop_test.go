@@ -81,7 +81,7 @@ func TestStoppingGatewayFinishesItsGRPCWrites(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, devcluster.Options{GatewaysPerZone: 1, ShardCount: 1, DisableLeases: true})
+			c := startCluster(t, devcluster.Options{GatewaysPerZone: 1, ShardCount: 1})
 			c.createAccountWithToken("first/account")
 			for _, store := range c.ListNodes(devcluster.RoleStore) {
 				require.NoError(t, c.SetSyncDelay(c.ctx, store.Name, time.Second))

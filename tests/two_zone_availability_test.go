@@ -20,7 +20,7 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 		"orderly": (*devcluster.Cluster).StopNodes, "crash": (*devcluster.Cluster).KillNodes,
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, devcluster.Options{DisableLeases: true, ShardCount: 1})
+			c := startCluster(t, devcluster.Options{ShardCount: 1})
 			c.waitUntilVerified(c.listGateways()...)
 			require.NoError(t, c.KillNodes("c1"))
 			subject := c.createAccountWithToken(ledgerAccount)
@@ -38,7 +38,7 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 }
 
 func TestVoterThatMissedTheBootstrapServesWithOnePeer(t *testing.T) {
-	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, DisableLeases: true, ShardCount: 1})
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	// Until its restart, c1 answers the others but cannot call them, so it stops before it has verified its new replicas.
 	path, node := provision.Directory(c.Directory()).NodeConfigFile("c1"), c.loadNodeConfiguration("c1")
 	peers := node.Peers

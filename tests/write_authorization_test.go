@@ -16,7 +16,7 @@ import (
 // The gateway reads the lifetime of each rotated token, 16 at a time and across slow links, before it sends the batch.
 func TestRevokedAdminTokenCannotFinishASlowBatch(t *testing.T) {
 	const rotationCount, linkDelay, maxCommitDelay = 2400, 20 * time.Millisecond, 2 * time.Second
-	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1, DisableLeases: true}))
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
 	scopes := []string{"tessaly:revoke:payments/", "tessaly:write:payments/"}
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	c.commitWrite(client.CreateAccount{Name: "admin", Scopes: scopes})

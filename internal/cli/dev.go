@@ -48,6 +48,7 @@ func newDevUpCommand(app *application) *cobra.Command {
 	options := devcluster.Options{Detached: true, Progress: app.stderr}
 	var settings []string
 	var startTimeout time.Duration
+	var disableLeases bool
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start the cluster, creating it if necessary, and wait until it is ready",
@@ -56,7 +57,7 @@ func newDevUpCommand(app *application) *cobra.Command {
 An existing cluster keeps its data, nodes and shards. If it is already running, stopped nodes are
 started, paused nodes are resumed and the network is healed; its configuration stays unchanged.`,
 		Example: `  tessaly dev up --dir /tmp/cluster
-  tessaly dev up --dir /tmp/large --nodes-per-zone 2 --zone-rtt 10ms --set lease.duration=2s`,
+  tessaly dev up --dir /tmp/large --nodes-per-zone 2 --zone-rtt 10ms --leases --set lease.duration=2s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.ConfigOverrides, err = parseConfigSettings(settings); err != nil {
@@ -65,6 +66,7 @@ started, paused nodes are resumed and the network is healed; its configuration s
 			if command.Flags().Changed("nodes-per-zone") && options.NodesPerZone == 0 {
 				return newUsageError("--nodes-per-zone=0, expected at least 1")
 			}
+			options.EnableLeases = options.EnableLeases || !disableLeases
 			ctx, cancel := context.WithTimeout(command.Context(), startTimeout)
 			defer cancel()
 			cluster, err := devcluster.Up(ctx, options)
@@ -84,7 +86,11 @@ started, paused nodes are resumed and the network is healed; its configuration s
 	flags.IntVar(&options.ShardCount, "shards", 0, fmt.Sprintf("number of shards (default %d)", devcluster.DefaultShardCount))
 	flags.DurationVar(&options.ZoneRTT, "zone-rtt", devcluster.DefaultZoneRTT, "round trip added between zones")
 	flags.BoolVar(&options.DisableVault, "no-vault", false, "start no vault nodes")
-	flags.BoolVar(&options.DisableLeases, "no-leases", false, "answer every check on the barrier path")
+	flags.BoolVar(&options.EnableLeases, "leases", false, "set lease.enabled on every gateway and store")
+	// bench and verify start the cluster of any version with this flag, whatever that version's default is.
+	flags.BoolVar(&disableLeases, "no-leases", true, "the inverse of --leases")
+	flags.Lookup("no-leases").Hidden = true
+	command.MarkFlagsMutuallyExclusive("leases", "no-leases")
 	flags.StringArrayVar(&settings, "set", nil, "set `SECTION.KEY=VALUE` in the configuration of every gateway and store")
 	flags.DurationVar(&startTimeout, "start-timeout", defaultStartTimeout, "timeout for the cluster to become ready")
 	return command

@@ -82,6 +82,7 @@ With --upgrade-from the default is no fault, and then no check of a client with 
 	flags.StringSliceVar(&settings.faults, "faults", []string{"default"}, "comma-separated `list` of faults, or default, all or none")
 	flags.IntVar(&settings.cluster.NodesPerZone, "nodes-per-zone", 1, "stores in each zone of the local cluster")
 	flags.IntVar(&settings.cluster.GatewaysPerZone, "gateways-per-zone", 0, "additional nodes in each zone that are only gateways")
+	flags.BoolVar(&settings.cluster.EnableLeases, "leases", false, "start the local cluster with leases (default true with --upgrade-from)")
 	flags.StringVar(&settings.cluster.Binary, "server-binary", "", "run the local cluster with this tessaly `executable`")
 	flags.StringVar(&settings.upgradeFrom, "upgrade-from", "", "start the local cluster with this `executable`, and upgrade one zone at a time")
 	command.MarkFlagsMutuallyExclusive("server-binary", "upgrade-from")
@@ -104,6 +105,7 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 		if s.cluster.Binary = s.upgradeFrom; !flags.Changed("faults") {
 			s.faults = nil
 		}
+		s.cluster.EnableLeases = s.cluster.EnableLeases || !flags.Changed("leases")
 	}
 	switch {
 	case s.options.Duration <= 0 || s.options.Duration > maxVerifyDuration:
@@ -121,8 +123,8 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 	case app.configPath == "":
 		s.options.Faults, err = fault.ParseNames(s.faults, s.cluster.NodesPerZone)
 		return withExitCode(exitUsage, err)
-	case flags.Changed("gateways-per-zone") || s.cluster.Binary != "":
-		return newUsageError("--gateways-per-zone, --server-binary and --upgrade-from need a local cluster, so they exclude --config")
+	case flags.Changed("gateways-per-zone") || flags.Changed("leases") || s.cluster.Binary != "":
+		return newUsageError("--gateways-per-zone, --leases, --server-binary and --upgrade-from need a local cluster, so they exclude --config")
 	case flags.Changed("nodes-per-zone") || flags.Changed("faults") && strings.Join(s.faults, ",") != "none":
 		return newUsageError("--faults and --nodes-per-zone need a local cluster; with --config, faults come from outside")
 	default:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/pki"
 )
 
@@ -80,8 +81,12 @@ type Raft struct {
 	SnapshotRate ByteSize `toml:"snapshot_rate"`
 }
 
-// Lease configures the leases that a store grants.
+// Lease configures the leases that a store grants and a gateway requests.
 type Lease struct {
+	// Enabled saves a check one round trip between zones and about half of its CPU time, if both the gateway and the
+	// shard's leader have it. It is off because an answer about a revocation then depends on clocks, and an isolated gateway
+	// answers until its lease ends. Turn it on only where no machine is paused with its clocks. See journal/bug-leases-depend-on-clocks.md.
+	Enabled bool `toml:"enabled,omitempty"`
 	// Duration zero grants no leases, so every check takes the barrier path.
 	Duration Duration `toml:"duration"`
 	// Margin is how much longer than the holder the leader counts a lease.
@@ -113,7 +118,7 @@ type Vault struct {
 
 // Gateway holds the switches of gateway.Options, which documents each of them.
 type Gateway struct {
-	DisableLeases        bool `toml:"disable_leases"`
+	DisableLeases        bool `toml:"disable_leases,omitempty"`
 	TrustSameHostCallers bool `toml:"trust_same_host_callers"`
 	TrustOwnClock        bool `toml:"trust_own_clock"`
 	// IndexMemoryLimit is zero for a value that follows from the process's memory.
@@ -182,6 +187,19 @@ func LoadNode(path string) (*Node, error) {
 
 // HasRole reports whether the node has RoleGateway or RoleStore.
 func (n *Node) HasRole(role string) bool { return slices.Contains(n.Roles, role) }
+
+// RequestsLeases reports whether the node's gateway may hold leases.
+func (n *Node) RequestsLeases() bool { return n.Lease.Enabled && !n.Gateway.DisableLeases }
+
+// BuildLeaderConfig returns the lease settings of the node's store.
+func (n *Node) BuildLeaderConfig() freshness.LeaderConfig {
+	settings := freshness.LeaderConfig{LeaseDuration: n.Lease.Duration.Duration, Margin: n.Lease.Margin.Duration, MaxHolders: n.Lease.MaxHolders}
+	if !n.Lease.Enabled {
+		// A recovery waits for the sum of both, since a lost store may have had leases enabled.
+		settings.LeaseDuration, settings.Margin = 0, settings.LeaseDuration+settings.Margin
+	}
+	return settings
+}
 
 // AdvertisedAddresses returns the addresses that other processes connect to.
 func (n *Node) AdvertisedAddresses() Addresses {

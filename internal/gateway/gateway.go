@@ -60,8 +60,8 @@ type Options struct {
 	// on hardware whose clock always runs. See journal/freshness.md.
 	TrustOwnClock bool
 	// DisableLeases makes every check take the barrier path. Writes then never wait for this gateway, and
-	// no answer depends on a clock, at the cost of a quorum round per check. Turn it on for a distant or
-	// unreliable gateway. See journal/freshness.md.
+	// no answer depends on a clock, at the cost of a quorum round per check. Where leases are enabled,
+	// turn it on for a distant or unreliable gateway. See journal/freshness.md.
 	DisableLeases bool
 }
 

@@ -193,7 +193,7 @@ func (n *node) createGateway() error {
 		Multiplexer:          n.pool.Multiplexer(),
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,
-		DisableLeases:        n.config.Gateway.DisableLeases,
+		DisableLeases:        !n.config.RequestsLeases(),
 	}
 	if n.store != nil {
 		options.LocalStore = n.store

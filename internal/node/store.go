@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
@@ -55,7 +54,6 @@ func (n *node) isOutOfSpace() bool {
 }
 
 func (n *node) buildStoreOptions() store.Options {
-	lease := n.config.Lease
 	options := store.Options{
 		DataDirectory:   n.config.DataDirectory,
 		ClusterID:       n.credentials.Identity().ClusterID,
@@ -80,7 +78,7 @@ func (n *node) buildStoreOptions() store.Options {
 		},
 		IsTopologyRecent:   n.monitor.IsTopologyRecent,
 		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration, WatermarkLag: n.config.Testing.WatermarkLag.Duration},
-		Lease:              freshness.LeaderConfig{LeaseDuration: lease.Duration.Duration, Margin: lease.Margin.Duration, MaxHolders: lease.MaxHolders},
+		Lease:              n.config.BuildLeaderConfig(),
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
 		MinRestoreRate:     int64(n.config.Vault.MinimumRestoreRate),
 		GetSpaceShortage:   func(group uint32) (isShort, isOut, isUnknown bool) { return n.placement.GetSpaceShortage(group) },

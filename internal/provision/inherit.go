@@ -11,7 +11,10 @@ import (
 // inheritSettings gives node the existing nodes' values of the keys for which one node with the default could
 // weaken the whole cluster. Keys that describe a machine, and those that relax a check, keep their defaults.
 func inheritSettings(node *config.Node, existing []config.Node) error {
+	getLeaseEnabled := func(n *config.Node) *bool { return &n.Lease.Enabled }
 	return cmp.Or(
+		inheritValue(node, existing, config.RoleStore, "lease.enabled", getLeaseEnabled),
+		inheritValue(node, existing, config.RoleGateway, "lease.enabled", getLeaseEnabled),
 		inheritValue(node, existing, config.RoleStore, "lease.duration", func(n *config.Node) *config.Duration { return &n.Lease.Duration }),
 		inheritValue(node, existing, config.RoleStore, "lease.margin", func(n *config.Node) *config.Duration { return &n.Lease.Margin }),
 		inheritValue(node, existing, config.RoleStore, "raft.election_timeout", func(n *config.Node) *config.Duration { return &n.Raft.ElectionTimeout }),

@@ -42,7 +42,7 @@ func TestPreparedNodeInheritsClusterWideSettings(t *testing.T) {
 	directory, cluster := provision.Directory(t.TempDir()), describeNode("a1", 7400)
 	first := &cluster.Nodes[0]
 	first.Lease.Margin.Duration, first.Store.MaxTokenLifetime.Duration = time.Second, time.Hour
-	first.Vault.BacklogBudget = 100 * config.GiB
+	first.Vault.BacklogBudget, first.Lease.Enabled = 100*config.GiB, true
 	first.Gateway = config.Gateway{DisableLeases: true, TrustOwnClock: true}
 	_, err := provision.InitializeCluster(directory, cluster)
 	require.NoError(t, err)

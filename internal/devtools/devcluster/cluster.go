@@ -73,6 +73,7 @@ type Manifest struct {
 	ShardCount              int           `json:"shard_count"`
 	ZoneRTT                 time.Duration `json:"zone_rtt_nanoseconds"`
 	Binary                  string        `json:"binary"`
+	HasLeases               bool          `json:"has_leases,omitempty"`
 	// Environment is added to the environment of each node.
 	Environment  []string      `json:"environment,omitempty"`
 	ProxyPID     int           `json:"proxy_pid"`

@@ -45,6 +45,7 @@ func (c *Cluster) writeLiveConfiguration(manifest *Manifest, options *Options, a
 		if err := applyOverrides(&nodeConfig, options.ConfigOverrides); err != nil {
 			return err
 		}
+		manifest.HasLeases = nodeConfig.RequestsLeases()
 		if err := config.Write(path, &nodeConfig); err != nil {
 			return err
 		}
@@ -72,9 +73,7 @@ func (c *Cluster) buildNodeConfig(manifest *Manifest, node Node, options *Option
 	nodeConfig.Gateway.TrustSameHostCallers = true
 	nodeConfig.Store.MinimumFreeSpace, nodeConfig.HeapHeadroom = minimumFreeSpace, heapHeadroom
 	nodeConfig.Testing.FaultInjection = true
-	if options.DisableLeases {
-		nodeConfig.Lease.Duration, nodeConfig.Gateway.DisableLeases = config.Duration{}, true
-	}
+	nodeConfig.Lease.Enabled = options.EnableLeases
 	return nodeConfig
 }
 

@@ -49,8 +49,8 @@ type Options struct {
 
 	// ZoneRTT is the round trip that is added between zones. Zero adds none; see DefaultZoneRTT.
 	ZoneRTT time.Duration
-	// DisableLeases sends every check down the barrier path.
-	DisableLeases bool
+	// EnableLeases sets lease.enabled on every gateway and store.
+	EnableLeases bool
 	// ConfigOverrides sets keys in the configuration of every gateway and store. A key is a dotted
 	// TOML path, such as "section.key".
 	ConfigOverrides map[string]any

@@ -45,7 +45,7 @@ func upWithBinary(ctx context.Context, options *Options) (*Cluster, error) {
 	}
 	c.isDetached = options.Detached
 	return c, c.updateManifest(func(manifest *Manifest) error {
-		manifest.Environment = options.Environment
+		manifest.Environment, manifest.HasLeases = options.Environment, manifest.HasLeases || options.EnableLeases
 		return nil
 	})
 }
@@ -54,7 +54,7 @@ func (o *Options) buildUpArguments() ([]string, error) {
 	arguments := []string{
 		"dev", "up", "--dir=" + o.Directory, "--zone-rtt=" + o.ZoneRTT.String(),
 		fmt.Sprint("--gateways-per-zone=", o.GatewaysPerZone), fmt.Sprint("--shards=", o.ShardCount),
-		fmt.Sprint("--no-vault=", o.DisableVault), fmt.Sprint("--no-leases=", o.DisableLeases),
+		fmt.Sprint("--no-vault=", o.DisableVault), fmt.Sprint("--no-leases=", !o.EnableLeases),
 	}
 	if o.NodesPerZone != 0 {
 		arguments = append(arguments, fmt.Sprint("--nodes-per-zone=", o.NodesPerZone))

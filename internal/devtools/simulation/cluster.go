@@ -82,7 +82,7 @@ func (r *run) createServers() error {
 		}
 		r.logger.Info("created a server", "node", source.Name, "roles", source.Roles, "address", source.Address)
 	}
-	r.logger.Info("chose the settings", "zone_latency", zoneLatency, "lease", template.Lease.Duration, "raft", template.Raft,
+	r.logger.Info("chose the settings", "zone_latency", zoneLatency, "leases", template.Lease.Enabled, "raft", template.Raft,
 		"flush_interval", template.Store.FlushInterval, "replace_store_after", template.Placement.ReplaceStoreAfter)
 	_, err := provision.InitializeCluster(r.directory, provision.Cluster{Nodes: nodes})
 	return err
@@ -106,9 +106,7 @@ func chooseSettings() config.Node {
 	settings.Store.BlockCacheSize, settings.Store.MemtableSize = 4*config.MiB, 256*config.KiB
 	settings.Store.FlushInterval.Duration = pick([]time.Duration{time.Second, 3 * time.Second, 30 * time.Second})
 	settings.Placement.ReplaceStoreAfter.Duration = pick([]time.Duration{time.Second, 5 * time.Minute})
-	if hasChance(20) {
-		settings.Lease.Duration, settings.Gateway.DisableLeases = config.Duration{}, true
-	}
+	settings.Lease.Enabled = !hasChance(40)
 	return settings
 }
 

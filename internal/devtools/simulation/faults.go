@@ -183,7 +183,8 @@ func (r *run) isolateServer(target *server) func() { return r.isolateServers(r.w
 func (r *run) isolateServers(isolated []*server) func() {
 	r.logger.Info("isolating servers", "nodes", isolated)
 	event := &history.Event{
-		Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: "partition", Minority: listNames(isolated)},
+		Kind: history.InjectFault, Start: r.recorder.Now(),
+		Fault: &history.Fault{Name: "partition", Minority: listNames(isolated), HasLeases: r.servers[0].RequestsLeases()},
 	}
 	heal := cutLinks(listLinksBetween(isolated, r.selectOthers(isolated)))
 	return func() {

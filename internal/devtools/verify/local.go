@@ -12,7 +12,7 @@ import (
 const localShardCount = 4
 
 // localConfiguration makes files small, so that a short run rotates log segments, flushes, truncates the log
-// and sends snapshots. Timeouts and leases keep their defaults.
+// and sends snapshots. Timeouts keep their defaults.
 var localConfiguration = map[string]any{
 	"raft.segment_size":      "128KiB",
 	"raft.retained_log_size": "512KiB",

@@ -139,7 +139,7 @@ func StandardOptions() Options {
 	return Options{
 		Cluster:       devcluster.Options{NodesPerZone: 1, ShardCount: devcluster.DefaultShardCount, ZoneRTT: devcluster.DefaultZoneRTT},
 		Dataset:       DatasetOptions{Kind: loadgen.DatasetUniform, Seed: 1, AccountCount: 2_000_000, TokenCount: 30_000_000},
-		Callers:       CallerOptions{Protocol: ProtocolClient, Path: PathLease},
+		Callers:       CallerOptions{Protocol: ProtocolClient, Path: PathBarrier},
 		Workload:      loadgen.StandardWorkload(),
 		WarmUp:        5 * time.Second,
 		Duration:      time.Minute,

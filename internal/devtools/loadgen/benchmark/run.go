@@ -103,7 +103,7 @@ func openSelectedTarget(ctx context.Context, options *Options) (target *Target, 
 		return target, target.Close, nil
 	}
 	clusterOptions := options.Cluster
-	clusterOptions.DisableLeases, clusterOptions.Progress = options.Callers.Path == PathBarrier, options.Progress
+	clusterOptions.EnableLeases, clusterOptions.Progress = options.Callers.Path == PathLease, options.Progress
 	clusterOptions.ConfigureWithBinary = clusterOptions.Binary != ""
 	clusterOptions.Environment = options.buildNodeEnvironment()
 	// A local cluster's own default is smaller than that of production.

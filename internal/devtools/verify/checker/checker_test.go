@@ -186,17 +186,18 @@ func TestWritesAndReads(t *testing.T) {
 }
 
 func TestMinorityRefusal(t *testing.T) {
-	answerDuringCut := func(start int, hasSendTime bool) func(*script) {
+	answerDuringCut := func(start int, hasSendTime, hasLeases bool) func(*script) {
 		return func(s *script) {
-			s.addFault(100, 2000, history.Fault{Minority: []string{"a1"}})
+			s.addFault(100, 2000, history.Fault{Minority: []string{"a1"}, HasLeases: hasLeases})
 			s.addCheck(start, start+2, history.StateActive).Request.HasSendTime = hasSendTime
 		}
 	}
 	runScripts(t, map[string]scriptCase{
-		"under a lease":         {build: answerDuringCut(1100, true)},
-		"after the lease":       {answerDuringCut(1101, true), []string{MinorityRefusal}},
-		"on the barrier path":   {answerDuringCut(101, false), []string{MinorityRefusal}},
-		"answered after a heal": {build: answerDuringCut(1999, false)},
+		"under a lease":         {build: answerDuringCut(1100, true, true)},
+		"without leases":        {answerDuringCut(101, true, false), []string{MinorityRefusal}},
+		"after the lease":       {answerDuringCut(1101, true, true), []string{MinorityRefusal}},
+		"on the barrier path":   {answerDuringCut(101, false, true), []string{MinorityRefusal}},
+		"answered after a heal": {build: answerDuringCut(1999, false, true)},
 		"commits a write": {func(s *script) {
 			s.addFault(100, 2000, history.Fault{Minority: []string{"a1"}})
 			s.add(101, 110, history.RevokeToken, tokenRequest)

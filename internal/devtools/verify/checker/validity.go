@@ -170,7 +170,7 @@ func (x *index) computeMajorityClockError(event *history.Event) time.Duration {
 }
 
 // checkMinorityRefusal requires that a gateway without a quorum decides no write and answers no check or
-// default read. A check with a send time may be answered until the gateway's lease has ended.
+// default read. If leases are enabled, a check with a send time may be answered until the gateway's lease has ended.
 func checkMinorityRefusal(x *index, result *Result) {
 	for _, fault := range x.byKind[history.InjectFault] {
 		first, _ := slices.BinarySearchFunc(x.Events, fault.Start, func(event *history.Event, start history.Time) int {
@@ -181,7 +181,7 @@ func checkMinorityRefusal(x *index, result *Result) {
 				break
 			}
 			needsQuorum := event.Kind.IsWrite() || event.Kind.IsRead() && !event.Request.AllowStale
-			canUseLease := event.Request.HasSendTime && event.Start <= fault.Start.Add(leaseBound)
+			canUseLease := fault.Fault.HasLeases && event.Request.HasSendTime && event.Start <= fault.Start.Add(leaseBound)
 			if needsQuorum && !canUseLease && event.End < fault.End && slices.Contains(fault.Fault.Minority, event.Node) {
 				result.expect(!isDecided(event), "a gateway without a quorum answered", fault, event)
 			}

@@ -169,7 +169,7 @@ func (i *Injector) injectFaults(ctx context.Context, faults []definition, zone s
 			return injections, fmt.Errorf("inject fault=%s in zone=%s: %w", fault.name, zone, err)
 		}
 		if len(injected.Minority) > 0 {
-			injected.start = i.Recorder.Now()
+			injected.start, injected.HasLeases = i.Recorder.Now(), i.Cluster.Manifest().HasLeases
 		}
 		fmt.Fprintf(i.Progress, "%s episode %d: %s %s\n", i.Recorder.Now(), i.episodeCount, fault.name, injected.Target)
 	}

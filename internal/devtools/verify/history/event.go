@@ -221,6 +221,8 @@ type Fault struct {
 	Target string `json:"target,omitzero"`
 	// Minority lists the gateways that could not reach a quorum from Start to End.
 	Minority []string `json:"minority,omitzero"`
+	// HasLeases means that the gateways of Minority may answer until their leases end.
+	HasLeases bool `json:"has_leases,omitzero"`
 	// ClockOffset is the size of a clock step.
 	ClockOffset time.Duration `json:"clock_offset,omitzero"`
 	// IsOneZone marks a step that is confined to one zone. It permits no wrong answer about an expiry, unless another clock is wrong too.
