@@ -4,15 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
-// How much is refilled depends on which shards the new leader has.
 func TestElectionRefillsNoBytesThatOneOfManyShardsUsed(t *testing.T) {
 	const account, documentBytes, writesPerMinute = "bulk/limited", 4 << 10, 60
 	c := startCluster(t, devcluster.Options{ShardCount: 12})
@@ -33,7 +30,5 @@ func TestElectionRefillsNoBytesThatOneOfManyShardsUsed(t *testing.T) {
 	require.NoError(t, c.KillNodes("b1"))
 	c.waitForLeader(account, "a1", "c1")
 	count := writeUntilRefused()
-	knownbug.AllowFailure(t, func(t assert.TestingT) {
-		assert.LessOrEqual(t, count, 1+writesPerMinute*time.Since(start).Minutes())
-	})
+	require.LessOrEqual(t, count, 1+writesPerMinute*time.Since(start).Minutes())
 }

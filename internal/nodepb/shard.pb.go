@@ -1219,8 +1219,10 @@ type ReportDebtsRequest struct {
 	ByteDebts       map[string]float64     `protobuf:"bytes,2,rep,name=byte_debts,json=byteDebts,proto3" json:"byte_debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The charges that each of revocation_debts includes.
 	RevocationCharges map[string]*ChargeCounters `protobuf:"bytes,3,rep,name=revocation_charges,json=revocationCharges,proto3" json:"revocation_charges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The proportions of each of byte_debts, keyed by shard instead of by store.
+	ByteCharges   map[string]*ChargeCounters `protobuf:"bytes,4,rep,name=byte_charges,json=byteCharges,proto3" json:"byte_charges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportDebtsRequest) Reset() {
@@ -1270,6 +1272,13 @@ func (x *ReportDebtsRequest) GetByteDebts() map[string]float64 {
 func (x *ReportDebtsRequest) GetRevocationCharges() map[string]*ChargeCounters {
 	if x != nil {
 		return x.RevocationCharges
+	}
+	return nil
+}
+
+func (x *ReportDebtsRequest) GetByteCharges() map[string]*ChargeCounters {
+	if x != nil {
+		return x.ByteCharges
 	}
 	return nil
 }
@@ -2830,12 +2839,13 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\"D\n" +
 	"\x19ChargeRevocationsResponse\x12'\n" +
-	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"\xa0\x04\n" +
+	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"\xda\x05\n" +
 	"\x12ReportDebtsRequest\x12c\n" +
 	"\x10revocation_debts\x18\x01 \x03(\v28.tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntryR\x0frevocationDebts\x12Q\n" +
 	"\n" +
 	"byte_debts\x18\x02 \x03(\v22.tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntryR\tbyteDebts\x12i\n" +
-	"\x12revocation_charges\x18\x03 \x03(\v2:.tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntryR\x11revocationCharges\x1aB\n" +
+	"\x12revocation_charges\x18\x03 \x03(\v2:.tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntryR\x11revocationCharges\x12W\n" +
+	"\fbyte_charges\x18\x04 \x03(\v24.tessaly.node.v1.ReportDebtsRequest.ByteChargesEntryR\vbyteCharges\x1aB\n" +
 	"\x14RevocationDebtsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
@@ -2843,6 +2853,9 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1ae\n" +
 	"\x16RevocationChargesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ChargeCountersR\x05value:\x028\x01\x1a_\n" +
+	"\x10ByteChargesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ChargeCountersR\x05value:\x028\x01\"\x94\x01\n" +
 	"\x0eChargeCounters\x12F\n" +
@@ -2990,7 +3003,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
@@ -3034,82 +3047,85 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	nil,                               // 39: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
 	nil,                               // 40: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
 	nil,                               // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                               // 42: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                               // 43: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                               // 44: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),              // 45: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 46: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 47: tessaly.v1.Error
-	(*v1.Account)(nil),                // 48: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 49: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 50: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 51: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 52: tessaly.logentry.v1.Mutation
+	nil,                               // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                               // 43: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                               // 44: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                               // 45: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),              // 46: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),            // 47: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                  // 48: tessaly.v1.Error
+	(*v1.Account)(nil),                // 49: tessaly.v1.Account
+	(*v1.Token)(nil),                  // 50: tessaly.v1.Token
+	(*logentry.Position)(nil),         // 51: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),              // 52: tessaly.logentry.v1.Row
+	(*logentry.Mutation)(nil),         // 53: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	45, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	46, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	46, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	47, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	46, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	47, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	47, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	48, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	49, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	48, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	49, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	50, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	13, // 14: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
 	0,  // 15: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	47, // 16: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	48, // 16: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
 	39, // 17: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
 	40, // 18: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
 	41, // 19: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	42, // 20: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	43, // 21: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	50, // 22: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	51, // 23: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	32, // 24: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	29, // 25: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	30, // 26: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	31, // 27: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	25, // 28: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	28, // 29: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	44, // 30: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	34, // 31: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	35, // 32: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	38, // 33: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	37, // 34: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	52, // 35: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	18, // 36: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 37: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 38: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 39: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 40: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 41: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	15, // 42: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	17, // 43: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	20, // 44: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	22, // 45: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	24, // 46: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	26, // 47: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 48: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 49: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 50: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	14, // 51: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	16, // 52: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	19, // 53: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	21, // 54: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	23, // 55: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	33, // 56: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	27, // 57: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	48, // [48:58] is the sub-list for method output_type
-	38, // [38:48] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	42, // 20: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	43, // 21: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	44, // 22: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	51, // 23: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	52, // 24: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	32, // 25: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	29, // 26: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	30, // 27: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	31, // 28: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	25, // 29: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	28, // 30: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	45, // 31: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	34, // 32: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	35, // 33: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	38, // 34: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	37, // 35: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	53, // 36: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	18, // 37: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	18, // 38: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 39: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 40: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 41: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 42: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 43: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	15, // 44: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	17, // 45: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	20, // 46: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	22, // 47: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	24, // 48: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	26, // 49: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 50: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 51: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 52: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	14, // 53: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	16, // 54: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	19, // 55: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	21, // 56: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	23, // 57: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	33, // 58: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	27, // 59: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	50, // [50:60] is the sub-list for method output_type
+	40, // [40:50] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3129,7 +3145,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
@@ -24,10 +23,7 @@ const (
 type rateDebts struct {
 	// revocations is the same on all stores, so any of them can charge a principal.
 	revocations debtTable
-	// bytes is the debt under this store's part of the byte limit, and peerBytes the largest one of another store.
-	bytes, peerBytes debtTable
-	// adoptionEndTime is the monotonic time until which reported byte debts become this store's own.
-	adoptionEndTime atomic.Int64
+	bytes       byteDebts
 	// grown has a value if a debt is worth a report.
 	grown chan struct{}
 }
@@ -38,43 +34,20 @@ func (d *rateDebts) requestReport(debtSeconds float64) {
 	}
 }
 
-// computeShardWeight returns one shard's fraction of the store's part of the byte limit, once the store leads its usual number.
-func (s *Store) computeShardWeight() float64 {
-	current, storeCount := s.options.Topology.Get(), 0
-	for _, node := range current.GetNodes() {
-		if node.GetStoreId() != 0 {
-			storeCount++
-		}
-	}
-	return 1 / float64(max(int(s.ledShardCount.Load()), int(current.GetShardCount())/max(storeCount, 1), 1))
-}
-
-// adoptByteDebts is called when the store begins to lead a shard. It moves each debt toward the largest reported one by
-// shardWeight, so that the same bytes do not count in full on every store. The predecessor's last report may still be in transit.
-func (d *rateDebts) adoptByteDebts(now time.Duration, shardWeight float64) {
-	d.adoptionEndTime.Store(int64(now + debtReportTimeout))
-	adopted := d.peerBytes.listDebts(now).seconds
-	for principal, seconds := range adopted {
-		adopted[principal] = shardWeight*seconds + (1-shardWeight)*d.bytes.getSeconds(now, principal)
-	}
-	d.bytes.raiseDebts(now, adopted, nil)
-}
-
 func (d *rateDebts) removeEndedDebts(now time.Duration) {
-	for _, table := range []*debtTable{&d.revocations, &d.bytes, &d.peerBytes} {
-		table.removeEndedDebts(now)
-	}
+	d.revocations.removeEndedDebts(now)
+	d.bytes.removeEndedDebts(now)
 }
 
-// buildFullReport includes what other stores have reported. It describes the latest time of its arrival, so that a debt
-// does not grow by the latency of each relay.
+// buildFullReport includes the revocation debts that other stores have reported. It gives those at the latest time of its
+// arrival, so that a debt does not grow by the latency of each relay.
 func (d *rateDebts) buildFullReport(now time.Duration) *nodepb.ReportDebtsRequest {
 	arrivalTime := now + debtReportTimeout
-	revocations, byteDebts := d.revocations.listDebts(arrivalTime), d.bytes.listDebts(arrivalTime).seconds
-	for principal, seconds := range d.peerBytes.listDebts(arrivalTime).seconds {
-		byteDebts[principal] = max(byteDebts[principal], seconds)
-	}
-	return &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: byteDebts}
+	return buildDebtReport(d.revocations.listDebts(arrivalTime), d.bytes.listDebts(now))
+}
+
+func buildDebtReport(revocations, bytes debtSelection) *nodepb.ReportDebtsRequest {
+	return &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: bytes.seconds, ByteCharges: bytes.charges}
 }
 
 func (s *shardService) ReportDebts(_ context.Context, request *nodepb.ReportDebtsRequest) (*nodepb.ReportDebtsResponse, error) {
@@ -83,14 +56,7 @@ func (s *shardService) ReportDebts(_ context.Context, request *nodepb.ReportDebt
 		// The caller may be cut off from another store that charges the same principal.
 		wakeup.Signal(debts.grown)
 	}
-	debts.peerBytes.raiseDebts(now, request.GetByteDebts(), nil)
-	if now < time.Duration(debts.adoptionEndTime.Load()) {
-		adopted, shardWeight := map[string]float64{}, s.store.computeShardWeight()
-		for principal, seconds := range request.GetByteDebts() {
-			adopted[principal] = shardWeight * seconds
-		}
-		debts.bytes.raiseDebts(now, adopted, nil)
-	}
+	debts.bytes.mergeReport(now, request.GetByteDebts(), request.GetByteCharges())
 	return &nodepb.ReportDebtsResponse{}, nil
 }
 
@@ -109,8 +75,7 @@ func (s *Store) runDebtReports() {
 			request = s.debts.buildFullReport(s.options.Clock.Monotonic())
 		case <-s.debts.grown:
 			now := s.options.Clock.Monotonic()
-			revocations, bytes := s.debts.revocations.takeUnreportedDebts(now), s.debts.bytes.takeUnreportedDebts(now)
-			request = &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: bytes.seconds}
+			request = buildDebtReport(s.debts.revocations.takeUnreportedDebts(now), s.debts.bytes.takeUnreportedDebts(now))
 		}
 		if request.SizeVT() == 0 {
 			continue

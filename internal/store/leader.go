@@ -115,8 +115,9 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
 	r.store.ledShardCount.Add(1)
-	r.store.debts.adoptByteDebts(l.options.Clock.Monotonic(), r.store.computeShardWeight())
 	defer r.store.ledShardCount.Add(-1)
+	r.store.debts.bytes.startLeading(l.options.Clock.Monotonic(), r.shard)
+	defer r.store.debts.bytes.stopLeading(r.shard)
 	// A gateway writes here as soon as it hears of the term.
 	r.leader.Store(l)
 	l.publisher.Announce()

@@ -145,7 +145,7 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 		// Each store enforces the part of the limit that corresponds to the shards that it leads.
 		share := float64(max(l.replica.store.ledShardCount.Load(), 1)) / float64(max(l.options.Topology.Get().GetShardCount(), 1))
 		seconds := float64(entryBytes) / (share * float64(evaluated.BytesPerMinute)) * time.Minute.Seconds()
-		debts.requestReport(debts.bytes.addDebt(now, evaluated.Principal, seconds))
+		debts.requestReport(debts.bytes.addDebt(now, evaluated.Principal, l.replica.shard, seconds))
 	}
 	return err
 }

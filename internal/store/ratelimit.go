@@ -39,7 +39,7 @@ type debt struct {
 	endSeconds float64
 	// isUnreported is set if the debt has gained a charge since takeUnreportedDebts.
 	isUnreported bool
-	// charges is nodepb.ChargeCounters, in which this store has ownKey. Only chargeCount counts.
+	// charges is nodepb.ChargeCounters. ownKey is the key under which chargeCount counts.
 	charges map[uint64]float64
 	ownKey  uint64
 }
@@ -70,16 +70,6 @@ func (t *debtTable) getSeconds(now time.Duration, principal string) float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.debts[principal].getSeconds(now)
-}
-
-// addDebt returns the principal's new debt.
-func (t *debtTable) addDebt(now time.Duration, principal string, seconds float64) (totalSeconds float64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	totalSeconds = t.debts[principal].getSeconds(now) + seconds
-	charged := t.findOrAdd(principal)
-	charged.endSeconds, charged.isUnreported = now.Seconds()+totalSeconds, true
-	return totalSeconds
 }
 
 // chargeCount debits count operations, or none if fewer remain of the principal's limit.

@@ -32,10 +32,25 @@ func TestConcurrentChargesOfTwoStoresAddUp(t *testing.T) {
 }
 
 func TestGainedShardBringsOnlyItsFractionOfAByteDebt(t *testing.T) {
-	var debts rateDebts
-	debts.peerBytes.raiseDebts(0, map[string]float64{"token:a": 80}, nil)
-	debts.adoptByteDebts(0, 0.125)
-	require.EqualValues(t, 10, debts.bytes.getSeconds(0, "token:a"))
+	var first, second byteDebts
+	sendReport := func(from, to *byteDebts) {
+		report := from.listDebts(0)
+		to.mergeReport(0, report.seconds, report.charges)
+	}
+	for shard, seconds := range []float64{10, 70} {
+		first.startLeading(0, uint32(shard))
+		first.addDebt(0, "token:a", uint32(shard), seconds)
+	}
+	sendReport(&first, &second)
+	first.stopLeading(0)
+	second.startLeading(0, 0)
+	second.startLeading(0, 2)
+	for range 2 {
+		require.InDelta(t, 10, second.getSeconds(0, "token:a"), 0.001)
+		sendReport(&first, &second)
+		sendReport(&second, &first)
+		require.InDelta(t, 70, first.getSeconds(0, "token:a"), 0.001)
+	}
 }
 
 func TestDelayedEchoOfADebtAddsNothing(t *testing.T) {
