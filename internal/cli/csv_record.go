@@ -6,14 +6,15 @@ import (
 	"encoding/csv"
 	"io"
 	"slices"
-	"strings"
+	"unicode"
 )
 
 // csvRecordReader reads the records after a CSV header, and keeps the bytes of one column's documents exact. By itself, a
 // csv.Reader drops a carriage return before every line feed, and the spaces before every cell or none.
 type csvRecordReader struct {
-	lines  *lineReader
-	parser *csv.Reader
+	lines        *lineReader
+	parser       *csv.Reader
+	headerNumber int
 	// documentColumn is negative if there is none.
 	documentColumn int
 	// isPadded is set if the header has a space before that column, so that those before a document are not part of it.
@@ -25,35 +26,41 @@ type csvRecordReader struct {
 
 // newCSVRecordReader starts after the current line, which is the header.
 func newCSVRecordReader(lines *lineReader, separator rune, documentColumn int) *csvRecordReader {
-	r := &csvRecordReader{lines: lines, documentColumn: documentColumn}
+	r := &csvRecordReader{lines: lines, headerNumber: lines.number, documentColumn: documentColumn}
 	r.parser = newCSVReader(r, separator)
-	name, _ := r.parseDocumentCell(lines.getLine())
-	r.isPadded = strings.HasPrefix(name, " ")
+	header := newCSVReader(bytes.NewReader(lines.getLine()), separator)
+	if _, err := header.Read(); err == nil && documentColumn >= 0 {
+		padding, _ := findPadding(header, documentColumn, lines.getLine(), 1)
+		r.isPadded = padding != ""
+	}
 	return r
 }
 
 // readRecord is csv.Reader.Read.
 func (r *csvRecordReader) readRecord() ([]string, error) {
 	r.record, r.isInsideQuotes = r.record[:0], false
+	firstLine := r.lines.number - r.headerNumber + 1
 	cells, err := r.parser.Read()
-	if document, found := r.parseDocumentCell(r.record); found && err == nil && !r.isPadded {
-		cells[r.documentColumn] = document
+	if err != nil || r.documentColumn < 0 || r.documentColumn >= len(cells) {
+		return cells, err
 	}
-	return cells, err
+	document := cells[r.documentColumn]
+	if padding, isQuoted := findPadding(r.parser, r.documentColumn, r.record, firstLine); !isQuoted && !r.isPadded {
+		document = padding + document
+	}
+	cells[r.documentColumn] = r.lines.swapLineEnds(document)
+	return cells, nil
 }
 
-// parseDocumentCell keeps the cell's leading spaces. found is false if the record has a space before a quoted cell.
-func (r *csvRecordReader) parseDocumentCell(record []byte) (cell string, found bool) {
-	if r.documentColumn < 0 {
+// findPadding returns the white space that parser has dropped before a cell of its last record, whose text starts at its line firstLine.
+func findPadding(parser *csv.Reader, cellIndex int, record []byte, firstLine int) (padding string, isQuoted bool) {
+	if !parser.TrimLeadingSpace {
 		return "", false
 	}
-	parser := newCSVReader(bytes.NewReader(record), r.parser.Comma)
-	parser.TrimLeadingSpace = false
-	cells, err := parser.Read()
-	if err != nil || r.documentColumn >= len(cells) {
-		return "", false
-	}
-	return cells[r.documentColumn], true
+	lineNumber, column := parser.FieldPos(cellIndex)
+	rest := bytes.SplitN(record, []byte("\n"), lineNumber-firstLine+1)[lineNumber-firstLine]
+	before := rest[:column-1]
+	return string(before[len(bytes.TrimRightFunc(before, unicode.IsSpace)):]), bytes.HasPrefix(rest[column-1:], []byte(`"`))
 }
 
 func (r *csvRecordReader) hasLineEnd() bool { return bytes.HasSuffix(r.record, []byte("\n")) }

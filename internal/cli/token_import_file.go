@@ -111,15 +111,20 @@ type lineReader struct {
 	lineEnd byte
 }
 
+// newTextReader converts input with a byte order mark to UTF-8 without one.
+func newTextReader(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(encoding.Nop.NewDecoder()))
+}
+
 func newLineReader(input io.Reader) *lineReader {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(encoding.Nop.NewDecoder())))
+	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(make([]byte, 64<<10), maxImportLineSize)
 	reader := &lineReader{scanner: scanner}
 	scanner.Split(reader.splitLine)
 	return reader
 }
 
-// splitLine keeps a line's end. It turns a lone carriage return, which old spreadsheets write, into a line feed.
+// splitLine keeps a line's end. It applies swapLineEnds.
 func (r *lineReader) splitLine(data []byte, atEnd bool) (advance int, line []byte, err error) {
 	if r.lineEnd == 0 {
 		index := bytes.IndexAny(data, "\r\n")
@@ -130,15 +135,26 @@ func (r *lineReader) splitLine(data []byte, atEnd bool) (advance int, line []byt
 			r.lineEnd = '\r'
 		}
 	}
-	if advance = bytes.IndexByte(data, r.lineEnd) + 1; advance > 0 {
-		data[advance-1] = '\n'
-	} else if atEnd {
+	if advance = bytes.IndexByte(data, r.lineEnd) + 1; advance == 0 && atEnd {
 		advance = len(data)
 	}
 	if advance == 0 {
 		return 0, nil, nil
 	}
-	return advance, data[:advance], nil
+	if line = data[:advance]; r.lineEnd == '\r' {
+		copy(line, r.swapLineEnds(string(line)))
+	}
+	return advance, line, nil
+}
+
+var lineEndSwapper = strings.NewReplacer("\r", "\n", "\n", "\r")
+
+// swapLineEnds exchanges carriage returns and line feeds if lines end with the former, as old spreadsheets write them. A second call undoes it.
+func (r *lineReader) swapLineEnds(text string) string {
+	if r.lineEnd != '\r' {
+		return text
+	}
+	return lineEndSwapper.Replace(text)
 }
 
 func (r *lineReader) scan() bool {

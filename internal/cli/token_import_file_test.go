@@ -47,6 +47,11 @@ func TestCSVDocumentsAreExact(t *testing.T) {
 		"account,sha256,document\na,$1,\"a\r\n\"\"b\"\"\r\r\n\ufeffc\n\"\r\n": "a\r\n\"b\"\r\r\n\ufeffc\n",
 		"account, sha256, document\na, $1, owner: a\n":                        "owner: a",
 		"account,sha256,document\na, $1, \" owner: a\"\n":                     " owner: a",
+		"account,sha256,document\na, \"$1\",  owner: a\n":                     "  owner: a",
+		"account,sha256,document\n\r\n\"a\n\", \"$1\",  \r\n":                 "  ",
+		"\"account\", \"sha256\", \"document\"\na, $1, owner: a\n":            "owner: a",
+		"account\tsha256\tdocument\na\t$1\t owner: a\n":                       " owner: a",
+		"account,sha256,document\ra,$1,\"a\rb\nc\r\nd\n\re\"\r":               "a\rb\nc\r\nd\n\re",
 	} {
 		lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(content))))
 		require.Len(t, lines, 1, content)
