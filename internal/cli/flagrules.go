@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -65,10 +66,10 @@ func listAssignments(flag *pflag.Flag, text string) (assignments []flagAssignmen
 	return assignments
 }
 
-// extendFlag gives a duration the unit d, and makes a list of scopes or audiences refuse a comma.
+// extendFlag gives a duration the unit d, keeps an integer from being octal, and makes a list of scopes or audiences refuse a comma.
 func extendFlag(flag *pflag.Flag) {
 	switch flag.Value.(type) {
-	case *dayDurationValue, *labelListValue:
+	case *dayDurationValue, *decimalValue, *labelListValue:
 		return // Cobra has merged the flag into a second set.
 	}
 	switch list, isList := flag.Value.(listValue); {
@@ -77,6 +78,8 @@ func extendFlag(flag *pflag.Flag) {
 		if flag.DefValue == "0s" {
 			flag.DefValue = "0" // The help omits this default.
 		}
+	case integerTypePattern.MatchString(flag.Value.Type()):
+		flag.Value = &decimalValue{flag.Value}
 	case isList && (flag.Name == "scope" || flag.Name == "audience"):
 		flag.Value, flag.DefValue = &labelListValue{list}, ""
 	}
@@ -93,6 +96,18 @@ func (v *dayDurationValue) Set(text string) error {
 		return errors.New("expected a duration with the units d, h, m, s or ms, as in 90d or 1h30m")
 	}
 	return nil
+}
+
+var (
+	integerTypePattern  = regexp.MustCompile(`^u?int\d*$`)
+	leadingZerosPattern = regexp.MustCompile(`^([+-]?)0[0_]*(\d)`)
+)
+
+// decimalValue is an integer flag that reads 010 as ten.
+type decimalValue struct{ pflag.Value }
+
+func (v *decimalValue) Set(text string) error {
+	return v.Value.Set(leadingZerosPattern.ReplaceAllString(text, "$1$2"))
 }
 
 type listValue interface {
