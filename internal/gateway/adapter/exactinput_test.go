@@ -15,7 +15,8 @@ import (
 func TestTokenReviewRequiresNoScopeThatKubernetesHasAltered(t *testing.T) {
 	const scope = "api://kubernetes/a+b&c/../"
 	for rest, expected := range map[string]string{
-		"scope=api:/kubernetes/login": "", "audience=https:/kubernetes": "", "scope_hex=zz": "", "scope_hex=": "",
+		"scope=api:/kubernetes/login": "api://kubernetes/login", "scope=a%20https:/b": "a https://b", "scope=api%3A%2Fx": "api:/x",
+		"scope=storage.read:/data": "", "scope=my-api:/x": "", "scope=api:/x/https:/y": "", "audience=urn:/kubernetes": "", "scope_hex=zz": "", "scope_hex=": "",
 		"scope=kubernetes/login": "kubernetes/login", "scope=api%3A%2F%2Fx": "api://x", "scope_hex=" + hex.EncodeToString([]byte(scope)): scope,
 	} {
 		gateway := new(mockGateway)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -24,6 +25,14 @@ const (
 )
 
 var tokenReviewVersions = []string{"authentication.k8s.io/v1", "authentication.k8s.io/v1beta1"}
+
+var (
+	// cleanedSchemePattern matches the start of a value whose URI scheme requires "//", as kube-apiserver sends it. That keeps the
+	// percent-encoding of a path unless it alters it, so a single slash that is written as %2F does not match.
+	cleanedSchemePattern = regexp.MustCompile(`(=|\+|%20)(api|https?|spiffe):/([^/])`)
+	// ambiguousSlashPattern matches a ":/" that may have been "://".
+	ambiguousSlashPattern = regexp.MustCompile(`:/([^/]|$)`)
+)
 
 // tokenReview holds the fields of a request that the answer depends on.
 type tokenReview struct {
@@ -61,7 +70,10 @@ func addTokenReviewParameters(parameters *checkParameters, target *url.URL) erro
 	if target.Path != tokenReviewPath {
 		query := strings.TrimPrefix(target.EscapedPath(), tokenReviewPath+"/")
 		if strings.Contains(query, ":/") {
-			return newArgumentError(`the path has ":/", to which kube-apiserver shortens "://": send that value in hexadecimal, as %s or %s`,
+			query = cleanedSchemePattern.ReplaceAllString(query, "$1$2://$3")
+		}
+		if ambiguousSlashPattern.MatchString(query) {
+			return newArgumentError(`the path has ":/", to which kube-apiserver shortens "://": write a single slash as %%2F, or the value in hexadecimal, as %s or %s`,
 				scopeParameter+hexSuffix, audienceParameter+hexSuffix)
 		}
 		if err := parameters.addQuery(query, ""); err != nil {
