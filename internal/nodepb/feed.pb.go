@@ -66,6 +66,8 @@ type DescribeFeedResponse struct {
 	Replicas   []*FeedReplica         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The shards whose replicas cannot serve yet, and may have entries.
 	UnverifiedShards []uint32 `protobuf:"varint,5,rep,packed,name=unverified_shards,json=unverifiedShards,proto3" json:"unverified_shards,omitempty"`
+	// shard_epochs[i] is the epoch of shard i in the store's topology. An earlier release sends none.
+	ShardEpochs []uint64 `protobuf:"varint,12,rep,packed,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
 	// The latest time that the cluster's clocks allow, in Unix nanoseconds. It is zero if the store has compared none.
 	LatestTime int64 `protobuf:"fixed64,20,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// The clocks of three zones have agreed since the stores' machines started.
@@ -135,6 +137,13 @@ func (x *DescribeFeedResponse) GetReplicas() []*FeedReplica {
 func (x *DescribeFeedResponse) GetUnverifiedShards() []uint32 {
 	if x != nil {
 		return x.UnverifiedShards
+	}
+	return nil
+}
+
+func (x *DescribeFeedResponse) GetShardEpochs() []uint64 {
+	if x != nil {
+		return x.ShardEpochs
 	}
 	return nil
 }
@@ -416,9 +425,11 @@ type AcknowledgeArchiveRequest struct {
 	// Absent if the node cannot measure its disks, or is of an earlier release.
 	Space *ArchiveSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	// The node's configuration lists no other copy.
-	OnlyCopy      bool `protobuf:"varint,4,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnlyCopy bool `protobuf:"varint,4,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
+	// The node's evidence against the store's histories. It replaces the node's earlier provisional evidence.
+	Contradictions []*Contradiction `protobuf:"bytes,12,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AcknowledgeArchiveRequest) Reset() {
@@ -477,6 +488,13 @@ func (x *AcknowledgeArchiveRequest) GetOnlyCopy() bool {
 		return x.OnlyCopy
 	}
 	return false
+}
+
+func (x *AcknowledgeArchiveRequest) GetContradictions() []*Contradiction {
+	if x != nil {
+		return x.Contradictions
+	}
+	return nil
 }
 
 // ArchiveSpace is a vault node's storage, in bytes of entries.
@@ -618,8 +636,8 @@ var File_internal_nodepb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/nodepb/feed.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1binternal/nodepb/shard.proto\"\x15\n" +
-	"\x13DescribeFeedRequest\"\xba\x02\n" +
+	"\x1ainternal/nodepb/feed.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1binternal/nodepb/shard.proto\x1a\x1einternal/nodepb/topology.proto\"\x15\n" +
+	"\x13DescribeFeedRequest\"\xdd\x02\n" +
 	"\x14DescribeFeedResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -627,7 +645,8 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"shardCount\x122\n" +
 	"\x06stores\x18\x03 \x03(\v2\x1a.tessaly.node.v1.FeedStoreR\x06stores\x128\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1c.tessaly.node.v1.FeedReplicaR\breplicas\x12+\n" +
-	"\x11unverified_shards\x18\x05 \x03(\rR\x10unverifiedShards\x12\x1f\n" +
+	"\x11unverified_shards\x18\x05 \x03(\rR\x10unverifiedShards\x12!\n" +
+	"\fshard_epochs\x18\f \x03(\x04R\vshardEpochs\x12\x1f\n" +
 	"\vlatest_time\x18\x14 \x01(\x10R\n" +
 	"latestTime\x12&\n" +
 	"\x0fhas_agreed_time\x18\x15 \x01(\bR\rhasAgreedTime\"V\n" +
@@ -648,12 +667,13 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"&\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xaa\x03\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xf2\x03\n" +
 	"\x19AcknowledgeArchiveRequest\x12W\n" +
 	"\tsequences\x18\x01 \x03(\v29.tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntryR\tsequences\x12K\n" +
 	"\x05heads\x18\x02 \x03(\v25.tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntryR\x05heads\x123\n" +
 	"\x05space\x18\x03 \x01(\v2\x1d.tessaly.node.v1.ArchiveSpaceR\x05space\x12\x1b\n" +
-	"\tonly_copy\x18\x04 \x01(\bR\bonlyCopy\x1a<\n" +
+	"\tonly_copy\x18\x04 \x01(\bR\bonlyCopy\x12F\n" +
+	"\x0econtradictions\x18\f \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aW\n" +
@@ -702,9 +722,10 @@ var file_internal_nodepb_feed_proto_goTypes = []any{
 	nil,                                // 10: tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
 	nil,                                // 11: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
 	(*logentry.Position)(nil),          // 12: tessaly.logentry.v1.Position
-	(*SnapshotRequest)(nil),            // 13: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),              // 14: tessaly.node.v1.SnapshotChunk
-	(*logentry.RecoveryRow)(nil),       // 15: tessaly.logentry.v1.RecoveryRow
+	(*Contradiction)(nil),              // 13: tessaly.node.v1.Contradiction
+	(*SnapshotRequest)(nil),            // 14: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),              // 15: tessaly.node.v1.SnapshotChunk
+	(*logentry.RecoveryRow)(nil),       // 16: tessaly.logentry.v1.RecoveryRow
 }
 var file_internal_nodepb_feed_proto_depIdxs = []int32{
 	2,  // 0: tessaly.node.v1.DescribeFeedResponse.stores:type_name -> tessaly.node.v1.FeedStore
@@ -713,22 +734,23 @@ var file_internal_nodepb_feed_proto_depIdxs = []int32{
 	10, // 3: tessaly.node.v1.AcknowledgeArchiveRequest.sequences:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
 	11, // 4: tessaly.node.v1.AcknowledgeArchiveRequest.heads:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
 	7,  // 5: tessaly.node.v1.AcknowledgeArchiveRequest.space:type_name -> tessaly.node.v1.ArchiveSpace
-	12, // 6: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 7: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
-	4,  // 8: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	13, // 9: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
-	6,  // 10: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
-	9,  // 11: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
-	1,  // 12: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
-	5,  // 13: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	14, // 14: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	8,  // 15: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
-	15, // 16: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 6: tessaly.node.v1.AcknowledgeArchiveRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
+	12, // 7: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 8: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
+	4,  // 9: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	14, // 10: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
+	6,  // 11: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
+	9,  // 12: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
+	1,  // 13: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
+	5,  // 14: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	15, // 15: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	8,  // 16: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
+	16, // 17: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_feed_proto_init() }
@@ -737,6 +759,7 @@ func file_internal_nodepb_feed_proto_init() {
 		return
 	}
 	file_internal_nodepb_shard_proto_init()
+	file_internal_nodepb_topology_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

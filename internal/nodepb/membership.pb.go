@@ -28,8 +28,10 @@ type ProbeRequest struct {
 	TopologyVersion uint64 `protobuf:"varint,1,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// Requests ProbeResponse.backlogs, which may take disk reads.
 	DescribeBacklogs bool `protobuf:"varint,2,opt,name=describe_backlogs,json=describeBacklogs,proto3" json:"describe_backlogs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those that are not provisional.
+	Contradictions []*Contradiction `protobuf:"bytes,10,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -76,6 +78,13 @@ func (x *ProbeRequest) GetDescribeBacklogs() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetContradictions() []*Contradiction {
+	if x != nil {
+		return x.Contradictions
+	}
+	return nil
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node as its configuration and data directory describe it.
@@ -104,6 +113,8 @@ type ProbeResponse struct {
 	DiskStalled bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// backlogs is complete. An earlier release leaves both unset.
 	DescribesBacklogs bool `protobuf:"varint,20,opt,name=describes_backlogs,json=describesBacklogs,proto3" json:"describes_backlogs,omitempty"`
+	// The provisional ones are those that the vault has reported to this store.
+	Contradictions []*Contradiction `protobuf:"bytes,37,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock, or zero.
 	AgreedTime    int64 `protobuf:"fixed64,30,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -243,6 +254,13 @@ func (x *ProbeResponse) GetDescribesBacklogs() bool {
 		return x.DescribesBacklogs
 	}
 	return false
+}
+
+func (x *ProbeResponse) GetContradictions() []*Contradiction {
+	if x != nil {
+		return x.Contradictions
+	}
+	return nil
 }
 
 func (x *ProbeResponse) GetAgreedTime() int64 {
@@ -567,10 +585,12 @@ var File_internal_nodepb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"f\n" +
+	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"\xae\x01\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
-	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\"\x9b\x06\n" +
+	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\x12F\n" +
+	"\x0econtradictions\x18\n" +
+	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\xe3\x06\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -591,7 +611,8 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x10unsettled_groups\x18\f \x03(\rR\x0funsettledGroups\x12H\n" +
 	"\bbacklogs\x18\r \x03(\v2,.tessaly.node.v1.ProbeResponse.BacklogsEntryR\bbacklogs\x12!\n" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12-\n" +
-	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x12\x1f\n" +
+	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x12F\n" +
+	"\x0econtradictions\x18% \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x12\x1f\n" +
 	"\vagreed_time\x18\x1e \x01(\x10R\n" +
 	"agreedTime\x1a\\\n" +
 	"\rBacklogsEntry\x12\x10\n" +
@@ -649,37 +670,40 @@ var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*TopologyChange)(nil),          // 4: tessaly.node.v1.TopologyChange
 	(*MetadataEntry)(nil),           // 5: tessaly.node.v1.MetadataEntry
 	nil,                             // 6: tessaly.node.v1.ProbeResponse.BacklogsEntry
-	(*Node)(nil),                    // 7: tessaly.node.v1.Node
-	(*Topology)(nil),                // 8: tessaly.node.v1.Topology
-	(*v1.DrainNodeRequest)(nil),     // 9: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),    // 10: tessaly.v1.RemoveNodeRequest
-	(*v1.GetNodeStatusRequest)(nil), // 11: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),           // 12: tessaly.v1.NodeStatus
+	(*Contradiction)(nil),           // 7: tessaly.node.v1.Contradiction
+	(*Node)(nil),                    // 8: tessaly.node.v1.Node
+	(*Topology)(nil),                // 9: tessaly.node.v1.Topology
+	(*v1.DrainNodeRequest)(nil),     // 10: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),    // 11: tessaly.v1.RemoveNodeRequest
+	(*v1.GetNodeStatusRequest)(nil), // 12: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),           // 13: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
-	7,  // 0: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
-	8,  // 1: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
-	3,  // 2: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
-	6,  // 3: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
-	7,  // 4: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	7,  // 5: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	9,  // 6: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	10, // 7: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	8,  // 8: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	2,  // 9: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	0,  // 10: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	8,  // 11: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	4,  // 12: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	11, // 13: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 14: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	8,  // 15: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	8,  // 16: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	12, // 17: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
+	8,  // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
+	9,  // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
+	3,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
+	6,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
+	7,  // 5: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
+	8,  // 6: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	8,  // 7: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	10, // 8: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	11, // 9: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	9,  // 10: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	2,  // 11: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	0,  // 12: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	9,  // 13: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	4,  // 14: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	12, // 15: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 16: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	9,  // 17: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	9,  // 18: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	13, // 19: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }

@@ -771,8 +771,13 @@ func (x *TokenMarkerRow) GetAccountUid() uint64 {
 // RevocationRow is the value of every kind of revocation. One that names an account or a prefix
 // covers the records whose created_sequence is at most sequence.
 type RevocationRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// When the revocation of a name or prefix first committed, which orders it against another history with the same
+	// sequences. Zero for a token ID, and if an earlier release wrote the row.
+	CommitTime int64 `protobuf:"fixed64,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// A recovery had lost this revocation of a token ID, and with it the result of its request.
+	Reapplied     bool `protobuf:"varint,5,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,6 +817,20 @@ func (x *RevocationRow) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *RevocationRow) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *RevocationRow) GetReapplied() bool {
+	if x != nil {
+		return x.Reapplied
+	}
+	return false
 }
 
 // WatermarkRow makes every token that expires at or before expiry invalid, whatever any clock says.
@@ -1137,6 +1156,112 @@ func (x *HistoryEnd) GetCommittedSequence() uint64 {
 	return 0
 }
 
+// DiscontinuitiesRow lists, oldest first, the latest entries with which a history may have continued after a rollback.
+type DiscontinuitiesRow struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Discontinuities []*Discontinuity       `protobuf:"bytes,1,rep,name=discontinuities,proto3" json:"discontinuities,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DiscontinuitiesRow) Reset() {
+	*x = DiscontinuitiesRow{}
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscontinuitiesRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscontinuitiesRow) ProtoMessage() {}
+
+func (x *DiscontinuitiesRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscontinuitiesRow.ProtoReflect.Descriptor instead.
+func (*DiscontinuitiesRow) Descriptor() ([]byte, []int) {
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DiscontinuitiesRow) GetDiscontinuities() []*Discontinuity {
+	if x != nil {
+		return x.Discontinuities
+	}
+	return nil
+}
+
+// Discontinuity describes the first entry of a Raft term, or one that follows a time without entries.
+type Discontinuity struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Sequence           uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	CommitTime         int64                  `protobuf:"fixed64,2,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	PreviousCommitTime int64                  `protobuf:"fixed64,3,opt,name=previous_commit_time,json=previousCommitTime,proto3" json:"previous_commit_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Discontinuity) Reset() {
+	*x = Discontinuity{}
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Discontinuity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Discontinuity) ProtoMessage() {}
+
+func (x *Discontinuity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Discontinuity.ProtoReflect.Descriptor instead.
+func (*Discontinuity) Descriptor() ([]byte, []int) {
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Discontinuity) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Discontinuity) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *Discontinuity) GetPreviousCommitTime() int64 {
+	if x != nil {
+		return x.PreviousCommitTime
+	}
+	return 0
+}
+
 // RosterRow lists the gateway processes that may hold a lease on the shard.
 type RosterRow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1149,7 +1274,7 @@ type RosterRow struct {
 
 func (x *RosterRow) Reset() {
 	*x = RosterRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1286,7 @@ func (x *RosterRow) String() string {
 func (*RosterRow) ProtoMessage() {}
 
 func (x *RosterRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[12]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1299,7 @@ func (x *RosterRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRow.ProtoReflect.Descriptor instead.
 func (*RosterRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RosterRow) GetHolderIds() []uint64 {
@@ -1205,7 +1330,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1342,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[13]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1355,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestRow) GetFingerprint() uint64 {
@@ -1279,7 +1404,7 @@ type RequestResult struct {
 
 func (x *RequestResult) Reset() {
 	*x = RequestResult{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1416,7 @@ func (x *RequestResult) String() string {
 func (*RequestResult) ProtoMessage() {}
 
 func (x *RequestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[14]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1429,7 @@ func (x *RequestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
 func (*RequestResult) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestResult) GetRevision() uint64 {
@@ -1359,7 +1484,7 @@ type QuotaRow struct {
 
 func (x *QuotaRow) Reset() {
 	*x = QuotaRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1496,7 @@ func (x *QuotaRow) String() string {
 func (*QuotaRow) ProtoMessage() {}
 
 func (x *QuotaRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[15]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1509,7 @@ func (x *QuotaRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
 func (*QuotaRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QuotaRow) GetCount() uint32 {
@@ -1406,7 +1531,7 @@ type PrefixLengthsRow struct {
 
 func (x *PrefixLengthsRow) Reset() {
 	*x = PrefixLengthsRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1543,7 @@ func (x *PrefixLengthsRow) String() string {
 func (*PrefixLengthsRow) ProtoMessage() {}
 
 func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[16]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1556,7 @@ func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixLengthsRow.ProtoReflect.Descriptor instead.
 func (*PrefixLengthsRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PrefixLengthsRow) GetLengths() []uint32 {
@@ -1458,7 +1583,7 @@ type SweepCursorRow struct {
 
 func (x *SweepCursorRow) Reset() {
 	*x = SweepCursorRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1595,7 @@ func (x *SweepCursorRow) String() string {
 func (*SweepCursorRow) ProtoMessage() {}
 
 func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1608,7 @@ func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCursorRow.ProtoReflect.Descriptor instead.
 func (*SweepCursorRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SweepCursorRow) GetMarkerKey() []byte {
@@ -1587,9 +1712,12 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\x0eTokenMarkerRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
-	"accountUid\"+\n" +
+	"accountUid\"j\n" +
 	"\rRevocationRow\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"&\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vcommit_time\x18\x04 \x01(\x10R\n" +
+	"commitTime\x12\x1c\n" +
+	"\treapplied\x18\x05 \x01(\bR\treapplied\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xbb\x05\n" +
 	"\vRecoveryRow\x12\x14\n" +
@@ -1623,7 +1751,14 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12-\n" +
-	"\x12committed_sequence\x18\x06 \x01(\x04R\x11committedSequence\"K\n" +
+	"\x12committed_sequence\x18\x06 \x01(\x04R\x11committedSequence\"b\n" +
+	"\x12DiscontinuitiesRow\x12L\n" +
+	"\x0fdiscontinuities\x18\x01 \x03(\v2\".tessaly.logentry.v1.DiscontinuityR\x0fdiscontinuities\"~\n" +
+	"\rDiscontinuity\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vcommit_time\x18\x02 \x01(\x10R\n" +
+	"commitTime\x120\n" +
+	"\x14previous_commit_time\x18\x03 \x01(\x10R\x12previousCommitTime\"K\n" +
 	"\tRosterRow\x12\x1d\n" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +
@@ -1693,28 +1828,30 @@ func file_internal_core_logentry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_logentry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_core_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_logentry_entry_proto_goTypes = []any{
-	(MutationType)(0),        // 0: tessaly.logentry.v1.MutationType
-	(OperationType)(0),       // 1: tessaly.logentry.v1.OperationType
-	(*Entry)(nil),            // 2: tessaly.logentry.v1.Entry
-	(*Mutation)(nil),         // 3: tessaly.logentry.v1.Mutation
-	(*OperationRecord)(nil),  // 4: tessaly.logentry.v1.OperationRecord
-	(*Position)(nil),         // 5: tessaly.logentry.v1.Position
-	(*Row)(nil),              // 6: tessaly.logentry.v1.Row
-	(*AccountRow)(nil),       // 7: tessaly.logentry.v1.AccountRow
-	(*TokenRow)(nil),         // 8: tessaly.logentry.v1.TokenRow
-	(*TokenMarkerRow)(nil),   // 9: tessaly.logentry.v1.TokenMarkerRow
-	(*RevocationRow)(nil),    // 10: tessaly.logentry.v1.RevocationRow
-	(*WatermarkRow)(nil),     // 11: tessaly.logentry.v1.WatermarkRow
-	(*RecoveryRow)(nil),      // 12: tessaly.logentry.v1.RecoveryRow
-	(*HistoryEnd)(nil),       // 13: tessaly.logentry.v1.HistoryEnd
-	(*RosterRow)(nil),        // 14: tessaly.logentry.v1.RosterRow
-	(*RequestRow)(nil),       // 15: tessaly.logentry.v1.RequestRow
-	(*RequestResult)(nil),    // 16: tessaly.logentry.v1.RequestResult
-	(*QuotaRow)(nil),         // 17: tessaly.logentry.v1.QuotaRow
-	(*PrefixLengthsRow)(nil), // 18: tessaly.logentry.v1.PrefixLengthsRow
-	(*SweepCursorRow)(nil),   // 19: tessaly.logentry.v1.SweepCursorRow
+	(MutationType)(0),          // 0: tessaly.logentry.v1.MutationType
+	(OperationType)(0),         // 1: tessaly.logentry.v1.OperationType
+	(*Entry)(nil),              // 2: tessaly.logentry.v1.Entry
+	(*Mutation)(nil),           // 3: tessaly.logentry.v1.Mutation
+	(*OperationRecord)(nil),    // 4: tessaly.logentry.v1.OperationRecord
+	(*Position)(nil),           // 5: tessaly.logentry.v1.Position
+	(*Row)(nil),                // 6: tessaly.logentry.v1.Row
+	(*AccountRow)(nil),         // 7: tessaly.logentry.v1.AccountRow
+	(*TokenRow)(nil),           // 8: tessaly.logentry.v1.TokenRow
+	(*TokenMarkerRow)(nil),     // 9: tessaly.logentry.v1.TokenMarkerRow
+	(*RevocationRow)(nil),      // 10: tessaly.logentry.v1.RevocationRow
+	(*WatermarkRow)(nil),       // 11: tessaly.logentry.v1.WatermarkRow
+	(*RecoveryRow)(nil),        // 12: tessaly.logentry.v1.RecoveryRow
+	(*HistoryEnd)(nil),         // 13: tessaly.logentry.v1.HistoryEnd
+	(*DiscontinuitiesRow)(nil), // 14: tessaly.logentry.v1.DiscontinuitiesRow
+	(*Discontinuity)(nil),      // 15: tessaly.logentry.v1.Discontinuity
+	(*RosterRow)(nil),          // 16: tessaly.logentry.v1.RosterRow
+	(*RequestRow)(nil),         // 17: tessaly.logentry.v1.RequestRow
+	(*RequestResult)(nil),      // 18: tessaly.logentry.v1.RequestResult
+	(*QuotaRow)(nil),           // 19: tessaly.logentry.v1.QuotaRow
+	(*PrefixLengthsRow)(nil),   // 20: tessaly.logentry.v1.PrefixLengthsRow
+	(*SweepCursorRow)(nil),     // 21: tessaly.logentry.v1.SweepCursorRow
 }
 var file_internal_core_logentry_entry_proto_depIdxs = []int32{
 	3,  // 0: tessaly.logentry.v1.Entry.mutations:type_name -> tessaly.logentry.v1.Mutation
@@ -1724,12 +1861,13 @@ var file_internal_core_logentry_entry_proto_depIdxs = []int32{
 	13, // 4: tessaly.logentry.v1.RecoveryRow.source_end:type_name -> tessaly.logentry.v1.HistoryEnd
 	12, // 5: tessaly.logentry.v1.RecoveryRow.earlier_recoveries:type_name -> tessaly.logentry.v1.RecoveryRow
 	5,  // 6: tessaly.logentry.v1.HistoryEnd.position:type_name -> tessaly.logentry.v1.Position
-	16, // 7: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 7: tessaly.logentry.v1.DiscontinuitiesRow.discontinuities:type_name -> tessaly.logentry.v1.Discontinuity
+	18, // 8: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_logentry_entry_proto_init() }
@@ -1743,7 +1881,7 @@ func file_internal_core_logentry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_logentry_entry_proto_rawDesc), len(file_internal_core_logentry_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
