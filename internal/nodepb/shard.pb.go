@@ -127,8 +127,10 @@ type WriteRequest struct {
 	// The version of the gateway's topology when the write reached it. If the shard's epoch is higher, the call fails with
 	// DEADLINE_EXCEEDED. Zero sets no limit.
 	ArrivalTopologyVersion uint64 `protobuf:"varint,15,opt,name=arrival_topology_version,json=arrivalTopologyVersion,proto3" json:"arrival_topology_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// When the Go client generated the request's new token IDs, in Unix nanoseconds. Zero if the caller may have used them before.
+	TokenGenerationTime int64 `protobuf:"fixed64,27,opt,name=token_generation_time,json=tokenGenerationTime,proto3" json:"token_generation_time,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -234,6 +236,13 @@ func (x *WriteRequest) GetAuthorizationDeadline() int64 {
 func (x *WriteRequest) GetArrivalTopologyVersion() uint64 {
 	if x != nil {
 		return x.ArrivalTopologyVersion
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetTokenGenerationTime() int64 {
+	if x != nil {
+		return x.TokenGenerationTime
 	}
 	return 0
 }
@@ -1504,9 +1513,11 @@ type SnapshotChunk struct {
 	Position *logentry.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Rows     []*logentry.Row    `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Further rows, as logentry.RowPacker encodes them.
-	PackedRows    []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackedRows []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
+	// Set in the first chunk of a validity snapshot.
+	Discontinuities *logentry.DiscontinuitiesRow `protobuf:"bytes,8,opt,name=discontinuities,proto3" json:"discontinuities,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -1556,6 +1567,13 @@ func (x *SnapshotChunk) GetRows() []*logentry.Row {
 func (x *SnapshotChunk) GetPackedRows() []byte {
 	if x != nil {
 		return x.PackedRows
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetDiscontinuities() *logentry.DiscontinuitiesRow {
+	if x != nil {
+		return x.Discontinuities
 	}
 	return nil
 }
@@ -2752,7 +2770,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x124\n" +
 	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\x123\n" +
-	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\"\xff\x03\n" +
+	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\"\xb3\x04\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -2768,7 +2786,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\vindex_usage\x18\t \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\n" +
 	"indexUsage\x125\n" +
 	"\x16authorization_deadline\x18\f \x01(\x10R\x15authorizationDeadline\x128\n" +
-	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\"G\n" +
+	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\x122\n" +
+	"\x15token_generation_time\x18\x1b \x01(\x10R\x13tokenGenerationTime\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -2872,12 +2891,13 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x18ReportIndexUsageResponse\"W\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
-	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\x99\x01\n" +
+	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\xec\x01\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
-	"packedRows\"\x9a\x04\n" +
+	"packedRows\x12Q\n" +
+	"\x0fdiscontinuities\x18\b \x01(\v2'.tessaly.logentry.v1.DiscontinuitiesRowR\x0fdiscontinuities\"\x9a\x04\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
@@ -3005,60 +3025,61 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 
 var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_nodepb_shard_proto_goTypes = []any{
-	(*Principal)(nil),                 // 0: tessaly.node.v1.Principal
-	(*WriteRequest)(nil),              // 1: tessaly.node.v1.WriteRequest
-	(*IndexUsage)(nil),                // 2: tessaly.node.v1.IndexUsage
-	(*WriteResponse)(nil),             // 3: tessaly.node.v1.WriteResponse
-	(*WriteCalls)(nil),                // 4: tessaly.node.v1.WriteCalls
-	(*WriteCall)(nil),                 // 5: tessaly.node.v1.WriteCall
-	(*WriteReplies)(nil),              // 6: tessaly.node.v1.WriteReplies
-	(*WriteReply)(nil),                // 7: tessaly.node.v1.WriteReply
-	(*ReadRequest)(nil),               // 8: tessaly.node.v1.ReadRequest
-	(*ListAccountsQuery)(nil),         // 9: tessaly.node.v1.ListAccountsQuery
-	(*ListTokensQuery)(nil),           // 10: tessaly.node.v1.ListTokensQuery
-	(*ReadResponse)(nil),              // 11: tessaly.node.v1.ReadResponse
-	(*FindRequestIDRequest)(nil),      // 12: tessaly.node.v1.FindRequestIDRequest
-	(*RequestLookup)(nil),             // 13: tessaly.node.v1.RequestLookup
-	(*FindRequestIDResponse)(nil),     // 14: tessaly.node.v1.FindRequestIDResponse
-	(*ChargeRevocationsRequest)(nil),  // 15: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil), // 16: tessaly.node.v1.ChargeRevocationsResponse
-	(*ReportDebtsRequest)(nil),        // 17: tessaly.node.v1.ReportDebtsRequest
-	(*ChargeCounters)(nil),            // 18: tessaly.node.v1.ChargeCounters
-	(*ReportDebtsResponse)(nil),       // 19: tessaly.node.v1.ReportDebtsResponse
-	(*ReportIndexUsageRequest)(nil),   // 20: tessaly.node.v1.ReportIndexUsageRequest
-	(*ReportIndexUsageResponse)(nil),  // 21: tessaly.node.v1.ReportIndexUsageResponse
-	(*SnapshotRequest)(nil),           // 22: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),             // 23: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),             // 24: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                  // 25: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),           // 26: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),          // 27: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                // 28: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),              // 29: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),           // 30: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),              // 31: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),               // 32: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),            // 33: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                // 34: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),               // 35: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),           // 36: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),            // 37: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                     // 38: tessaly.node.v1.Grant
-	nil,                               // 39: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                               // 40: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                               // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                               // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	nil,                               // 43: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                               // 44: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                               // 45: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),              // 46: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),            // 47: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                  // 48: tessaly.v1.Error
-	(*v1.Account)(nil),                // 49: tessaly.v1.Account
-	(*v1.Token)(nil),                  // 50: tessaly.v1.Token
-	(*logentry.Position)(nil),         // 51: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),              // 52: tessaly.logentry.v1.Row
-	(*logentry.Mutation)(nil),         // 53: tessaly.logentry.v1.Mutation
+	(*Principal)(nil),                   // 0: tessaly.node.v1.Principal
+	(*WriteRequest)(nil),                // 1: tessaly.node.v1.WriteRequest
+	(*IndexUsage)(nil),                  // 2: tessaly.node.v1.IndexUsage
+	(*WriteResponse)(nil),               // 3: tessaly.node.v1.WriteResponse
+	(*WriteCalls)(nil),                  // 4: tessaly.node.v1.WriteCalls
+	(*WriteCall)(nil),                   // 5: tessaly.node.v1.WriteCall
+	(*WriteReplies)(nil),                // 6: tessaly.node.v1.WriteReplies
+	(*WriteReply)(nil),                  // 7: tessaly.node.v1.WriteReply
+	(*ReadRequest)(nil),                 // 8: tessaly.node.v1.ReadRequest
+	(*ListAccountsQuery)(nil),           // 9: tessaly.node.v1.ListAccountsQuery
+	(*ListTokensQuery)(nil),             // 10: tessaly.node.v1.ListTokensQuery
+	(*ReadResponse)(nil),                // 11: tessaly.node.v1.ReadResponse
+	(*FindRequestIDRequest)(nil),        // 12: tessaly.node.v1.FindRequestIDRequest
+	(*RequestLookup)(nil),               // 13: tessaly.node.v1.RequestLookup
+	(*FindRequestIDResponse)(nil),       // 14: tessaly.node.v1.FindRequestIDResponse
+	(*ChargeRevocationsRequest)(nil),    // 15: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil),   // 16: tessaly.node.v1.ChargeRevocationsResponse
+	(*ReportDebtsRequest)(nil),          // 17: tessaly.node.v1.ReportDebtsRequest
+	(*ChargeCounters)(nil),              // 18: tessaly.node.v1.ChargeCounters
+	(*ReportDebtsResponse)(nil),         // 19: tessaly.node.v1.ReportDebtsResponse
+	(*ReportIndexUsageRequest)(nil),     // 20: tessaly.node.v1.ReportIndexUsageRequest
+	(*ReportIndexUsageResponse)(nil),    // 21: tessaly.node.v1.ReportIndexUsageResponse
+	(*SnapshotRequest)(nil),             // 22: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),               // 23: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),               // 24: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                    // 25: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),             // 26: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),            // 27: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                  // 28: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),                // 29: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),             // 30: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),                // 31: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),                 // 32: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),              // 33: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                  // 34: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),                 // 35: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),             // 36: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),              // 37: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                       // 38: tessaly.node.v1.Grant
+	nil,                                 // 39: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                                 // 40: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                                 // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	nil,                                 // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                                 // 43: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                                 // 44: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                                 // 45: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),                // 46: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),              // 47: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                    // 48: tessaly.v1.Error
+	(*v1.Account)(nil),                  // 49: tessaly.v1.Account
+	(*v1.Token)(nil),                    // 50: tessaly.v1.Token
+	(*logentry.Position)(nil),           // 51: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),                // 52: tessaly.logentry.v1.Row
+	(*logentry.DiscontinuitiesRow)(nil), // 53: tessaly.logentry.v1.DiscontinuitiesRow
+	(*logentry.Mutation)(nil),           // 54: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
@@ -3086,46 +3107,47 @@ var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	44, // 22: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
 	51, // 23: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
 	52, // 24: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	32, // 25: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	29, // 26: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	30, // 27: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	31, // 28: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	25, // 29: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	28, // 30: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	45, // 31: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	34, // 32: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	35, // 33: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	38, // 34: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	37, // 35: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	53, // 36: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	18, // 37: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	18, // 38: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 39: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 40: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 41: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 42: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 43: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	15, // 44: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	17, // 45: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	20, // 46: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	22, // 47: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	24, // 48: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	26, // 49: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 50: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 51: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 52: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	14, // 53: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	16, // 54: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	19, // 55: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	21, // 56: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	23, // 57: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	33, // 58: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	27, // 59: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	50, // [50:60] is the sub-list for method output_type
-	40, // [40:50] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	53, // 25: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	32, // 26: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	29, // 27: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	30, // 28: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	31, // 29: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	25, // 30: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	28, // 31: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	45, // 32: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	34, // 33: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	35, // 34: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	38, // 35: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	37, // 36: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	54, // 37: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	18, // 38: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	18, // 39: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 40: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 41: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 42: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 43: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 44: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	15, // 45: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	17, // 46: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	20, // 47: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	22, // 48: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	24, // 49: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	26, // 50: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 51: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 52: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 53: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	14, // 54: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	16, // 55: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	19, // 56: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	21, // 57: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	23, // 58: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	33, // 59: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	27, // 60: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	51, // [51:61] is the sub-list for method output_type
+	41, // [41:51] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
