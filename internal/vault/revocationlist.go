@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -47,6 +48,12 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 		return nil, status.Errorf(codes.InvalidArgument, "shard=%d, expected less than %d", request.GetShard(), shardCount)
 	case request.GetPrincipal() == "" || !request.GetStartTime().IsValid() || !request.GetEndTime().IsValid():
 		return nil, status.Error(codes.InvalidArgument, "principal, start_time and end_time are required")
+	}
+	// Vault copies and stores are the principals of the revocations that they send after a recovery.
+	kind, name, _ := strings.Cut(request.GetPrincipal(), ":")
+	isRecoverySource := (kind == "vault" || kind == "store") && name != ""
+	if err := registry.ValidatePrincipalName(request.GetPrincipal()); err != nil && !isRecoverySource {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return callShardOwner(ctx, a.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.RevocationPage, error) {
 		page, err := listRevocations(ctx, shard, request)

@@ -67,6 +67,7 @@ func ApplyRestoreSteps(reader Reader, environment Environment, request *nodepb.A
 		steps = steps[count:]
 	}
 	job.State = tessalyv1.RestoreState_RESTORE_STATE_APPLYING
+	r.splitLargeReport(job)
 	r.putJob(job)
 	return r.buildOutcome(nil, job)
 }

@@ -51,15 +51,15 @@ func ValidateRestoreSpecification(specification *tessalyv1.RestoreSpecification)
 		principals = append(slices.Clip(principals), filter)
 	}
 	for _, principal := range principals {
-		if err := validatePrincipalName(principal); err != nil {
+		if err := ValidatePrincipalName(principal); err != nil {
 			return NameRange{}, err
 		}
 	}
 	return ResolveKeyRange(specification.GetRange())
 }
 
-// validatePrincipalName rejects a name that no principal can have, because it would silently match none.
-func validatePrincipalName(principal string) error {
+// ValidatePrincipalName rejects a name that no principal can have, because it would silently match none.
+func ValidatePrincipalName(principal string) error {
 	if err := validateText("principal", principal, MaxPrincipalLength, labelAlphabet); err != nil {
 		return err
 	}
@@ -217,11 +217,11 @@ func GetRestoreJobs(reader Reader, environment Environment, request *nodepb.GetR
 		if err := ValidateJobID(jobID); err != nil {
 			return r.buildOutcome(err)
 		}
-		return r.buildOutcome(nil, r.getJob(jobID))
+		return r.buildOutcome(nil, r.joinReportParts(r.getJob(jobID)))
 	}
 	var jobs []*logentry.RestoreJobRow
 	for _, fence := range slices.Concat(r.getFences(), r.getBlocks()) {
-		jobs = append(jobs, r.getJob(fence.GetJobId()))
+		jobs = append(jobs, r.joinReportParts(r.getJob(fence.GetJobId())))
 	}
 	return r.buildOutcome(nil, jobs...)
 }
@@ -271,6 +271,7 @@ func CancelRestoreJob(reader Reader, environment Environment, request *nodepb.Ca
 
 func (r *restorer) closeJob(job *logentry.RestoreJobRow, state tessalyv1.RestoreState) {
 	if IsRestoreJobOpen(job) {
+		r.joinReportParts(job)
 		r.replaceFences(deleteJobFence(r.getFences(), job), r.getBlocks())
 		r.deleteRange(logentry.FencedWriteKey(job.GetFenceSequence(), nil), logentry.FencedWriteKey(job.GetFenceSequence()+1, nil))
 	}
