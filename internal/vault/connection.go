@@ -33,7 +33,7 @@ func Dial(credentials *pki.Credentials, name, address string) (*grpc.ClientConn,
 // DialWithConfig is Dial for the nodes that tlsConfig accepts.
 func DialWithConfig(credentials *pki.Credentials, tlsConfig *tls.Config, address string) (*grpc.ClientConn, error) {
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.TransportCredentials(tlsConfig)),
+		grpc.WithTransportCredentials(alertReportingCredentials{credentials.TransportCredentials(tlsConfig)}),
 		grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},

@@ -19,35 +19,44 @@ const (
 	approvalSuffix        = ".json"
 )
 
-// loadApprovals creates directory if need be, and returns the approvals in it.
-func loadApprovals(directory string) ([]*vaultv1.RestoreApproval, error) {
+// loadApprovals creates directory if need be, and returns the approvals in it. unreadable has the error of each other file by job ID.
+func loadApprovals(directory string) (approvals []*vaultv1.RestoreApproval, unreadable map[string]error, err error) {
 	if err := objectstore.CreateDirectory(vfs.Default, directory); err != nil {
-		return nil, fmt.Errorf("create approval directory: %w", err)
+		return nil, nil, fmt.Errorf("create approval directory: %w", err)
 	}
 	entries, err := os.ReadDir(directory)
 	if err != nil {
-		return nil, fmt.Errorf("list approvals: %w", err)
+		return nil, nil, fmt.Errorf("list approvals: %w", err)
 	}
-	var approvals []*vaultv1.RestoreApproval
+	unreadable = map[string]error{}
 	for _, entry := range entries {
 		// A crash can leave a temporary file, which has another suffix.
-		if !strings.HasSuffix(entry.Name(), approvalSuffix) {
+		jobID, isApproval := strings.CutSuffix(entry.Name(), approvalSuffix)
+		if !isApproval {
 			continue
 		}
-		path, approval := filepath.Join(directory, entry.Name()), new(vaultv1.RestoreApproval)
-		encoded, err := os.ReadFile(path)
-		if err == nil {
-			err = protojson.Unmarshal(encoded, approval)
+		if approval, err := readApproval(filepath.Join(directory, entry.Name())); err != nil {
+			unreadable[jobID] = err
+		} else {
+			approvals = append(approvals, approval)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("read approval: path=%s: %w", path, err)
-		}
-		if version := approval.GetFormatVersion(); version != approvalFormatVersion {
-			return nil, fmt.Errorf("read approval: path=%s has format_version=%d, expected %d", path, version, approvalFormatVersion)
-		}
-		approvals = append(approvals, approval)
 	}
-	return approvals, nil
+	return approvals, unreadable, nil
+}
+
+func readApproval(path string) (*vaultv1.RestoreApproval, error) {
+	approval := new(vaultv1.RestoreApproval)
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = protojson.Unmarshal(encoded, approval)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read approval: path=%s: %w", path, err)
+	}
+	if version := approval.GetFormatVersion(); version != approvalFormatVersion {
+		return nil, fmt.Errorf("read approval: path=%s has format_version=%d, expected %d", path, version, approvalFormatVersion)
+	}
+	return approval, nil
 }
 
 // saveApproval durably creates or replaces the file of an approval, whose job ID must be valid. The file stays

@@ -16,7 +16,7 @@ func FuzzLoadApprovals(f *testing.F) {
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, content []byte) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "job"+approvalSuffix), content, 0o600))
-		if approvals, err := loadApprovals(directory); err == nil {
+		if approvals, unreadable, err := loadApprovals(directory); err == nil && len(unreadable) == 0 {
 			require.Len(t, approvals, 1)
 			require.EqualValues(t, approvalFormatVersion, approvals[0].GetFormatVersion())
 		}

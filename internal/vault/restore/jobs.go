@@ -69,6 +69,7 @@ func (m *Manager) CancelRestore(ctx context.Context, jobID, operator string) (*t
 // and that this node's history can serve it. It then records the approval durably, and Run applies the job. The
 // error wraps history.ErrNotCovered if the history of a shard does not cover the target time.
 func (m *Manager) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRestoreRequest, operator string) error {
+	defer m.retainTargetTime(request)()
 	jobs, err := m.readJobs(ctx, request.GetJobId())
 	if err != nil {
 		return err

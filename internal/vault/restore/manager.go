@@ -43,10 +43,14 @@ type Manager struct {
 	mergeSlots *semaphore.Weighted
 	// wake tells Run that jobs has a new element.
 	wake chan struct{}
+	// unreadableApprovals is constant, and has the error of each approval that NewManager could not read, by job ID.
+	unreadableApprovals map[string]error
 
-	// mutex guards jobs and their fields, and serializes writes to Directory.
+	// mutex guards pendingApprovals, jobs and their fields, and serializes writes to Directory.
 	mutex sync.Mutex
 	jobs  map[string]*approvedJob
+	// pendingApprovals is the set of the requests that ApproveRestore is handling.
+	pendingApprovals map[*vaultv1.ApproveRestoreRequest]struct{}
 }
 
 // approvedJob is an approval and the condition of its runners.
@@ -60,13 +64,17 @@ type approvedJob struct {
 
 // NewManager loads the approvals. It applies none before Run.
 func NewManager(options Options) (*Manager, error) {
-	approvals, err := loadApprovals(options.Directory)
+	approvals, unreadable, err := loadApprovals(options.Directory)
 	if err != nil {
 		return nil, err
 	}
 	m := &Manager{
 		options: options, transferSlots: semaphore.NewWeighted(maxParallelShards), mergeSlots: semaphore.NewWeighted(maxParallelShards),
 		wake: make(chan struct{}, 1), jobs: map[string]*approvedJob{},
+		unreadableApprovals: unreadable, pendingApprovals: map[*vaultv1.ApproveRestoreRequest]struct{}{},
+	}
+	for jobID, err := range unreadable {
+		options.Logger.Error("an approval is unreadable; if its job is still open, approve it again", "job_id", jobID, "error", err)
 	}
 	for _, approval := range approvals {
 		m.addJob(approval)
@@ -150,7 +158,9 @@ func (m *Manager) GetApproval(jobID string) *vaultv1.GetApprovalResponse {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	job, found := m.jobs[jobID]
-	if !found {
+	if err := m.unreadableApprovals[jobID]; !found && err != nil {
+		return &vaultv1.GetApprovalResponse{Problems: []string{err.Error()}}
+	} else if !found {
 		return new(vaultv1.GetApprovalResponse)
 	}
 	response := &vaultv1.GetApprovalResponse{Approval: job.approval}
