@@ -34,8 +34,10 @@ type Principal struct {
 	RevocationsPerMinute uint32   `protobuf:"varint,4,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
 	// Zero is unlimited.
 	WriteBytesPerMinute uint64 `protobuf:"varint,5,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The account of an admin token.
+	Account       string `protobuf:"bytes,10,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Principal) Reset() {
@@ -103,6 +105,13 @@ func (x *Principal) GetWriteBytesPerMinute() uint64 {
 	return 0
 }
 
+func (x *Principal) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
 type WriteRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -121,12 +130,16 @@ type WriteRequest struct {
 	FirstAttempt bool `protobuf:"varint,8,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// Absent while the gateway has not loaded the shard.
 	IndexUsage *IndexUsage `protobuf:"bytes,9,opt,name=index_usage,json=indexUsage,proto3" json:"index_usage,omitempty"`
-	// The time until which the gateway's check of an admin token authorizes an evaluation, in Unix nanoseconds. After it
+	// The time until which the gateway's check of the credential authorizes an evaluation, in Unix nanoseconds. After it
 	// the call fails with UNAVAILABLE. Zero sets no limit.
 	AuthorizationDeadline int64 `protobuf:"fixed64,12,opt,name=authorization_deadline,json=authorizationDeadline,proto3" json:"authorization_deadline,omitempty"`
 	// The version of the gateway's topology when the write reached it. If the shard's epoch is higher, the call fails with
 	// DEADLINE_EXCEEDED. Zero sets no limit.
 	ArrivalTopologyVersion uint64 `protobuf:"varint,15,opt,name=arrival_topology_version,json=arrivalTopologyVersion,proto3" json:"arrival_topology_version,omitempty"`
+	// A big-endian bit set of the indexes, in the caller's request, of the revocations of secrets that had no alias.
+	UnresolvedSecrets []byte `protobuf:"bytes,20,opt,name=unresolved_secrets,json=unresolvedSecrets,proto3" json:"unresolved_secrets,omitempty"`
+	// The caller chose request_id, and no attempt time bounds the delay of this attempt.
+	LacksAttemptTime bool `protobuf:"varint,21,opt,name=lacks_attempt_time,json=lacksAttemptTime,proto3" json:"lacks_attempt_time,omitempty"`
 	// When the Go client generated the request's new token IDs, in Unix nanoseconds. Zero if the caller may have used them before.
 	TokenGenerationTime int64 `protobuf:"fixed64,27,opt,name=token_generation_time,json=tokenGenerationTime,proto3" json:"token_generation_time,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -238,6 +251,20 @@ func (x *WriteRequest) GetArrivalTopologyVersion() uint64 {
 		return x.ArrivalTopologyVersion
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetUnresolvedSecrets() []byte {
+	if x != nil {
+		return x.UnresolvedSecrets
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetLacksAttemptTime() bool {
+	if x != nil {
+		return x.LacksAttemptTime
+	}
+	return false
 }
 
 func (x *WriteRequest) GetTokenGenerationTime() int64 {
@@ -950,9 +977,11 @@ func (x *ReadResponse) GetTruncated() bool {
 }
 
 type FindRequestIDRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Lookups       []*RequestLookup       `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shards  []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Lookups []*RequestLookup       `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	// Reservations that this store has granted to attempts which had no effect. They end before the look-ups.
+	Releases      []*RequestLookup `protobuf:"bytes,3,rep,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,12 +1030,21 @@ func (x *FindRequestIDRequest) GetLookups() []*RequestLookup {
 	return nil
 }
 
+func (x *FindRequestIDRequest) GetReleases() []*RequestLookup {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
 // RequestLookup has the fields of a WriteRequest that identify it.
 type RequestLookup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PrincipalName string                 `protobuf:"bytes,1,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
 	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Reserves the request ID for this fingerprint, in the store's memory.
+	Reserve       bool `protobuf:"varint,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,14 +1100,25 @@ func (x *RequestLookup) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *RequestLookup) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
+}
+
 type FindRequestIDResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// reused[i] is set if one of the shards has the request ID of lookups[i] with another fingerprint.
 	Reused []bool `protobuf:"varint,1,rep,packed,name=reused,proto3" json:"reused,omitempty"`
 	// Otherwise the answer may omit the latest writes.
 	LeadsAllShards bool `protobuf:"varint,2,opt,name=leads_all_shards,json=leadsAllShards,proto3" json:"leads_all_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// contended[i] is set if another fingerprint holds the reservation that lookups[i] asked for.
+	Contended []bool `protobuf:"varint,3,rep,packed,name=contended,proto3" json:"contended,omitempty"`
+	// The unresolved_secrets of the rows that set reused, by the index of the look-up.
+	UnresolvedSecrets map[uint32][]byte `protobuf:"bytes,4,rep,name=unresolved_secrets,json=unresolvedSecrets,proto3" json:"unresolved_secrets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FindRequestIDResponse) Reset() {
@@ -1116,6 +1165,135 @@ func (x *FindRequestIDResponse) GetLeadsAllShards() bool {
 	return false
 }
 
+func (x *FindRequestIDResponse) GetContended() []bool {
+	if x != nil {
+		return x.Contended
+	}
+	return nil
+}
+
+func (x *FindRequestIDResponse) GetUnresolvedSecrets() map[uint32][]byte {
+	if x != nil {
+		return x.UnresolvedSecrets
+	}
+	return nil
+}
+
+type CompleteRevocationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The leader evaluates no further write whose admin token was checked before this call, and belongs to one of these
+	// accounts or to one under the prefix.
+	Accounts []string `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Prefix   string   `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// With prefix: the revocation's commit time on this shard, and the one that its caller gets, in Unix nanoseconds.
+	ShardCommitTime    int64 `protobuf:"varint,4,opt,name=shard_commit_time,json=shardCommitTime,proto3" json:"shard_commit_time,omitempty"`
+	ReportedCommitTime int64 `protobuf:"varint,5,opt,name=reported_commit_time,json=reportedCommitTime,proto3" json:"reported_commit_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CompleteRevocationRequest) Reset() {
+	*x = CompleteRevocationRequest{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteRevocationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteRevocationRequest) ProtoMessage() {}
+
+func (x *CompleteRevocationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteRevocationRequest.ProtoReflect.Descriptor instead.
+func (*CompleteRevocationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CompleteRevocationRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CompleteRevocationRequest) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *CompleteRevocationRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *CompleteRevocationRequest) GetShardCommitTime() int64 {
+	if x != nil {
+		return x.ShardCommitTime
+	}
+	return 0
+}
+
+func (x *CompleteRevocationRequest) GetReportedCommitTime() int64 {
+	if x != nil {
+		return x.ReportedCommitTime
+	}
+	return 0
+}
+
+type CompleteRevocationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteRevocationResponse) Reset() {
+	*x = CompleteRevocationResponse{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteRevocationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteRevocationResponse) ProtoMessage() {}
+
+func (x *CompleteRevocationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteRevocationResponse.ProtoReflect.Descriptor instead.
+func (*CompleteRevocationResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+}
+
 type ChargeRevocationsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1127,7 +1305,7 @@ type ChargeRevocationsRequest struct {
 
 func (x *ChargeRevocationsRequest) Reset() {
 	*x = ChargeRevocationsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1317,7 @@ func (x *ChargeRevocationsRequest) String() string {
 func (*ChargeRevocationsRequest) ProtoMessage() {}
 
 func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1330,7 @@ func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChargeRevocationsRequest) GetShard() uint32 {
@@ -1186,7 +1364,7 @@ type ChargeRevocationsResponse struct {
 
 func (x *ChargeRevocationsResponse) Reset() {
 	*x = ChargeRevocationsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1376,7 @@ func (x *ChargeRevocationsResponse) String() string {
 func (*ChargeRevocationsResponse) ProtoMessage() {}
 
 func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1389,7 @@ func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChargeRevocationsResponse) GetError() *v1.Error {
@@ -1236,7 +1414,7 @@ type ReportDebtsRequest struct {
 
 func (x *ReportDebtsRequest) Reset() {
 	*x = ReportDebtsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1426,7 @@ func (x *ReportDebtsRequest) String() string {
 func (*ReportDebtsRequest) ProtoMessage() {}
 
 func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1439,7 @@ func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsRequest.ProtoReflect.Descriptor instead.
 func (*ReportDebtsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportDebtsRequest) GetRevocationDebts() map[string]float64 {
@@ -1302,7 +1480,7 @@ type ChargeCounters struct {
 
 func (x *ChargeCounters) Reset() {
 	*x = ChargeCounters{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1492,7 @@ func (x *ChargeCounters) String() string {
 func (*ChargeCounters) ProtoMessage() {}
 
 func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1505,7 @@ func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeCounters.ProtoReflect.Descriptor instead.
 func (*ChargeCounters) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChargeCounters) GetSeconds() map[uint64]float64 {
@@ -1345,7 +1523,7 @@ type ReportDebtsResponse struct {
 
 func (x *ReportDebtsResponse) Reset() {
 	*x = ReportDebtsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1535,7 @@ func (x *ReportDebtsResponse) String() string {
 func (*ReportDebtsResponse) ProtoMessage() {}
 
 func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1548,7 @@ func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsResponse.ProtoReflect.Descriptor instead.
 func (*ReportDebtsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 type ReportIndexUsageRequest struct {
@@ -1383,7 +1561,7 @@ type ReportIndexUsageRequest struct {
 
 func (x *ReportIndexUsageRequest) Reset() {
 	*x = ReportIndexUsageRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1573,7 @@ func (x *ReportIndexUsageRequest) String() string {
 func (*ReportIndexUsageRequest) ProtoMessage() {}
 
 func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1586,7 @@ func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportIndexUsageRequest) GetUsages() map[uint32]*IndexUsage {
@@ -1426,7 +1604,7 @@ type ReportIndexUsageResponse struct {
 
 func (x *ReportIndexUsageResponse) Reset() {
 	*x = ReportIndexUsageResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1616,7 @@ func (x *ReportIndexUsageResponse) String() string {
 func (*ReportIndexUsageResponse) ProtoMessage() {}
 
 func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1629,7 @@ func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 type SnapshotRequest struct {
@@ -1465,7 +1643,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1655,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1668,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -1522,7 +1700,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1712,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1725,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -1604,7 +1782,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1794,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1807,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -1718,7 +1896,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1908,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1921,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogProbe) GetShard() uint32 {
@@ -1804,7 +1982,7 @@ type LogProbeRequest struct {
 
 func (x *LogProbeRequest) Reset() {
 	*x = LogProbeRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1994,7 @@ func (x *LogProbeRequest) String() string {
 func (*LogProbeRequest) ProtoMessage() {}
 
 func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2007,7 @@ func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
 func (*LogProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogProbeRequest) GetProbes() []*LogProbe {
@@ -1854,7 +2032,7 @@ type LogProbeResponse struct {
 
 func (x *LogProbeResponse) Reset() {
 	*x = LogProbeResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2044,7 @@ func (x *LogProbeResponse) String() string {
 func (*LogProbeResponse) ProtoMessage() {}
 
 func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2057,7 @@ func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
 func (*LogProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogProbeResponse) GetReplies() []*ProbeReply {
@@ -1924,7 +2102,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2114,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2127,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -2040,7 +2218,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2230,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2243,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -2114,7 +2292,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2304,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2317,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -2177,7 +2355,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2367,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2380,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -2251,7 +2429,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2441,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2454,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -2313,7 +2491,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2503,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2516,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -2403,7 +2581,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2593,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2606,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -2479,7 +2657,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2669,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2682,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -2587,7 +2765,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2777,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2790,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -2632,7 +2810,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2822,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2835,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -2690,7 +2868,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2880,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2893,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -2764,13 +2942,15 @@ var File_internal_nodepb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xbe\x01\n" +
+	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xd8\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x124\n" +
 	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\x123\n" +
-	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\"\xb3\x04\n" +
+	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\x12\x18\n" +
+	"\aaccount\x18\n" +
+	" \x01(\tR\aaccount\"\x90\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -2786,7 +2966,9 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\vindex_usage\x18\t \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\n" +
 	"indexUsage\x125\n" +
 	"\x16authorization_deadline\x18\f \x01(\x10R\x15authorizationDeadline\x128\n" +
-	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\x122\n" +
+	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\x12-\n" +
+	"\x12unresolved_secrets\x18\x14 \x01(\fR\x11unresolvedSecrets\x12,\n" +
+	"\x12lacks_attempt_time\x18\x15 \x01(\bR\x10lacksAttemptTime\x122\n" +
 	"\x15token_generation_time\x18\x1b \x01(\x10R\x13tokenGenerationTime\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
@@ -2841,18 +3023,32 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\baccounts\x18\x03 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12)\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12#\n" +
 	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\x12\x1c\n" +
-	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"h\n" +
+	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"\xa4\x01\n" +
 	"\x14FindRequestIDRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x128\n" +
-	"\alookups\x18\x02 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\alookups\"w\n" +
+	"\alookups\x18\x02 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\alookups\x12:\n" +
+	"\breleases\x18\x03 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\breleases\"\x91\x01\n" +
 	"\rRequestLookup\x12%\n" +
 	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\"Y\n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x18\n" +
+	"\areserve\x18\x04 \x01(\bR\areserve\"\xab\x02\n" +
 	"\x15FindRequestIDResponse\x12\x16\n" +
 	"\x06reused\x18\x01 \x03(\bR\x06reused\x12(\n" +
-	"\x10leads_all_shards\x18\x02 \x01(\bR\x0eleadsAllShards\"\x80\x01\n" +
+	"\x10leads_all_shards\x18\x02 \x01(\bR\x0eleadsAllShards\x12\x1c\n" +
+	"\tcontended\x18\x03 \x03(\bR\tcontended\x12l\n" +
+	"\x12unresolved_secrets\x18\x04 \x03(\v2=.tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntryR\x11unresolvedSecrets\x1aD\n" +
+	"\x16UnresolvedSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x19CompleteRevocationRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\baccounts\x18\x02 \x03(\tR\baccounts\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12*\n" +
+	"\x11shard_commit_time\x18\x04 \x01(\x03R\x0fshardCommitTime\x120\n" +
+	"\x14reported_commit_time\x18\x05 \x01(\x03R\x12reportedCommitTime\"\x1c\n" +
+	"\x1aCompleteRevocationResponse\"\x80\x01\n" +
 	"\x18ChargeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x14\n" +
@@ -2998,12 +3194,13 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12%\n" +
 	"\x0elease_duration\x18\x05 \x01(\x03R\rleaseDuration\x12\x1f\n" +
 	"\vleader_time\x18\x06 \x01(\x03R\n" +
-	"leaderTime2\xfa\x06\n" +
+	"leaderTime2\xe9\a\n" +
 	"\fShardService\x12F\n" +
 	"\x05Write\x12\x1d.tessaly.node.v1.WriteRequest\x1a\x1e.tessaly.node.v1.WriteResponse\x12M\n" +
 	"\vWriteStream\x12\x1b.tessaly.node.v1.WriteCalls\x1a\x1d.tessaly.node.v1.WriteReplies(\x010\x01\x12C\n" +
 	"\x04Read\x12\x1c.tessaly.node.v1.ReadRequest\x1a\x1d.tessaly.node.v1.ReadResponse\x12^\n" +
-	"\rFindRequestID\x12%.tessaly.node.v1.FindRequestIDRequest\x1a&.tessaly.node.v1.FindRequestIDResponse\x12j\n" +
+	"\rFindRequestID\x12%.tessaly.node.v1.FindRequestIDRequest\x1a&.tessaly.node.v1.FindRequestIDResponse\x12m\n" +
+	"\x12CompleteRevocation\x12*.tessaly.node.v1.CompleteRevocationRequest\x1a+.tessaly.node.v1.CompleteRevocationResponse\x12j\n" +
 	"\x11ChargeRevocations\x12).tessaly.node.v1.ChargeRevocationsRequest\x1a*.tessaly.node.v1.ChargeRevocationsResponse\x12X\n" +
 	"\vReportDebts\x12#.tessaly.node.v1.ReportDebtsRequest\x1a$.tessaly.node.v1.ReportDebtsResponse\x12g\n" +
 	"\x10ReportIndexUsage\x12(.tessaly.node.v1.ReportIndexUsageRequest\x1a).tessaly.node.v1.ReportIndexUsageResponse\x12Z\n" +
@@ -3023,7 +3220,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                   // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),                // 1: tessaly.node.v1.WriteRequest
@@ -3040,114 +3237,121 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*FindRequestIDRequest)(nil),        // 12: tessaly.node.v1.FindRequestIDRequest
 	(*RequestLookup)(nil),               // 13: tessaly.node.v1.RequestLookup
 	(*FindRequestIDResponse)(nil),       // 14: tessaly.node.v1.FindRequestIDResponse
-	(*ChargeRevocationsRequest)(nil),    // 15: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil),   // 16: tessaly.node.v1.ChargeRevocationsResponse
-	(*ReportDebtsRequest)(nil),          // 17: tessaly.node.v1.ReportDebtsRequest
-	(*ChargeCounters)(nil),              // 18: tessaly.node.v1.ChargeCounters
-	(*ReportDebtsResponse)(nil),         // 19: tessaly.node.v1.ReportDebtsResponse
-	(*ReportIndexUsageRequest)(nil),     // 20: tessaly.node.v1.ReportIndexUsageRequest
-	(*ReportIndexUsageResponse)(nil),    // 21: tessaly.node.v1.ReportIndexUsageResponse
-	(*SnapshotRequest)(nil),             // 22: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),               // 23: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),               // 24: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                    // 25: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),             // 26: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),            // 27: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                  // 28: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),                // 29: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),             // 30: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),                // 31: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),                 // 32: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),              // 33: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                  // 34: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),                 // 35: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),             // 36: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),              // 37: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                       // 38: tessaly.node.v1.Grant
-	nil,                                 // 39: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                                 // 40: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                                 // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                                 // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	nil,                                 // 43: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                                 // 44: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                                 // 45: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),                // 46: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),              // 47: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                    // 48: tessaly.v1.Error
-	(*v1.Account)(nil),                  // 49: tessaly.v1.Account
-	(*v1.Token)(nil),                    // 50: tessaly.v1.Token
-	(*logentry.Position)(nil),           // 51: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),                // 52: tessaly.logentry.v1.Row
-	(*logentry.DiscontinuitiesRow)(nil), // 53: tessaly.logentry.v1.DiscontinuitiesRow
-	(*logentry.Mutation)(nil),           // 54: tessaly.logentry.v1.Mutation
+	(*CompleteRevocationRequest)(nil),   // 15: tessaly.node.v1.CompleteRevocationRequest
+	(*CompleteRevocationResponse)(nil),  // 16: tessaly.node.v1.CompleteRevocationResponse
+	(*ChargeRevocationsRequest)(nil),    // 17: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil),   // 18: tessaly.node.v1.ChargeRevocationsResponse
+	(*ReportDebtsRequest)(nil),          // 19: tessaly.node.v1.ReportDebtsRequest
+	(*ChargeCounters)(nil),              // 20: tessaly.node.v1.ChargeCounters
+	(*ReportDebtsResponse)(nil),         // 21: tessaly.node.v1.ReportDebtsResponse
+	(*ReportIndexUsageRequest)(nil),     // 22: tessaly.node.v1.ReportIndexUsageRequest
+	(*ReportIndexUsageResponse)(nil),    // 23: tessaly.node.v1.ReportIndexUsageResponse
+	(*SnapshotRequest)(nil),             // 24: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),               // 25: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),               // 26: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                    // 27: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),             // 28: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),            // 29: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                  // 30: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),                // 31: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),             // 32: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),                // 33: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),                 // 34: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),              // 35: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                  // 36: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),                 // 37: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),             // 38: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),              // 39: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                       // 40: tessaly.node.v1.Grant
+	nil,                                 // 41: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	nil,                                 // 42: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                                 // 43: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                                 // 44: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	nil,                                 // 45: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                                 // 46: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                                 // 47: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                                 // 48: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),                // 49: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),              // 50: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                    // 51: tessaly.v1.Error
+	(*v1.Account)(nil),                  // 52: tessaly.v1.Account
+	(*v1.Token)(nil),                    // 53: tessaly.v1.Token
+	(*logentry.Position)(nil),           // 54: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),                // 55: tessaly.logentry.v1.Row
+	(*logentry.DiscontinuitiesRow)(nil), // 56: tessaly.logentry.v1.DiscontinuitiesRow
+	(*logentry.Mutation)(nil),           // 57: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	46, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	49, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	47, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	50, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	47, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	50, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	48, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	49, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	50, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	51, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	52, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	53, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	13, // 14: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
-	0,  // 15: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	48, // 16: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	39, // 17: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	40, // 18: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	41, // 19: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	42, // 20: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	43, // 21: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	44, // 22: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	51, // 23: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	52, // 24: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	53, // 25: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
-	32, // 26: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	29, // 27: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	30, // 28: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	31, // 29: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	25, // 30: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	28, // 31: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	45, // 32: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	34, // 33: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	35, // 34: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	38, // 35: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	37, // 36: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	54, // 37: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	18, // 38: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	18, // 39: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 40: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 41: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 42: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 43: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 44: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	15, // 45: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	17, // 46: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	20, // 47: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	22, // 48: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	24, // 49: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	26, // 50: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 51: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 52: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 53: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	14, // 54: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	16, // 55: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	19, // 56: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	21, // 57: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	23, // 58: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	33, // 59: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	27, // 60: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	51, // [51:61] is the sub-list for method output_type
-	41, // [41:51] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	13, // 15: tessaly.node.v1.FindRequestIDRequest.releases:type_name -> tessaly.node.v1.RequestLookup
+	41, // 16: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	0,  // 17: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	51, // 18: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	42, // 19: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	43, // 20: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	44, // 21: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	45, // 22: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	46, // 23: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	47, // 24: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	54, // 25: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	55, // 26: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	56, // 27: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	34, // 28: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	31, // 29: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	32, // 30: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	33, // 31: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	27, // 32: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	30, // 33: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	48, // 34: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	36, // 35: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	37, // 36: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	40, // 37: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	39, // 38: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	57, // 39: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	20, // 40: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	20, // 41: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 42: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 43: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 44: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 45: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 46: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	15, // 47: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
+	17, // 48: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	19, // 49: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	22, // 50: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	24, // 51: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	26, // 52: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	28, // 53: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 54: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 55: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 56: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	14, // 57: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	16, // 58: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
+	18, // 59: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	21, // 60: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	23, // 61: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	25, // 62: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	35, // 63: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	29, // 64: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	54, // [54:65] is the sub-list for method output_type
+	43, // [43:54] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3167,7 +3371,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	ShardService_WriteStream_FullMethodName          = "/tessaly.node.v1.ShardService/WriteStream"
 	ShardService_Read_FullMethodName                 = "/tessaly.node.v1.ShardService/Read"
 	ShardService_FindRequestID_FullMethodName        = "/tessaly.node.v1.ShardService/FindRequestID"
+	ShardService_CompleteRevocation_FullMethodName   = "/tessaly.node.v1.ShardService/CompleteRevocation"
 	ShardService_ChargeRevocations_FullMethodName    = "/tessaly.node.v1.ShardService/ChargeRevocations"
 	ShardService_ReportDebts_FullMethodName          = "/tessaly.node.v1.ShardService/ReportDebts"
 	ShardService_ReportIndexUsage_FullMethodName     = "/tessaly.node.v1.ShardService/ReportIndexUsage"
@@ -49,8 +50,11 @@ type ShardServiceClient interface {
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
-	// FindRequestID reports whether another request has used a request ID. It writes nothing, and waits for no other store.
+	// FindRequestID reports whether another request has used or reserved a request ID. It writes no row, and waits for no other store.
 	FindRequestID(ctx context.Context, in *FindRequestIDRequest, opts ...grpc.CallOption) (*FindRequestIDResponse, error)
+	// CompleteRevocation tells a shard's leader of a committed write that withdraws access beyond its own shard. It returns
+	// once every write that the leader has evaluated before is released.
+	CompleteRevocation(ctx context.Context, in *CompleteRevocationRequest, opts ...grpc.CallOption) (*CompleteRevocationResponse, error)
 	// ChargeRevocations debits a principal's rate limit, which the leader of one shard keeps.
 	ChargeRevocations(ctx context.Context, in *ChargeRevocationsRequest, opts ...grpc.CallOption) (*ChargeRevocationsResponse, error)
 	// ReportDebts tells a store what principals have used of their rate limits at the calling store, so that a change
@@ -112,6 +116,16 @@ func (c *shardServiceClient) FindRequestID(ctx context.Context, in *FindRequestI
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FindRequestIDResponse)
 	err := c.cc.Invoke(ctx, ShardService_FindRequestID_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *shardServiceClient) CompleteRevocation(ctx context.Context, in *CompleteRevocationRequest, opts ...grpc.CallOption) (*CompleteRevocationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CompleteRevocationResponse)
+	err := c.cc.Invoke(ctx, ShardService_CompleteRevocation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -211,8 +225,11 @@ type ShardServiceServer interface {
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
-	// FindRequestID reports whether another request has used a request ID. It writes nothing, and waits for no other store.
+	// FindRequestID reports whether another request has used or reserved a request ID. It writes no row, and waits for no other store.
 	FindRequestID(context.Context, *FindRequestIDRequest) (*FindRequestIDResponse, error)
+	// CompleteRevocation tells a shard's leader of a committed write that withdraws access beyond its own shard. It returns
+	// once every write that the leader has evaluated before is released.
+	CompleteRevocation(context.Context, *CompleteRevocationRequest) (*CompleteRevocationResponse, error)
 	// ChargeRevocations debits a principal's rate limit, which the leader of one shard keeps.
 	ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error)
 	// ReportDebts tells a store what principals have used of their rate limits at the calling store, so that a change
@@ -248,6 +265,9 @@ func (UnimplementedShardServiceServer) Read(context.Context, *ReadRequest) (*Rea
 }
 func (UnimplementedShardServiceServer) FindRequestID(context.Context, *FindRequestIDRequest) (*FindRequestIDResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindRequestID not implemented")
+}
+func (UnimplementedShardServiceServer) CompleteRevocation(context.Context, *CompleteRevocationRequest) (*CompleteRevocationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompleteRevocation not implemented")
 }
 func (UnimplementedShardServiceServer) ChargeRevocations(context.Context, *ChargeRevocationsRequest) (*ChargeRevocationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChargeRevocations not implemented")
@@ -349,6 +369,24 @@ func _ShardService_FindRequestID_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ShardService_CompleteRevocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompleteRevocationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).CompleteRevocation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_CompleteRevocation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).CompleteRevocation(ctx, req.(*CompleteRevocationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ShardService_ChargeRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChargeRevocationsRequest)
 	if err := dec(in); err != nil {
@@ -446,6 +484,10 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindRequestID",
 			Handler:    _ShardService_FindRequestID_Handler,
+		},
+		{
+			MethodName: "CompleteRevocation",
+			Handler:    _ShardService_CompleteRevocation_Handler,
 		},
 		{
 			MethodName: "ChargeRevocations",

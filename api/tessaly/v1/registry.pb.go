@@ -1218,7 +1218,7 @@ type RevokeTokenRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	TokenId   string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Instead of token_id: the SHA-256 of a secret of another system, as in ImportedToken. If the secret is not imported
-	// yet, it never can be, and the caller needs tessaly:revoke without a prefix. The digest of a native token revokes nothing.
+	// yet, it never can be, and the caller needs tessaly:revoke without a prefix. A native token with this digest is revoked too.
 	ImportedSha256 string `protobuf:"bytes,3,opt,name=imported_sha256,json=importedSha256,proto3" json:"imported_sha256,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1395,9 +1395,11 @@ type WriteResult struct {
 	// Set only by ImportTokens.
 	ImportOutcome ImportOutcome `protobuf:"varint,7,opt,name=import_outcome,json=importOutcome,proto3,enum=tessaly.v1.ImportOutcome" json:"import_outcome,omitempty"`
 	// Set only between a store and a gateway.
-	ImportStep    *ImportStepResult `protobuf:"bytes,8,opt,name=import_step,json=importStep,proto3" json:"import_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportStep *ImportStepResult `protobuf:"bytes,8,opt,name=import_step,json=importStep,proto3" json:"import_step,omitempty"`
+	// Set only between a store and a gateway: the account whose admin tokens may have lost a permission to write.
+	WithdrawnAccount string `protobuf:"bytes,9,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -1484,6 +1486,13 @@ func (x *WriteResult) GetImportStep() *ImportStepResult {
 		return x.ImportStep
 	}
 	return nil
+}
+
+func (x *WriteResult) GetWithdrawnAccount() string {
+	if x != nil {
+		return x.WithdrawnAccount
+	}
+	return ""
 }
 
 // ImportedToken is a token whose secret another system generated.
@@ -2922,7 +2931,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokePrefixRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xe2\x02\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\x8f\x03\n" +
 	"\vWriteResult\x12;\n" +
 	"\vcommit_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12\x1a\n" +
@@ -2934,7 +2943,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12@\n" +
 	"\x0eimport_outcome\x18\a \x01(\x0e2\x19.tessaly.v1.ImportOutcomeR\rimportOutcome\x12=\n" +
 	"\vimport_step\x18\b \x01(\v2\x1c.tessaly.v1.ImportStepResultR\n" +
-	"importStep\"\xd0\x01\n" +
+	"importStep\x12+\n" +
+	"\x11withdrawn_account\x18\t \x01(\tR\x10withdrawnAccount\"\xd0\x01\n" +
 	"\rImportedToken\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x16\n" +

@@ -717,11 +717,13 @@ func (x *TokenRow) GetImported() bool {
 
 // TokenMarkerRow records that an ID was issued, and to which account.
 type TokenMarkerRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	AccountUid    uint64                 `protobuf:"fixed64,2,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Account    string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	AccountUid uint64                 `protobuf:"fixed64,2,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
+	// The sequence of a revocation that the ID's import removed, because its revoker_prefixes did not cover the account.
+	UnauthorizedRevocationSequence uint64 `protobuf:"varint,10,opt,name=unauthorized_revocation_sequence,json=unauthorizedRevocationSequence,proto3" json:"unauthorized_revocation_sequence,omitempty"`
+	unknownFields                  protoimpl.UnknownFields
+	sizeCache                      protoimpl.SizeCache
 }
 
 func (x *TokenMarkerRow) Reset() {
@@ -768,11 +770,20 @@ func (x *TokenMarkerRow) GetAccountUid() uint64 {
 	return 0
 }
 
+func (x *TokenMarkerRow) GetUnauthorizedRevocationSequence() uint64 {
+	if x != nil {
+		return x.UnauthorizedRevocationSequence
+	}
+	return 0
+}
+
 // RevocationRow is the value of every kind of revocation. One that names an account or a prefix
 // covers the records whose created_sequence is at most sequence.
 type RevocationRow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set if only principals with these prefixes have revoked a never-issued ID. Sorted.
+	RevokerPrefixes []string `protobuf:"bytes,10,rep,name=revoker_prefixes,json=revokerPrefixes,proto3" json:"revoker_prefixes,omitempty"`
 	// When the revocation of a name or prefix first committed, which orders it against another history with the same
 	// sequences. Zero for a token ID, and if an earlier release wrote the row.
 	CommitTime int64 `protobuf:"fixed64,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
@@ -817,6 +828,13 @@ func (x *RevocationRow) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *RevocationRow) GetRevokerPrefixes() []string {
+	if x != nil {
+		return x.RevokerPrefixes
+	}
+	return nil
 }
 
 func (x *RevocationRow) GetCommitTime() int64 {
@@ -1324,8 +1342,10 @@ type RequestRow struct {
 	Results     []*RequestResult       `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	// The refusals among the results are final for each attempt with an arrival time up to this one.
 	RefusedThrough int64 `protobuf:"fixed64,4,opt,name=refused_through,json=refusedThrough,proto3" json:"refused_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in the WriteRequest of the attempt that wrote the row.
+	UnresolvedSecrets []byte `protobuf:"bytes,5,opt,name=unresolved_secrets,json=unresolvedSecrets,proto3" json:"unresolved_secrets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RequestRow) Reset() {
@@ -1386,6 +1406,13 @@ func (x *RequestRow) GetRefusedThrough() int64 {
 	return 0
 }
 
+func (x *RequestRow) GetUnresolvedSecrets() []byte {
+	if x != nil {
+		return x.UnresolvedSecrets
+	}
+	return nil
+}
+
 // RequestResult is the result of one operation.
 type RequestResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1397,9 +1424,11 @@ type RequestResult struct {
 	ErrorReason  int32  `protobuf:"varint,4,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
 	ErrorMessage string `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// Replaces the row's commit time if a repeat of the request has committed the operation.
-	CommitTime    int64 `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitTime int64 `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// As in tessaly.v1.WriteResult.
+	WithdrawnAccount string `protobuf:"bytes,7,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RequestResult) Reset() {
@@ -1474,6 +1503,121 @@ func (x *RequestResult) GetCommitTime() int64 {
 	return 0
 }
 
+func (x *RequestResult) GetWithdrawnAccount() string {
+	if x != nil {
+		return x.WithdrawnAccount
+	}
+	return ""
+}
+
+// IssuanceHoldsRow delays the issuances under one prefix while other shards may still commit its revocation.
+type IssuanceHoldsRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         []*IssuanceHold        `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuanceHoldsRow) Reset() {
+	*x = IssuanceHoldsRow{}
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuanceHoldsRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuanceHoldsRow) ProtoMessage() {}
+
+func (x *IssuanceHoldsRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuanceHoldsRow.ProtoReflect.Descriptor instead.
+func (*IssuanceHoldsRow) Descriptor() ([]byte, []int) {
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *IssuanceHoldsRow) GetHolds() []*IssuanceHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+// IssuanceHold belongs to one revocation. Its times are Unix nanoseconds.
+type IssuanceHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revocation's commit time on this shard, and what the clocks said then.
+	CommitTime int64 `protobuf:"varint,1,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	ClockTime  int64 `protobuf:"varint,2,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
+	// The last commit time that no issuance may have.
+	EndTime       int64 `protobuf:"varint,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuanceHold) Reset() {
+	*x = IssuanceHold{}
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuanceHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuanceHold) ProtoMessage() {}
+
+func (x *IssuanceHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuanceHold.ProtoReflect.Descriptor instead.
+func (*IssuanceHold) Descriptor() ([]byte, []int) {
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *IssuanceHold) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *IssuanceHold) GetClockTime() int64 {
+	if x != nil {
+		return x.ClockTime
+	}
+	return 0
+}
+
+func (x *IssuanceHold) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
 // QuotaRow counts a principal's revocations of never-issued IDs in one time bucket.
 type QuotaRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1484,7 +1628,7 @@ type QuotaRow struct {
 
 func (x *QuotaRow) Reset() {
 	*x = QuotaRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1640,7 @@ func (x *QuotaRow) String() string {
 func (*QuotaRow) ProtoMessage() {}
 
 func (x *QuotaRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[17]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1653,7 @@ func (x *QuotaRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
 func (*QuotaRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QuotaRow) GetCount() uint32 {
@@ -1531,7 +1675,7 @@ type PrefixLengthsRow struct {
 
 func (x *PrefixLengthsRow) Reset() {
 	*x = PrefixLengthsRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[18]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1687,7 @@ func (x *PrefixLengthsRow) String() string {
 func (*PrefixLengthsRow) ProtoMessage() {}
 
 func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[18]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1700,7 @@ func (x *PrefixLengthsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixLengthsRow.ProtoReflect.Descriptor instead.
 func (*PrefixLengthsRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PrefixLengthsRow) GetLengths() []uint32 {
@@ -1583,7 +1727,7 @@ type SweepCursorRow struct {
 
 func (x *SweepCursorRow) Reset() {
 	*x = SweepCursorRow{}
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[19]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1739,7 @@ func (x *SweepCursorRow) String() string {
 func (*SweepCursorRow) ProtoMessage() {}
 
 func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_entry_proto_msgTypes[19]
+	mi := &file_internal_core_logentry_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1752,7 @@ func (x *SweepCursorRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCursorRow.ProtoReflect.Descriptor instead.
 func (*SweepCursorRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_logentry_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SweepCursorRow) GetMarkerKey() []byte {
@@ -1708,13 +1852,17 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x123\n" +
 	"\x16write_bytes_per_minute\x18\a \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
-	"\bimported\x18\b \x01(\bR\bimported\"K\n" +
+	"\bimported\x18\b \x01(\bR\bimported\"\x95\x01\n" +
 	"\x0eTokenMarkerRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
-	"accountUid\"j\n" +
+	"accountUid\x12H\n" +
+	" unauthorized_revocation_sequence\x18\n" +
+	" \x01(\x04R\x1eunauthorizedRevocationSequence\"\x95\x01\n" +
 	"\rRevocationRow\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
+	"\x10revoker_prefixes\x18\n" +
+	" \x03(\tR\x0frevokerPrefixes\x12\x1f\n" +
 	"\vcommit_time\x18\x04 \x01(\x10R\n" +
 	"commitTime\x12\x1c\n" +
 	"\treapplied\x18\x05 \x01(\bR\treapplied\"&\n" +
@@ -1763,14 +1911,15 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +
 	"\vlease_bound\x18\x02 \x01(\x03R\n" +
-	"leaseBound\"\xb6\x01\n" +
+	"leaseBound\"\xe5\x01\n" +
 	"\n" +
 	"RequestRow\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1f\n" +
 	"\vcommit_time\x18\x02 \x01(\x03R\n" +
 	"commitTime\x12<\n" +
 	"\aresults\x18\x03 \x03(\v2\".tessaly.logentry.v1.RequestResultR\aresults\x12'\n" +
-	"\x0frefused_through\x18\x04 \x01(\x10R\x0erefusedThrough\"\xd0\x01\n" +
+	"\x0frefused_through\x18\x04 \x01(\x10R\x0erefusedThrough\x12-\n" +
+	"\x12unresolved_secrets\x18\x05 \x01(\fR\x11unresolvedSecrets\"\xfd\x01\n" +
 	"\rRequestResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
@@ -1779,7 +1928,16 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\ferror_reason\x18\x04 \x01(\x05R\verrorReason\x12#\n" +
 	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12\x1f\n" +
 	"\vcommit_time\x18\x06 \x01(\x03R\n" +
-	"commitTime\" \n" +
+	"commitTime\x12+\n" +
+	"\x11withdrawn_account\x18\a \x01(\tR\x10withdrawnAccount\"K\n" +
+	"\x10IssuanceHoldsRow\x127\n" +
+	"\x05holds\x18\x01 \x03(\v2!.tessaly.logentry.v1.IssuanceHoldR\x05holds\"i\n" +
+	"\fIssuanceHold\x12\x1f\n" +
+	"\vcommit_time\x18\x01 \x01(\x03R\n" +
+	"commitTime\x12\x1d\n" +
+	"\n" +
+	"clock_time\x18\x02 \x01(\x03R\tclockTime\x12\x19\n" +
+	"\bend_time\x18\x03 \x01(\x03R\aendTime\" \n" +
 	"\bQuotaRow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\",\n" +
 	"\x10PrefixLengthsRow\x12\x18\n" +
@@ -1828,7 +1986,7 @@ func file_internal_core_logentry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_logentry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_core_logentry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_core_logentry_entry_proto_goTypes = []any{
 	(MutationType)(0),          // 0: tessaly.logentry.v1.MutationType
 	(OperationType)(0),         // 1: tessaly.logentry.v1.OperationType
@@ -1849,9 +2007,11 @@ var file_internal_core_logentry_entry_proto_goTypes = []any{
 	(*RosterRow)(nil),          // 16: tessaly.logentry.v1.RosterRow
 	(*RequestRow)(nil),         // 17: tessaly.logentry.v1.RequestRow
 	(*RequestResult)(nil),      // 18: tessaly.logentry.v1.RequestResult
-	(*QuotaRow)(nil),           // 19: tessaly.logentry.v1.QuotaRow
-	(*PrefixLengthsRow)(nil),   // 20: tessaly.logentry.v1.PrefixLengthsRow
-	(*SweepCursorRow)(nil),     // 21: tessaly.logentry.v1.SweepCursorRow
+	(*IssuanceHoldsRow)(nil),   // 19: tessaly.logentry.v1.IssuanceHoldsRow
+	(*IssuanceHold)(nil),       // 20: tessaly.logentry.v1.IssuanceHold
+	(*QuotaRow)(nil),           // 21: tessaly.logentry.v1.QuotaRow
+	(*PrefixLengthsRow)(nil),   // 22: tessaly.logentry.v1.PrefixLengthsRow
+	(*SweepCursorRow)(nil),     // 23: tessaly.logentry.v1.SweepCursorRow
 }
 var file_internal_core_logentry_entry_proto_depIdxs = []int32{
 	3,  // 0: tessaly.logentry.v1.Entry.mutations:type_name -> tessaly.logentry.v1.Mutation
@@ -1863,11 +2023,12 @@ var file_internal_core_logentry_entry_proto_depIdxs = []int32{
 	5,  // 6: tessaly.logentry.v1.HistoryEnd.position:type_name -> tessaly.logentry.v1.Position
 	15, // 7: tessaly.logentry.v1.DiscontinuitiesRow.discontinuities:type_name -> tessaly.logentry.v1.Discontinuity
 	18, // 8: tessaly.logentry.v1.RequestRow.results:type_name -> tessaly.logentry.v1.RequestResult
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 9: tessaly.logentry.v1.IssuanceHoldsRow.holds:type_name -> tessaly.logentry.v1.IssuanceHold
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_logentry_entry_proto_init() }
@@ -1881,7 +2042,7 @@ func file_internal_core_logentry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_logentry_entry_proto_rawDesc), len(file_internal_core_logentry_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
