@@ -555,7 +555,9 @@ type RestoreStep struct {
 	//	*RestoreStep_RemoveToken
 	//	*RestoreStep_RestoreAccount
 	//	*RestoreStep_RestoreToken
-	Action        isRestoreStep_Action `protobuf_oneof:"action"`
+	Action isRestoreStep_Action `protobuf_oneof:"action"`
+	// The UIDs of this name that one of the job's blocked tokens was issued to. The shard forgets that when the token expires.
+	BlockedUids   []uint64 `protobuf:"fixed64,6,rep,packed,name=blocked_uids,json=blockedUids,proto3" json:"blocked_uids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *RestoreStep) GetRestoreToken() *TokenRestoration {
 		if x, ok := x.Action.(*RestoreStep_RestoreToken); ok {
 			return x.RestoreToken
 		}
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetBlockedUids() []uint64 {
+	if x != nil {
+		return x.BlockedUids
 	}
 	return nil
 }
@@ -898,14 +907,15 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x18ApplyRestoreStepsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x122\n" +
-	"\x05steps\x18\x03 \x03(\v2\x1c.tessaly.node.v1.RestoreStepR\x05steps\"\xae\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x1c.tessaly.node.v1.RestoreStepR\x05steps\"\xd1\x02\n" +
 	"\vRestoreStep\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"target_uid\x18\x02 \x01(\x06R\ttargetUid\x12B\n" +
 	"\fremove_token\x18\x03 \x01(\v2\x1d.tessaly.node.v1.TokenRemovalH\x00R\vremoveToken\x12N\n" +
 	"\x0frestore_account\x18\x04 \x01(\v2#.tessaly.node.v1.AccountRestorationH\x00R\x0erestoreAccount\x12H\n" +
-	"\rrestore_token\x18\x05 \x01(\v2!.tessaly.node.v1.TokenRestorationH\x00R\frestoreTokenB\b\n" +
+	"\rrestore_token\x18\x05 \x01(\v2!.tessaly.node.v1.TokenRestorationH\x00R\frestoreToken\x12!\n" +
+	"\fblocked_uids\x18\x06 \x03(\x06R\vblockedUidsB\b\n" +
 	"\x06action\"J\n" +
 	"\fTokenRemoval\x12\x1f\n" +
 	"\vaccount_uid\x18\x01 \x01(\x06R\n" +

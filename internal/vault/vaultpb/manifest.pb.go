@@ -403,8 +403,12 @@ type ShardState struct {
 	PolicyInherited bool `protobuf:"varint,20,opt,name=policy_inherited,json=policyInherited,proto3" json:"policy_inherited,omitempty"`
 	// Nanoseconds by which the wall clock has advanced, since an operator last confirmed it, that no monotonic clock measured.
 	UnmeasuredClockAdvance int64 `protobuf:"varint,21,opt,name=unmeasured_clock_advance,json=unmeasuredClockAdvance,proto3" json:"unmeasured_clock_advance,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// When an operator last added a hold or extended the retention, here or on the node that the policy came from.
+	PolicyChangeTime int64 `protobuf:"varint,22,opt,name=policy_change_time,json=policyChangeTime,proto3" json:"policy_change_time,omitempty"`
+	// Set from a start until the other copies have been asked for the policy changes after this time.
+	PolicyUnknownSince int64 `protobuf:"varint,23,opt,name=policy_unknown_since,json=policyUnknownSince,proto3" json:"policy_unknown_since,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -580,6 +584,20 @@ func (x *ShardState) GetPolicyInherited() bool {
 func (x *ShardState) GetUnmeasuredClockAdvance() int64 {
 	if x != nil {
 		return x.UnmeasuredClockAdvance
+	}
+	return 0
+}
+
+func (x *ShardState) GetPolicyChangeTime() int64 {
+	if x != nil {
+		return x.PolicyChangeTime
+	}
+	return 0
+}
+
+func (x *ShardState) GetPolicyUnknownSince() int64 {
+	if x != nil {
+		return x.PolicyUnknownSince
 	}
 	return 0
 }
@@ -1068,7 +1086,7 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x19\n" +
 	"\bimage_id\x18\a \x01(\x06R\aimageId\x12\x1f\n" +
 	"\vname_suffix\x18\b \x01(\tR\n" +
-	"nameSuffix\"\xd3\b\n" +
+	"nameSuffix\"\xb3\t\n" +
 	"\n" +
 	"ShardState\x12\x1d\n" +
 	"\n" +
@@ -1097,7 +1115,9 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x1bcommit_times_accepted_until\x18\x12 \x01(\x03R\x18commitTimesAcceptedUntil\x12.\n" +
 	"\x13first_held_manifest\x18\x13 \x01(\x04R\x11firstHeldManifest\x12)\n" +
 	"\x10policy_inherited\x18\x14 \x01(\bR\x0fpolicyInherited\x128\n" +
-	"\x18unmeasured_clock_advance\x18\x15 \x01(\x03R\x16unmeasuredClockAdvance\"\x95\x01\n" +
+	"\x18unmeasured_clock_advance\x18\x15 \x01(\x03R\x16unmeasuredClockAdvance\x12,\n" +
+	"\x12policy_change_time\x18\x16 \x01(\x03R\x10policyChangeTime\x120\n" +
+	"\x14policy_unknown_since\x18\x17 \x01(\x03R\x12policyUnknownSince\"\x95\x01\n" +
 	"\rClockMismatch\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x1d\n" +

@@ -366,6 +366,20 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PolicyUnknownSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyUnknownSince))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.PolicyChangeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyChangeTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnmeasuredClockAdvance != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmeasuredClockAdvance))
 		i--
@@ -1234,6 +1248,12 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.UnmeasuredClockAdvance != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmeasuredClockAdvance))
+	}
+	if m.PolicyChangeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PolicyChangeTime))
+	}
+	if m.PolicyUnknownSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PolicyUnknownSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2829,6 +2849,44 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnmeasuredClockAdvance |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyChangeTime", wireType)
+			}
+			m.PolicyChangeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolicyChangeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyUnknownSince", wireType)
+			}
+			m.PolicyUnknownSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolicyUnknownSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5201,6 +5259,44 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnmeasuredClockAdvance |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyChangeTime", wireType)
+			}
+			m.PolicyChangeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolicyChangeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyUnknownSince", wireType)
+			}
+			m.PolicyUnknownSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolicyUnknownSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StateDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *logentry.Position     `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateDigest) Reset() {
+	*x = StateDigest{}
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateDigest) ProtoMessage() {}
+
+func (x *StateDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
+func (*StateDigest) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *StateDigest) GetPosition() *logentry.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *StateDigest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type GetPolicyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -31,7 +83,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +95,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +108,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{0}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{1}
 }
 
 type GetPolicyResponse struct {
@@ -64,17 +116,19 @@ type GetPolicyResponse struct {
 	// Nanoseconds.
 	Retention  int64    `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`
 	LegalHolds []string `protobuf:"bytes,2,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
-	// The node has shards, and each has ShardState.policy_inherited.
+	// The node has shards, and each has ShardState.policy_inherited and no policy_unknown_since.
 	PolicyInherited bool `protobuf:"varint,3,opt,name=policy_inherited,json=policyInherited,proto3" json:"policy_inherited,omitempty"`
 	// The retention in the node's configuration, which binds no other copy.
 	ConfiguredRetention int64 `protobuf:"varint,4,opt,name=configured_retention,json=configuredRetention,proto3" json:"configured_retention,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest ShardState.policy_change_time of the node's shards.
+	PolicyChangeTime int64 `protobuf:"varint,5,opt,name=policy_change_time,json=policyChangeTime,proto3" json:"policy_change_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +140,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +153,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetPolicyResponse) GetRetention() int64 {
@@ -130,6 +184,13 @@ func (x *GetPolicyResponse) GetConfiguredRetention() int64 {
 	return 0
 }
 
+func (x *GetPolicyResponse) GetPolicyChangeTime() int64 {
+	if x != nil {
+		return x.PolicyChangeTime
+	}
+	return 0
+}
+
 type CompareHeadsRequest struct {
 	state         protoimpl.MessageState        `protogen:"open.v1"`
 	Heads         map[uint32]*logentry.Position `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -139,7 +200,7 @@ type CompareHeadsRequest struct {
 
 func (x *CompareHeadsRequest) Reset() {
 	*x = CompareHeadsRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +212,7 @@ func (x *CompareHeadsRequest) String() string {
 func (*CompareHeadsRequest) ProtoMessage() {}
 
 func (x *CompareHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +225,7 @@ func (x *CompareHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHeadsRequest.ProtoReflect.Descriptor instead.
 func (*CompareHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CompareHeadsRequest) GetHeads() map[uint32]*logentry.Position {
@@ -186,7 +247,7 @@ type CompareHeadsResponse struct {
 
 func (x *CompareHeadsResponse) Reset() {
 	*x = CompareHeadsResponse{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +259,7 @@ func (x *CompareHeadsResponse) String() string {
 func (*CompareHeadsResponse) ProtoMessage() {}
 
 func (x *CompareHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +272,7 @@ func (x *CompareHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHeadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompareHeadsResponse) GetHeads() map[uint32]*logentry.Position {
@@ -245,7 +306,7 @@ type ShardClockMismatch struct {
 
 func (x *ShardClockMismatch) Reset() {
 	*x = ShardClockMismatch{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +318,7 @@ func (x *ShardClockMismatch) String() string {
 func (*ShardClockMismatch) ProtoMessage() {}
 
 func (x *ShardClockMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +331,7 @@ func (x *ShardClockMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClockMismatch.ProtoReflect.Descriptor instead.
 func (*ShardClockMismatch) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardClockMismatch) GetShard() uint32 {
@@ -301,7 +362,7 @@ type ReadImageRequest struct {
 
 func (x *ReadImageRequest) Reset() {
 	*x = ReadImageRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +374,7 @@ func (x *ReadImageRequest) String() string {
 func (*ReadImageRequest) ProtoMessage() {}
 
 func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +387,7 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
 func (*ReadImageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadImageRequest) GetShard() uint32 {
@@ -361,14 +422,18 @@ var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"\x12\n" +
-	"\x10GetPolicyRequest\"\xb0\x01\n" +
+	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"`\n" +
+	"\vStateDigest\x129\n" +
+	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x12\n" +
+	"\x10GetPolicyRequest\"\xde\x01\n" +
 	"\x11GetPolicyResponse\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vlegal_holds\x18\x02 \x03(\tR\n" +
 	"legalHolds\x12)\n" +
 	"\x10policy_inherited\x18\x03 \x01(\bR\x0fpolicyInherited\x121\n" +
-	"\x14configured_retention\x18\x04 \x01(\x03R\x13configuredRetention\"\xbf\x01\n" +
+	"\x14configured_retention\x18\x04 \x01(\x03R\x13configuredRetention\x12,\n" +
+	"\x12policy_change_time\x18\x05 \x01(\x03R\x10policyChangeTime\"\xbf\x01\n" +
 	"\x13CompareHeadsRequest\x12O\n" +
 	"\x05heads\x18\x01 \x03(\v29.tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntryR\x05heads\x1aW\n" +
 	"\n" +
@@ -390,12 +455,13 @@ const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x122\n" +
-	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch2\x95\x03\n" +
+	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch2\x80\x04\n" +
 	"\vPeerService\x12o\n" +
 	"\fCompareHeads\x12..tessaly.vault.internal.v1.CompareHeadsRequest\x1a/.tessaly.vault.internal.v1.CompareHeadsResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12Z\n" +
 	"\tReadImage\x12+.tessaly.vault.internal.v1.ReadImageRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12f\n" +
-	"\tGetPolicy\x12+.tessaly.vault.internal.v1.GetPolicyRequest\x1a,.tessaly.vault.internal.v1.GetPolicyResponseB4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
+	"\tGetPolicy\x12+.tessaly.vault.internal.v1.GetPolicyRequest\x1a,.tessaly.vault.internal.v1.GetPolicyResponse\x12i\n" +
+	"\x12ComputeStateDigest\x12+.tessaly.vault.internal.v1.ReadImageRequest\x1a&.tessaly.vault.internal.v1.StateDigestB4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
 
 var (
 	file_internal_vault_vaultpb_peer_proto_rawDescOnce sync.Once
@@ -409,42 +475,46 @@ func file_internal_vault_vaultpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_vault_vaultpb_peer_proto_rawDescData
 }
 
-var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_vault_vaultpb_peer_proto_goTypes = []any{
-	(*GetPolicyRequest)(nil),          // 0: tessaly.vault.internal.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),         // 1: tessaly.vault.internal.v1.GetPolicyResponse
-	(*CompareHeadsRequest)(nil),       // 2: tessaly.vault.internal.v1.CompareHeadsRequest
-	(*CompareHeadsResponse)(nil),      // 3: tessaly.vault.internal.v1.CompareHeadsResponse
-	(*ShardClockMismatch)(nil),        // 4: tessaly.vault.internal.v1.ShardClockMismatch
-	(*ReadImageRequest)(nil),          // 5: tessaly.vault.internal.v1.ReadImageRequest
-	nil,                               // 6: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	nil,                               // 7: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
-	(*ClockMismatch)(nil),             // 8: tessaly.vault.internal.v1.ClockMismatch
+	(*StateDigest)(nil),               // 0: tessaly.vault.internal.v1.StateDigest
+	(*GetPolicyRequest)(nil),          // 1: tessaly.vault.internal.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),         // 2: tessaly.vault.internal.v1.GetPolicyResponse
+	(*CompareHeadsRequest)(nil),       // 3: tessaly.vault.internal.v1.CompareHeadsRequest
+	(*CompareHeadsResponse)(nil),      // 4: tessaly.vault.internal.v1.CompareHeadsResponse
+	(*ShardClockMismatch)(nil),        // 5: tessaly.vault.internal.v1.ShardClockMismatch
+	(*ReadImageRequest)(nil),          // 6: tessaly.vault.internal.v1.ReadImageRequest
+	nil,                               // 7: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	nil,                               // 8: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
 	(*logentry.Position)(nil),         // 9: tessaly.logentry.v1.Position
-	(*nodepb.PullEntriesRequest)(nil), // 10: tessaly.node.v1.PullEntriesRequest
-	(*nodepb.EntryBatch)(nil),         // 11: tessaly.node.v1.EntryBatch
-	(*nodepb.SnapshotChunk)(nil),      // 12: tessaly.node.v1.SnapshotChunk
+	(*ClockMismatch)(nil),             // 10: tessaly.vault.internal.v1.ClockMismatch
+	(*nodepb.PullEntriesRequest)(nil), // 11: tessaly.node.v1.PullEntriesRequest
+	(*nodepb.EntryBatch)(nil),         // 12: tessaly.node.v1.EntryBatch
+	(*nodepb.SnapshotChunk)(nil),      // 13: tessaly.node.v1.SnapshotChunk
 }
 var file_internal_vault_vaultpb_peer_proto_depIdxs = []int32{
-	6,  // 0: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	7,  // 1: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
-	4,  // 2: tessaly.vault.internal.v1.CompareHeadsResponse.clock_mismatches:type_name -> tessaly.vault.internal.v1.ShardClockMismatch
-	8,  // 3: tessaly.vault.internal.v1.ShardClockMismatch.mismatch:type_name -> tessaly.vault.internal.v1.ClockMismatch
-	9,  // 4: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	9,  // 5: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	2,  // 6: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
-	10, // 7: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	5,  // 8: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
-	0,  // 9: tessaly.vault.internal.v1.PeerService.GetPolicy:input_type -> tessaly.vault.internal.v1.GetPolicyRequest
-	3,  // 10: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
-	11, // 11: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	12, // 12: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	1,  // 13: tessaly.vault.internal.v1.PeerService.GetPolicy:output_type -> tessaly.vault.internal.v1.GetPolicyResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 0: tessaly.vault.internal.v1.StateDigest.position:type_name -> tessaly.logentry.v1.Position
+	7,  // 1: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	8,  // 2: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	5,  // 3: tessaly.vault.internal.v1.CompareHeadsResponse.clock_mismatches:type_name -> tessaly.vault.internal.v1.ShardClockMismatch
+	10, // 4: tessaly.vault.internal.v1.ShardClockMismatch.mismatch:type_name -> tessaly.vault.internal.v1.ClockMismatch
+	9,  // 5: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	9,  // 6: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	3,  // 7: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
+	11, // 8: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	6,  // 9: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
+	1,  // 10: tessaly.vault.internal.v1.PeerService.GetPolicy:input_type -> tessaly.vault.internal.v1.GetPolicyRequest
+	6,  // 11: tessaly.vault.internal.v1.PeerService.ComputeStateDigest:input_type -> tessaly.vault.internal.v1.ReadImageRequest
+	4,  // 12: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
+	12, // 13: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	13, // 14: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	2,  // 15: tessaly.vault.internal.v1.PeerService.GetPolicy:output_type -> tessaly.vault.internal.v1.GetPolicyResponse
+	0,  // 16: tessaly.vault.internal.v1.PeerService.ComputeStateDigest:output_type -> tessaly.vault.internal.v1.StateDigest
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_vault_vaultpb_peer_proto_init() }
@@ -459,7 +529,7 @@ func file_internal_vault_vaultpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vault_vaultpb_peer_proto_rawDesc), len(file_internal_vault_vaultpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
