@@ -57,10 +57,10 @@ func TestNewClusterWithTheSameIDAndATruncatedLogRaisesAForkAlarm(t *testing.T) {
 	c.requireForkUntilAnEpochIsOpened(first.CommitTime)
 }
 
-func TestRestoreIsRefusedWhereTwoZonesHadWrongClocks(t *testing.T) {
+func TestRestoreIsRefusedWhereAllZonesHadWrongClocks(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	setClockOffsets := func(offset time.Duration) {
-		for _, name := range []string{"a1", "b1"} {
+		for _, name := range c.listGateways() {
 			require.NoError(t, c.SetClockOffset(c.ctx, name, offset))
 		}
 	}

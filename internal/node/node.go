@@ -179,6 +179,7 @@ func (n *node) connectPeers() error {
 	n.monitor = peers.NewMonitor(peers.Options{
 		Name: n.self.Name, Zone: n.self.Zone, ConfiguredPeers: slices.Collect(maps.Keys(addresses)),
 		Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger,
+		RuntimeDirectory: n.config.RuntimeDirectory, DataDirectory: n.config.DataDirectory,
 	})
 	return nil
 }

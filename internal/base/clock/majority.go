@@ -12,6 +12,23 @@ type Interval struct {
 	Earliest, Latest int64
 }
 
+// NewPoint returns the interval that contains only value.
+func NewPoint(value int64) Interval { return Interval{value, value} }
+
+// GetWidth returns the distance between the bounds.
+func (i Interval) GetWidth() time.Duration { return time.Duration(i.Latest - i.Earliest) }
+
+// GetMiddle returns the value halfway between the bounds.
+func (i Interval) GetMiddle() int64 { return i.Earliest + int64(i.GetWidth()/2) }
+
+// Clamp returns the value of the interval that is nearest to value.
+func (i Interval) Clamp(value int64) int64 { return min(max(value, i.Earliest), i.Latest) }
+
+// Span returns the smallest interval that contains both.
+func (i Interval) Span(other Interval) Interval {
+	return Interval{min(i.Earliest, other.Earliest), max(i.Latest, other.Latest)}
+}
+
 // Add returns the interval shifted by offset.
 func (i Interval) Add(offset time.Duration) Interval {
 	return Interval{i.Earliest + int64(offset), i.Latest + int64(offset)}
@@ -40,20 +57,42 @@ func SelectMajority(readingsByZone map[string][]Interval) (Interval, bool) {
 	}
 	medians := make([]Interval, 0, len(readingsByZone))
 	for _, readings := range readingsByZone {
-		medians = append(medians, selectMedian(readings))
+		medians = append(medians, SelectMedian(readings))
 	}
-	return selectMedian(medians), true
+	return SelectMedian(medians), true
 }
 
-// selectMedian spans both middle values of an even number of intervals.
-func selectMedian(intervals []Interval) Interval {
-	earliest, latest := make([]int64, len(intervals)), make([]int64, len(intervals))
+// SelectMedian spans both middle values of an even number of intervals.
+func SelectMedian(intervals []Interval) Interval {
+	earliest, latest := sortBounds(intervals)
+	return Interval{earliest[(len(intervals)-1)/2], latest[len(intervals)/2]}
+}
+
+// SelectLaterMedian returns the median over the zones of times that monotonic clocks have advanced, or false if there is
+// none. Of two middle values it takes the later, because a pause can stop such a clock.
+func SelectLaterMedian(readingsByZone map[string][]Interval) (Interval, bool) {
+	if len(readingsByZone) == 0 {
+		return Interval{}, false
+	}
+	selectLater := func(intervals []Interval) Interval {
+		earliest, latest := sortBounds(intervals)
+		return Interval{earliest[len(intervals)/2], latest[len(intervals)/2]}
+	}
+	medians := make([]Interval, 0, len(readingsByZone))
+	for _, readings := range readingsByZone {
+		medians = append(medians, selectLater(readings))
+	}
+	return selectLater(medians), true
+}
+
+func sortBounds(intervals []Interval) (earliest, latest []int64) {
+	earliest, latest = make([]int64, len(intervals)), make([]int64, len(intervals))
 	for index, interval := range intervals {
 		earliest[index], latest[index] = interval.Earliest, interval.Latest
 	}
 	slices.Sort(earliest)
 	slices.Sort(latest)
-	return Interval{earliest[(len(intervals)-1)/2], latest[len(intervals)/2]}
+	return earliest, latest
 }
 
 // Majority is the time by the clocks of the majority of the zones. It advances with the monotonic clock, so a step of
@@ -62,7 +101,8 @@ type Majority struct {
 	clock  *Clock
 	origin atomic.Pointer[Interval]
 	// known is closed by the first SetOrigin.
-	known chan struct{}
+	known    chan struct{}
+	isAgreed atomic.Bool
 }
 
 // NewMajority returns a time that is unknown until SetOrigin is called.
@@ -77,6 +117,12 @@ func (m *Majority) SetOrigin(origin Interval) {
 
 // IsKnown reports whether the clocks of two zones have ever been compared. Until then the methods trust the wall clock.
 func (m *Majority) IsKnown() bool { return m.origin.Load() != nil }
+
+// SetAgreed sets the result of IsAgreed.
+func (m *Majority) SetAgreed(isAgreed bool) { m.isAgreed.Store(isAgreed) }
+
+// IsAgreed reports whether the bounds take a time into account on which the clocks of three zones agreed.
+func (m *Majority) IsAgreed() bool { return m.isAgreed.Load() }
 
 // Wait blocks until IsKnown is true or ctx ends.
 func (m *Majority) Wait(ctx context.Context) error {
@@ -102,12 +148,11 @@ func (m *Majority) Correct(wall int64, monotonic time.Duration) (bounds Interval
 		return Interval{wall, wall}, true
 	}
 	bounds = origin.Add(monotonic)
-	switch width := time.Duration(bounds.Latest - bounds.Earliest); {
+	switch {
 	case max(wall-bounds.Earliest, bounds.Latest-wall) <= int64(MaxSkew):
 		return Interval{wall, wall}, true
-	case width <= MaxSkew:
-		middle := bounds.Earliest + int64(width/2)
-		return Interval{middle, middle}, false
+	case bounds.GetWidth() <= MaxSkew:
+		return NewPoint(bounds.GetMiddle()), false
 	default:
 		return bounds.Widen(-MaxSkew / 2), false
 	}

@@ -20,6 +20,10 @@ type clockSample struct {
 	takenAt    time.Duration
 	// estimatedOrigin is the store's own result of clock.SelectMajority, or zero.
 	estimatedOrigin clock.Interval
+	// agreedOrigin is the store's agreement, or zero.
+	agreedOrigin clock.Interval
+	// isEarlierRelease is set if the store keeps no agreement.
+	isEarlierRelease bool
 }
 
 // observe keeps the precision of the earlier sample, unless the new one contradicts it.
@@ -27,13 +31,17 @@ func (s *clockSample) observe(report *nodepb.ProbeResponse, sent, received time.
 	if report.Node.GetStoreId() == 0 {
 		return
 	}
-	next := clockSample{zone: report.Node.Zone, takenAt: received}
+	next := clockSample{zone: report.Node.Zone, takenAt: received, isEarlierRelease: report.AgreedTime == 0}
 	next.wallOrigin = clock.Interval{Earliest: report.WallTime - int64(received), Latest: report.WallTime - int64(sent)}
 	if previous := s.getWallOrigin(received); s.zone != "" && previous.Overlaps(next.wallOrigin) {
 		next.wallOrigin = next.wallOrigin.Intersect(previous)
 	}
 	if report.EarliestTime != 0 {
 		next.estimatedOrigin = clock.Interval{Earliest: report.EarliestTime - int64(received), Latest: report.LatestTime - int64(sent)}
+	}
+	if report.AgreedTime > 0 {
+		// The store read both times together, so the sample of its wall clock lends its precision.
+		next.agreedOrigin = next.wallOrigin.Add(time.Duration(report.AgreedTime - report.WallTime))
 	}
 	*s = next
 }
@@ -44,7 +52,8 @@ func (s *clockSample) getWallOrigin(now time.Duration) clock.Interval {
 
 // updateMajority requires m.mutex.
 func (m *Monitor) updateMajority(now time.Duration) {
-	origin, isKnown := clock.SelectMajority(m.collectWallOrigins(now))
+	wallOrigins, reachableZoneCount := m.collectWallOrigins(now)
+	origin, isKnown := clock.SelectMajority(wallOrigins)
 	if isKnown {
 		m.estimatedOrigin.Store(new(origin))
 	}
@@ -64,13 +73,14 @@ func (m *Monitor) updateMajority(now time.Duration) {
 		}
 	}
 	if isKnown {
-		m.majority.SetOrigin(origin)
+		m.majority.SetOrigin(m.applyAgreement(origin, wallOrigins, reachableZoneCount, now))
+		m.majority.SetAgreed(m.agreement.Load() != nil)
 	}
 }
 
 // collectWallOrigins returns the samples by zone, this node's clock included. A zone without a reachable store keeps
 // its last samples, which decide between two other zones that begin to disagree.
-func (m *Monitor) collectWallOrigins(now time.Duration) map[string][]clock.Interval {
+func (m *Monitor) collectWallOrigins(now time.Duration) (origins map[string][]clock.Interval, reachableZoneCount int) {
 	current, remembered := map[string][]clock.Interval{}, map[string][]clock.Interval{}
 	for name, peer := range m.peers {
 		switch sample := peer.clockSample; {
@@ -81,17 +91,22 @@ func (m *Monitor) collectWallOrigins(now time.Duration) map[string][]clock.Inter
 			remembered[sample.zone] = append(remembered[sample.zone], sample.getWallOrigin(now))
 		}
 	}
-	// A gateway's clock votes only in place of its zone's stores.
-	if self, _ := m.options.Topology.NodeByName(m.options.Name); self.GetStoreId() != 0 || len(current[m.options.Zone]) == 0 {
-		own := m.options.Clock.ReadOrigin()
-		current[m.options.Zone] = append(current[m.options.Zone], clock.Interval{Earliest: own, Latest: own})
+	if m.hasOwnVote(current) {
+		current[m.options.Zone] = append(current[m.options.Zone], clock.NewPoint(m.options.Clock.ReadOrigin()))
 	}
+	reachableZoneCount = len(current)
 	for zone, origins := range remembered {
 		if len(current[zone]) == 0 {
 			current[zone] = origins
 		}
 	}
-	return current
+	return current, reachableZoneCount
+}
+
+// hasOwnVote reports whether this node's clock counts beside the peers'. A gateway's votes only in place of its zone's stores.
+func (m *Monitor) hasOwnVote(peerOrigins map[string][]clock.Interval) bool {
+	self, _ := m.options.Topology.NodeByName(m.options.Name)
+	return self.GetStoreId() != 0 || len(peerOrigins[m.options.Zone]) == 0
 }
 
 // isOutvoted reports whether the sample contradicts this node's estimate, and is therefore not worth remembering.
@@ -106,9 +121,13 @@ func (m *Monitor) GetMajority() *clock.Majority { return m.majority }
 // DescribeClocks sets the times of this node's response to a probe. Its estimate rests on wall clocks alone, so a
 // wrong one cannot circulate between nodes.
 func (m *Monitor) DescribeClocks(response *nodepb.ProbeResponse) {
-	response.WallTime = m.options.Clock.UnixNano()
+	now := m.options.Clock.Monotonic()
+	response.WallTime, response.AgreedTime = m.options.Clock.ReadOrigin()+int64(now), -1
+	if agreed := m.agreement.Load(); agreed != nil {
+		response.AgreedTime = agreed.origin + int64(now)
+	}
 	if origin := m.estimatedOrigin.Load(); origin != nil {
-		bounds := origin.Add(m.options.Clock.Monotonic())
+		bounds := origin.Add(now)
 		response.EarliestTime, response.LatestTime = bounds.Earliest, bounds.Latest
 	}
 }

@@ -26,7 +26,7 @@ type Dialer interface {
 	DialNode(name string, lane transport.Lane) (grpc.ClientConnInterface, error)
 }
 
-// Options configures a Monitor. Every field is required.
+// Options configures a Monitor. Every field but the directories is required.
 type Options struct {
 	// Name and Zone are this node's.
 	Name, Zone string
@@ -36,6 +36,8 @@ type Options struct {
 	Dialer          Dialer
 	Clock           *clock.Clock
 	Logger          *slog.Logger
+	// RuntimeDirectory and DataDirectory keep the agreed time across a restart.
+	RuntimeDirectory, DataDirectory string
 }
 
 // Peer is the outcome of the probes of one node.
@@ -60,11 +62,15 @@ type Monitor struct {
 	// estimatedOrigin is the origin by this node's own samples, or nil.
 	estimatedOrigin atomic.Pointer[clock.Interval]
 	schedule        atomic.Pointer[schedule]
+	// agreement is nil until this node has seen or adopted one. It is replaced under mutex.
+	agreement atomic.Pointer[agreement]
 	// checkedThrough is the oldest checkedAt among the stores, or zero until each has one.
 	checkedThrough atomic.Int64
 
 	mutex sync.Mutex
 	peers map[string]Peer
+	// minOrigin is the lowest origin that an earlier process's agreement allows, or zero.
+	minOrigin int64
 }
 
 // NewMonitor returns a monitor that has probed no peer yet.
@@ -85,6 +91,8 @@ func (m *Monitor) Peers() map[string]Peer {
 func (m *Monitor) Run(ctx context.Context) {
 	var probers sync.WaitGroup
 	defer probers.Wait()
+	m.loadAgreement()
+	probers.Go(func() { m.saveAgreementRepeatedly(ctx) })
 	cancels := map[string]context.CancelFunc{}
 	for {
 		current, replaced := m.options.Topology.Watch()

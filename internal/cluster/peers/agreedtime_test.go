@@ -1,0 +1,142 @@
+package peers
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/cluster/topology"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+var zoneNames = []string{"a", "b", "c"}
+
+// monitorCluster has one store in each zone, with the zone's name.
+type monitorCluster struct {
+	*testing.T
+	topology *topology.Cache
+	running  map[string]*Monitor
+}
+
+func newMonitorCluster(t *testing.T) *monitorCluster {
+	c, current := &monitorCluster{t, topology.NewCache(), map[string]*Monitor{}}, &nodepb.Topology{Version: 1}
+	for index, name := range zoneNames {
+		current.Nodes = append(current.Nodes, &nodepb.Node{Name: name, Zone: name, StoreId: uint64(index + 1)})
+	}
+	require.NoError(t, c.topology.Update(current))
+	c.startStores(0, zoneNames...)
+	c.exchangeProbes()
+	return c
+}
+
+// startStores replaces the stores by processes without a saved agreement.
+func (c *monitorCluster) startStores(offset time.Duration, names ...string) {
+	for _, name := range names {
+		c.running[name] = NewMonitor(Options{Name: name, Zone: name, Topology: c.topology, Clock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)})
+		c.running[name].options.Clock.SetOffset(offset)
+	}
+}
+
+// loadAgreements gives each store the files that it wrote a minute ago, during the boot with bootID.
+func (c *monitorCluster) loadAgreements(bootID string) {
+	saved := savedAgreement{agreementFileVersion, bootID, new(clock.Clock).ReadOrigin(), time.Now().Add(-time.Minute).UnixNano()}
+	for _, monitor := range c.running {
+		monitor.options.RuntimeDirectory, monitor.options.DataDirectory = c.TempDir(), c.TempDir()
+		require.NoError(c, errors.Join(writeAgreement(monitor.options.RuntimeDirectory, saved), writeAgreement(monitor.options.DataDirectory, saved)))
+		monitor.loadAgreement()
+	}
+}
+
+func (c *monitorCluster) stepClocks(offset time.Duration, names ...string) {
+	for _, name := range names {
+		c.running[name].options.Clock.SetOffset(offset)
+	}
+	c.exchangeProbes()
+}
+
+func (c *monitorCluster) exchangeProbes() {
+	for range 3 {
+		for _, source := range zoneNames {
+			for _, target := range zoneNames {
+				if c.running[source] != nil {
+					c.sendProbe(c.running[source], target)
+				}
+			}
+		}
+	}
+}
+
+// sendProbe repeats a probe during which the goroutine was descheduled.
+func (c *monitorCluster) sendProbe(source *Monitor, target string) {
+	for {
+		sent, report := source.options.Clock.Monotonic(), &nodepb.ProbeResponse{Node: &nodepb.Node{Zone: target, StoreId: 1}}
+		if c.running[target] == nil {
+			source.recordProbe(target, sent, nil, errors.New("unreachable"))
+			return
+		}
+		c.running[target].DescribeClocks(report)
+		if source.recordProbe(target, sent, report, nil); source.options.Clock.Monotonic()-sent < time.Millisecond {
+			return
+		}
+	}
+}
+
+func TestAgreedTimeTellsOneWrongClockFromTwo(t *testing.T) {
+	const hour = time.Hour
+	for name, test := range map[string]struct {
+		injectFaults                     func(*monitorCluster)
+		expectedEarliest, expectedLatest time.Duration
+	}{
+		"one steps":        {func(c *monitorCluster) { c.stepClocks(hour, "a") }, 0, 0},
+		"two step back":    {func(c *monitorCluster) { c.stepClocks(-hour, "a", "b") }, -hour, 0},
+		"two step in turn": {func(c *monitorCluster) { c.stepClocks(hour, "a"); c.stepClocks(hour, "b") }, 0, hour},
+		"two step apart":   {func(c *monitorCluster) { c.stepClocks(hour, "a"); c.stepClocks(-hour, "b") }, 0, 0},
+		"one is corrected": {func(c *monitorCluster) { c.stepClocks(hour, "a", "b"); c.stepClocks(0, "a") }, 0, 0},
+		"all step":         {func(c *monitorCluster) { c.stepClocks(hour, "a", "b"); c.stepClocks(hour, "c") }, hour, hour},
+		"two take small steps": {func(c *monitorCluster) {
+			for offset := time.Duration(0); offset <= time.Minute; offset += clock.MaxSkew / 2 {
+				c.stepClocks(offset, "a", "b")
+			}
+		}, 0, time.Minute},
+		"two step while the third is down": {func(c *monitorCluster) { delete(c.running, "c"); c.stepClocks(-hour, "a", "b") }, -hour, 0},
+		"one restarts wrong":               {func(c *monitorCluster) { c.startStores(hour, "a") }, 0, 0},
+		"two restart wrong":                {func(c *monitorCluster) { c.startStores(-hour, "a", "b") }, -hour, 0},
+		"the correct ones restart":         {func(c *monitorCluster) { c.stepClocks(hour, "c"); c.startStores(0, "a", "b") }, 0, 0},
+		"all restart without files":        {func(c *monitorCluster) { c.startStores(-hour, "a", "b"); c.startStores(0, "c") }, -hour, 0},
+		"all restart, one fast": {func(c *monitorCluster) {
+			c.startStores(0, "a", "b")
+			c.startStores(hour, "c")
+			c.loadAgreements(clock.GetBootID())
+		}, 0, 0},
+		"all reboot, one slow": {func(c *monitorCluster) {
+			c.startStores(0, "a", "b")
+			c.startStores(-hour, "c")
+			c.loadAgreements("earlier")
+		}, 0, 0},
+		"all reboot, two slow": {func(c *monitorCluster) {
+			c.startStores(-hour, "a", "b")
+			c.startStores(0, "c")
+			c.loadAgreements("earlier")
+		}, -hour, 0},
+		"all reboot, two fast": {func(c *monitorCluster) {
+			c.startStores(hour, "a", "b")
+			c.startStores(0, "c")
+			c.loadAgreements("earlier")
+		}, 0, hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMonitorCluster(t)
+			test.injectFaults(c)
+			c.exchangeProbes()
+			for name, monitor := range c.running {
+				actual := monitor.GetMajority().Read()
+				require.WithinDuration(t, time.Now().Add(test.expectedEarliest), time.Unix(0, actual.Earliest), 20*time.Second, "store=%s", name)
+				require.WithinDuration(t, time.Now().Add(test.expectedLatest), time.Unix(0, actual.Latest), 20*time.Second, "store=%s", name)
+			}
+		})
+	}
+}
