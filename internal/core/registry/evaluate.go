@@ -19,6 +19,8 @@ type Environment struct {
 	CommitTime int64
 	// CommitTimeLead is how far CommitTime is ahead of the clocks. It is zero unless those have stepped back.
 	CommitTimeLead time.Duration
+	// ClockUncertainty is how far the latest time that the clocks allow is ahead of CommitTime. It is zero unless they disagree.
+	ClockUncertainty time.Duration
 	// Random returns unpredictable bits for account UIDs.
 	Random func() uint64
 	Limits Limits

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -209,7 +208,7 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 		return effect{importOutcome: tessalyv1.ImportOutcome_IMPORT_OUTCOME_EXPIRED}, nil
 	}
 	if e.isAtOrBelowWatermark(id) {
-		return effect{}, newPreconditionError("expire_time=%s is before the shard's expiry watermark, which is ahead of the clocks", id.Expiry().Time().Format(time.RFC3339))
+		return effect{}, e.newWatermarkAheadError(id)
 	}
 	account := e.loadAccount(name).row
 	if marker := e.getMarker(id); marker != nil {

@@ -81,6 +81,9 @@ func (e *evaluator) checkNewID(field, idText string) (token.ID, error) {
 		return id, err
 	}
 	if e.isAtOrBelowWatermark(id) {
+		if !e.isExpired(id) {
+			return id, e.newWatermarkAheadError(id)
+		}
 		return id, newArgumentError("%s=%s expired at %s, before the expiry watermark", field, idText, id.Expiry().Time().Format(time.RFC3339))
 	}
 	switch marker := e.getMarker(id); {
@@ -97,6 +100,12 @@ func (e *evaluator) checkNewID(field, idText string) (token.ID, error) {
 // watermark is always behind the commit time, so an unexpired ID needs no read.
 func (e *evaluator) isAtOrBelowWatermark(id token.ID) bool {
 	return id.Expiry().Time().UnixNano() <= e.CommitTime && id.Expiry() <= e.getWatermark()
+}
+
+// newWatermarkAheadError refuses an unexpired ID whose revocation may have left no row. See journal/bug-watermark-is-ahead-of-the-clocks.md.
+func (e *evaluator) newWatermarkAheadError(id token.ID) error {
+	return newPreconditionError("expire_time=%s, expected one after the shard's expiry watermark of %s, which is ahead of the clocks",
+		id.Expiry().Time().Format(time.RFC3339), e.getWatermark().Time().Format(time.RFC3339))
 }
 
 func (e *evaluator) createToken(record *tokenRecord, createdSequence uint64, document []byte) {
@@ -138,6 +147,9 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
 	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
+	}
+	if facts.isExpired(e.getClockTime().Add(e.ClockUncertainty).UnixNano()) {
+		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s may have expired: the zones' clocks disagree by %s", old.id, e.ClockUncertainty)
 	}
 	if err := e.checkIssuable(old.account, account, old.row.GetScopes()); err != nil {
 		return effect{}, err
