@@ -28,6 +28,8 @@ type ProbeRequest struct {
 	TopologyVersion uint64 `protobuf:"varint,1,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// Requests ProbeResponse.backlogs, which may take disk reads.
 	DescribeBacklogs bool `protobuf:"varint,2,opt,name=describe_backlogs,json=describeBacklogs,proto3" json:"describe_backlogs,omitempty"`
+	// Requests ProbeResponse.space, which may take disk reads.
+	DescribeSpace bool `protobuf:"varint,40,opt,name=describe_space,json=describeSpace,proto3" json:"describe_space,omitempty"`
 	// Those that are not provisional.
 	Contradictions []*Contradiction `protobuf:"bytes,10,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -78,6 +80,13 @@ func (x *ProbeRequest) GetDescribeBacklogs() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetDescribeSpace() bool {
+	if x != nil {
+		return x.DescribeSpace
+	}
+	return false
+}
+
 func (x *ProbeRequest) GetContradictions() []*Contradiction {
 	if x != nil {
 		return x.Contradictions
@@ -113,6 +122,8 @@ type ProbeResponse struct {
 	DiskStalled bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// backlogs is complete. An earlier release leaves both unset.
 	DescribesBacklogs bool `protobuf:"varint,20,opt,name=describes_backlogs,json=describesBacklogs,proto3" json:"describes_backlogs,omitempty"`
+	// An earlier release leaves it unset.
+	Space *StoreSpace `protobuf:"bytes,40,opt,name=space,proto3" json:"space,omitempty"`
 	// The provisional ones are those that the vault has reported to this store.
 	Contradictions []*Contradiction `protobuf:"bytes,37,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock, or zero.
@@ -256,6 +267,13 @@ func (x *ProbeResponse) GetDescribesBacklogs() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetSpace() *StoreSpace {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
 func (x *ProbeResponse) GetContradictions() []*Contradiction {
 	if x != nil {
 		return x.Contradictions
@@ -268,6 +286,60 @@ func (x *ProbeResponse) GetAgreedTime() int64 {
 		return x.AgreedTime
 	}
 	return 0
+}
+
+type StoreSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The free space above store.minimum_free_space.
+	SpareBytes int64 `protobuf:"varint,1,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	// The estimated disk space of each shard replica's state, by group.
+	ReplicaBytes  map[uint32]int64 `protobuf:"bytes,2,rep,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreSpace) Reset() {
+	*x = StoreSpace{}
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreSpace) ProtoMessage() {}
+
+func (x *StoreSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
+func (*StoreSpace) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreSpace) GetSpareBytes() int64 {
+	if x != nil {
+		return x.SpareBytes
+	}
+	return 0
+}
+
+func (x *StoreSpace) GetReplicaBytes() map[uint32]int64 {
+	if x != nil {
+		return x.ReplicaBytes
+	}
+	return nil
 }
 
 type ArchiveBacklog struct {
@@ -285,7 +357,7 @@ type ArchiveBacklog struct {
 
 func (x *ArchiveBacklog) Reset() {
 	*x = ArchiveBacklog{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +369,7 @@ func (x *ArchiveBacklog) String() string {
 func (*ArchiveBacklog) ProtoMessage() {}
 
 func (x *ArchiveBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +382,7 @@ func (x *ArchiveBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveBacklog.ProtoReflect.Descriptor instead.
 func (*ArchiveBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveBacklog) GetHasEntries() bool {
@@ -358,7 +430,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +442,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +455,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LedGroup) GetGroup() uint32 {
@@ -436,7 +508,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +520,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +533,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -546,7 +618,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +630,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +643,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MetadataEntry) GetTopology() *Topology {
@@ -585,12 +657,13 @@ var File_internal_nodepb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"\xae\x01\n" +
+	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"\xd5\x01\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
-	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\x12F\n" +
+	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\x12%\n" +
+	"\x0edescribe_space\x18( \x01(\bR\rdescribeSpace\x12F\n" +
 	"\x0econtradictions\x18\n" +
-	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\xe3\x06\n" +
+	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\x96\a\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -611,13 +684,22 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x10unsettled_groups\x18\f \x03(\rR\x0funsettledGroups\x12H\n" +
 	"\bbacklogs\x18\r \x03(\v2,.tessaly.node.v1.ProbeResponse.BacklogsEntryR\bbacklogs\x12!\n" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12-\n" +
-	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x12F\n" +
+	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x121\n" +
+	"\x05space\x18( \x01(\v2\x1b.tessaly.node.v1.StoreSpaceR\x05space\x12F\n" +
 	"\x0econtradictions\x18% \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x12\x1f\n" +
 	"\vagreed_time\x18\x1e \x01(\x10R\n" +
 	"agreedTime\x1a\\\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"\xc2\x01\n" +
+	"\n" +
+	"StoreSpace\x12\x1f\n" +
+	"\vspare_bytes\x18\x01 \x01(\x03R\n" +
+	"spareBytes\x12R\n" +
+	"\rreplica_bytes\x18\x02 \x03(\v2-.tessaly.node.v1.StoreSpace.ReplicaBytesEntryR\freplicaBytes\x1a?\n" +
+	"\x11ReplicaBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x0eArchiveBacklog\x12\x1f\n" +
 	"\vhas_entries\x18\x01 \x01(\bR\n" +
 	"hasEntries\x12(\n" +
@@ -661,49 +743,53 @@ func file_internal_nodepb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_membership_proto_rawDescData
 }
 
-var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*ProbeRequest)(nil),            // 0: tessaly.node.v1.ProbeRequest
 	(*ProbeResponse)(nil),           // 1: tessaly.node.v1.ProbeResponse
-	(*ArchiveBacklog)(nil),          // 2: tessaly.node.v1.ArchiveBacklog
-	(*LedGroup)(nil),                // 3: tessaly.node.v1.LedGroup
-	(*TopologyChange)(nil),          // 4: tessaly.node.v1.TopologyChange
-	(*MetadataEntry)(nil),           // 5: tessaly.node.v1.MetadataEntry
-	nil,                             // 6: tessaly.node.v1.ProbeResponse.BacklogsEntry
-	(*Contradiction)(nil),           // 7: tessaly.node.v1.Contradiction
-	(*Node)(nil),                    // 8: tessaly.node.v1.Node
-	(*Topology)(nil),                // 9: tessaly.node.v1.Topology
-	(*v1.DrainNodeRequest)(nil),     // 10: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),    // 11: tessaly.v1.RemoveNodeRequest
-	(*v1.GetNodeStatusRequest)(nil), // 12: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),           // 13: tessaly.v1.NodeStatus
+	(*StoreSpace)(nil),              // 2: tessaly.node.v1.StoreSpace
+	(*ArchiveBacklog)(nil),          // 3: tessaly.node.v1.ArchiveBacklog
+	(*LedGroup)(nil),                // 4: tessaly.node.v1.LedGroup
+	(*TopologyChange)(nil),          // 5: tessaly.node.v1.TopologyChange
+	(*MetadataEntry)(nil),           // 6: tessaly.node.v1.MetadataEntry
+	nil,                             // 7: tessaly.node.v1.ProbeResponse.BacklogsEntry
+	nil,                             // 8: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	(*Contradiction)(nil),           // 9: tessaly.node.v1.Contradiction
+	(*Node)(nil),                    // 10: tessaly.node.v1.Node
+	(*Topology)(nil),                // 11: tessaly.node.v1.Topology
+	(*v1.DrainNodeRequest)(nil),     // 12: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),    // 13: tessaly.v1.RemoveNodeRequest
+	(*v1.GetNodeStatusRequest)(nil), // 14: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),           // 15: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
-	7,  // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
-	8,  // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
-	9,  // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
-	3,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
-	6,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
-	7,  // 5: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
-	8,  // 6: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	8,  // 7: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	10, // 8: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	11, // 9: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	9,  // 10: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	2,  // 11: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	0,  // 12: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	9,  // 13: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	4,  // 14: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	12, // 15: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 16: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	9,  // 17: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	9,  // 18: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	13, // 19: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
+	10, // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
+	11, // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
+	4,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
+	7,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
+	2,  // 5: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
+	9,  // 6: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
+	8,  // 7: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	10, // 8: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	10, // 9: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	12, // 10: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	13, // 11: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	11, // 12: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	3,  // 13: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	0,  // 14: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	11, // 15: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	5,  // 16: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	14, // 17: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 18: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	11, // 19: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	11, // 20: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	15, // 21: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }
@@ -712,7 +798,7 @@ func file_internal_nodepb_membership_proto_init() {
 		return
 	}
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_membership_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_nodepb_membership_proto_msgTypes[5].OneofWrappers = []any{
 		(*TopologyChange_AddNode)(nil),
 		(*TopologyChange_UpdateNode)(nil),
 		(*TopologyChange_DrainNode)(nil),
@@ -724,7 +810,7 @@ func file_internal_nodepb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_membership_proto_rawDesc), len(file_internal_nodepb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

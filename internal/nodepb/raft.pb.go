@@ -86,8 +86,11 @@ type RaftHeader struct {
 	// The highest incarnation of each store that the sender knows. The receiver records them before it handles
 	// the message. A stream repeats its header when they change.
 	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,5,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Another process of the sender's store has run since the sender's disk was last verified. The receiver accepts a
+	// higher incarnation only if no other process answers at the store's address.
+	WasSuperseded bool `protobuf:"varint,6,opt,name=was_superseded,json=wasSuperseded,proto3" json:"was_superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftHeader) Reset() {
@@ -153,6 +156,13 @@ func (x *RaftHeader) GetKnownIncarnations() map[uint64]uint64 {
 		return x.KnownIncarnations
 	}
 	return nil
+}
+
+func (x *RaftHeader) GetWasSuperseded() bool {
+	if x != nil {
+		return x.WasSuperseded
+	}
+	return false
 }
 
 type RaftStreamEnd struct {
@@ -1641,14 +1651,15 @@ var File_internal_nodepb_raft_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"\xc6\x02\n" +
+	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"\xed\x02\n" +
 	"\n" +
 	"RaftHeader\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\"\n" +
 	"\rfrom_store_id\x18\x02 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x03 \x01(\x06R\ttoStoreId\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12a\n" +
-	"\x12known_incarnations\x18\x05 \x03(\v22.tessaly.node.v1.RaftHeader.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
+	"\x12known_incarnations\x18\x05 \x03(\v22.tessaly.node.v1.RaftHeader.KnownIncarnationsEntryR\x11knownIncarnations\x12%\n" +
+	"\x0ewas_superseded\x18\x06 \x01(\bR\rwasSuperseded\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x0f\n" +

@@ -34,8 +34,10 @@ type Topology struct {
 	Metadata *GroupPlacement   `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The data directories that another has replaced under the same node name. Only a recovery admits one again.
 	FormerStoreIds []uint64 `protobuf:"fixed64,7,rep,packed,name=former_store_ids,json=formerStoreIds,proto3" json:"former_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The name of each store that was replaced by one at another node address, by its earlier address.
+	FormerAddresses map[string]string `protobuf:"bytes,12,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -113,6 +115,13 @@ func (x *Topology) GetMetadata() *GroupPlacement {
 func (x *Topology) GetFormerStoreIds() []uint64 {
 	if x != nil {
 		return x.FormerStoreIds
+	}
+	return nil
+}
+
+func (x *Topology) GetFormerAddresses() map[string]string {
+	if x != nil {
+		return x.FormerAddresses
 	}
 	return nil
 }
@@ -534,7 +543,7 @@ var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xb1\x02\n" +
+	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xd0\x03\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -544,7 +553,11 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.tessaly.node.v1.NodeR\x05nodes\x127\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1f.tessaly.node.v1.GroupPlacementR\x06shards\x12;\n" +
 	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\x12(\n" +
-	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\"\xe7\x02\n" +
+	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\x12Y\n" +
+	"\x10former_addresses\x18\f \x03(\v2..tessaly.node.v1.Topology.FormerAddressesEntryR\x0fformerAddresses\x1aB\n" +
+	"\x14FormerAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -592,7 +605,7 @@ func file_internal_nodepb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_topology_proto_rawDescData
 }
 
-var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_nodepb_topology_proto_goTypes = []any{
 	(*Topology)(nil),          // 0: tessaly.node.v1.Topology
 	(*Node)(nil),              // 1: tessaly.node.v1.Node
@@ -600,18 +613,20 @@ var file_internal_nodepb_topology_proto_goTypes = []any{
 	(*PendingRecovery)(nil),   // 3: tessaly.node.v1.PendingRecovery
 	(*Contradiction)(nil),     // 4: tessaly.node.v1.Contradiction
 	(*ContradictionList)(nil), // 5: tessaly.node.v1.ContradictionList
+	nil,                       // 6: tessaly.node.v1.Topology.FormerAddressesEntry
 }
 var file_internal_nodepb_topology_proto_depIdxs = []int32{
 	1, // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
 	2, // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
 	2, // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
-	3, // 3: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
-	4, // 4: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: tessaly.node.v1.Topology.former_addresses:type_name -> tessaly.node.v1.Topology.FormerAddressesEntry
+	3, // 4: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
+	4, // 5: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_topology_proto_init() }
@@ -625,7 +640,7 @@ func file_internal_nodepb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_topology_proto_rawDesc), len(file_internal_nodepb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

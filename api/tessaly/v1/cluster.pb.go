@@ -420,6 +420,8 @@ type NodeStatus struct {
 	StoreId uint64 `protobuf:"fixed64,7,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The store's replicas are being moved to other stores.
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The store is draining and unreachable, and may have the only entries that the vault has not archived.
+	MayKeepUnarchivedEntries bool `protobuf:"varint,20,opt,name=may_keep_unarchived_entries,json=mayKeepUnarchivedEntries,proto3" json:"may_keep_unarchived_entries,omitempty"`
 	// If false, the fields after problems are unset.
 	Reachable bool `protobuf:"varint,9,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// Why the node is unreachable or not ready.
@@ -520,6 +522,13 @@ func (x *NodeStatus) GetStoreId() uint64 {
 func (x *NodeStatus) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *NodeStatus) GetMayKeepUnarchivedEntries() bool {
+	if x != nil {
+		return x.MayKeepUnarchivedEntries
 	}
 	return false
 }
@@ -1501,7 +1510,7 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\tR\blearners\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1c\n" +
-	"\tplacement\x18\x06 \x03(\tR\tplacement\"\xb0\x04\n" +
+	"\tplacement\x18\x06 \x03(\tR\tplacement\"\xef\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1511,7 +1520,8 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12\x19\n" +
 	"\bstore_id\x18\a \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\x12\x1c\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12=\n" +
+	"\x1bmay_keep_unarchived_entries\x18\x14 \x01(\bR\x18mayKeepUnarchivedEntries\x12\x1c\n" +
 	"\treachable\x18\t \x01(\bR\treachable\x12\x1a\n" +
 	"\bproblems\x18\n" +
 	" \x03(\tR\bproblems\x12\x14\n" +
