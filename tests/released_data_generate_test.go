@@ -43,7 +43,7 @@ var releasedDocumentSizes = []int{0, 1, 63, 64, 65, 511, 512, 513, 1024, 4096, 3
 func TestGenerateReleasedData(t *testing.T) {
 	release, binary := os.Getenv("TESSALY_RELEASE"), os.Getenv("TESSALY_RELEASE_BINARY")
 	require.True(t, release != "" && binary != "", "set TESSALY_RELEASE and TESSALY_RELEASE_BINARY")
-	c := &releaseGenerator{binary: binary, random: rand.NewChaCha8([32]byte{})}
+	c := &releaseGenerator{binary: binary, hasImports: release != "67ce6ce", random: rand.NewChaCha8([32]byte{})}
 	c.start(t, filepath.Join(t.TempDir(), "cluster"), "1s")
 	data := &releasedData{ClusterID: c.Manifest().ClusterID, ShardCount: testShardCount, Model: c.model}
 	c.waitForCompleteHistory(time.Now())
@@ -52,6 +52,7 @@ func TestGenerateReleasedData(t *testing.T) {
 
 	// The first epoch, which a forced recovery ends.
 	c.writeEveryKind(releasedPrefix + "first-epoch/")
+	c.writeImports(releasedPrefix+"first-epoch/imported/", data)
 	c.waitForArchive(time.Now())
 	c.replaceDisks("a1", "b1")
 	c.waitUntilLost(testShardCount)
@@ -62,6 +63,7 @@ func TestGenerateReleasedData(t *testing.T) {
 
 	// State that the shutdown flushes, and segments that it seals.
 	c.writeEveryKind(releasedPrefix + "flushed/")
+	c.writeImports(releasedPrefix+"flushed/imported/", data)
 	c.writeDocuments(releasedPrefix+"documents/", releasedDocumentSizes)
 	c.writeFinishedJob(releasedPrefix + "restored/")
 	c.waitForArchive(time.Now())
@@ -70,6 +72,7 @@ func TestGenerateReleasedData(t *testing.T) {
 
 	// The tail exists only in the Raft logs and in open segments. One copy lacks its end.
 	c.writeEveryKind(releasedPrefix + "tail/")
+	c.writeImports(releasedPrefix+"tail/imported/", data)
 	c.writeDocuments(releasedPrefix+"tail-documents/", []int{64, 1024, 32 << 10})
 	data.ApprovedJob, data.UnapprovedJob = c.damageDocuments(releasedPrefix+"documents/"), c.damageDocuments(releasedPrefix+"tail-documents/")
 	c.writeCredentials(data)
@@ -89,8 +92,9 @@ func TestGenerateReleasedData(t *testing.T) {
 
 type releaseGenerator struct {
 	*modelCluster
-	binary string
-	random *rand.ChaCha8
+	binary     string
+	hasImports bool
+	random     *rand.ChaCha8
 }
 
 // start creates or restarts the cluster with the released binary, which may not know the current configuration keys.
@@ -168,6 +172,33 @@ func (c *releaseGenerator) writeEveryKind(prefix string) {
 	for _, name := range []string{"recreated", "revoked-recreated", "tokens-revoked", "prefix/a"} {
 		c.issueToken(prefix + name)
 	}
+}
+
+// writeImports imports tokens with and without an expiry under prefix, applies every kind of write to them, and adds a tombstone.
+func (c *releaseGenerator) writeImports(prefix string, data *releasedData) {
+	if !c.hasImports {
+		return
+	}
+	importSecret := func(account, secret string) string {
+		issuance := client.IssueToken{Account: prefix + account, TTL: releasedTokenTTL, Scopes: []string{"write"}, Audiences: []string{"api"}, Document: c.generateJSON()}
+		return c.writeModelled(importToken{issuance, prefix + secret}).TokenID
+	}
+	for _, name := range []string{"active", "deleted", "tokens-revoked"} {
+		c.writeModelled(client.CreateAccount{Name: prefix + name, Scopes: []string{"read", "write"}})
+		c.writeModelled(importToken{client.IssueToken{Account: prefix + name}, prefix + name + " without an expiry"})
+	}
+	for _, operation := range []client.Operation{
+		client.UpdateToken{TokenID: importSecret("active", "updated"), Document: c.generateJSON()},
+		client.DeleteToken{TokenID: importSecret("active", "deleted")},
+		client.RevokeToken{TokenID: importSecret("active", "revoked")},
+		client.RotateToken{TokenID: importSecret("active", "rotated"), TTL: releasedTokenTTL},
+		client.DeleteAccount{Name: prefix + "deleted"},
+		client.RevokeAccountTokens{Account: prefix + "tokens-revoked"},
+	} {
+		c.writeModelled(operation)
+	}
+	c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(prefix + "tombstone")})
+	data.TombstoneSecrets = append(data.TombstoneSecrets, prefix+"tombstone")
 }
 
 // writeDocuments gives an account and its token each document of each size.

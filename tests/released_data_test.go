@@ -53,6 +53,8 @@ type releasedData struct {
 	// AdminTokenID names a token that may read.
 	AdminTokenID string
 	Policy       vaultPolicy
+	// TombstoneSecrets were revoked without an import.
+	TombstoneSecrets []string
 }
 
 type restorableInterval struct {
@@ -94,6 +96,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		})
 		_, err = admin.GetAccount(c.ctx, data.UnissuedAccount)
 		require.NoError(t, err, "read with an admin token")
+		c.requireReleasedImports(data)
 
 		c.waitForArchive(job.CloseTime)
 		c.requireReleasedVaultStatus(data)
@@ -106,6 +109,19 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		c.startVaultNodes(names...)
 		c.requireModelledContent("after a crash", gateways...)
 	})
+}
+
+// requireReleasedImports requires that every tombstone and every alias still refuses an import.
+func (c *modelCluster) requireReleasedImports(data *releasedData) {
+	for _, secret := range data.TombstoneSecrets {
+		c.requireImport(client.ImportRevoked, describeImport(data.UnissuedAccount, secret))
+		c.requireInvalid(secret, client.InvalidRevoked)
+	}
+	for id, issued := range c.model.Issued {
+		if issued.IsImported {
+			require.ErrorContains(c.t, c.importToken(describeImport(data.UnissuedAccount, issued.Secret)).Err, "already imported as token_id="+id)
+		}
+	}
 }
 
 // startFromArchive starts a cluster on the archive's disks, with new certificates, addresses and runtime directories.
