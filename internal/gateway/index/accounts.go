@@ -26,7 +26,7 @@ const (
 type accountReference uint32
 
 // accountEntry describes one UID of one name. It stays while the account row or a token refers to it.
-// Every entry of a name carries the name's revocations, so that a check reads only one.
+// Every chained entry of a name carries the name's revocations, so that a check reads only one.
 type accountEntry struct {
 	uid                   uint64
 	nameHash              uint64
@@ -108,6 +108,16 @@ func (t *accountTable) iterateName(name []byte) iter.Seq2[accountReference, *acc
 	}
 }
 
+// getNameRevocations returns the sequences of the revocations of an entry's name.
+func (t *accountTable) getNameRevocations(entry *accountEntry, name []byte) (accountRevokedThrough, tokensRevokedThrough uint64) {
+	if entry.next == notChained {
+		for _, chained := range t.iterateName(name) {
+			return chained.accountRevokedThrough, chained.tokensRevokedThrough
+		}
+	}
+	return entry.accountRevokedThrough, entry.tokensRevokedThrough
+}
+
 // findOrAdd returns the entry for a name and UID, which is then chained. A new one inherits the name's revocations:
 // a name that has any also has a chained entry with nameOnlyUID.
 func (t *accountTable) findOrAdd(name []byte, uid uint64) (accountReference, *accountEntry) {
@@ -124,8 +134,10 @@ func (t *accountTable) findOrAdd(name []byte, uid uint64) (accountReference, *ac
 	}
 	if reference, found := t.overflow[string(name)][uid]; found {
 		t.unlink(reference)
-		t.link(reference, t.getEntry(reference))
-		return reference, t.getEntry(reference)
+		entry := t.getEntry(reference)
+		entry.accountRevokedThrough, entry.tokensRevokedThrough = added.accountRevokedThrough, added.tokensRevokedThrough
+		t.link(reference, entry)
+		return reference, entry
 	}
 	if t.count >= len(t.buckets) {
 		t.resizeBuckets(2 * len(t.buckets))

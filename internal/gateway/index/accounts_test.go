@@ -64,3 +64,30 @@ func TestNameWithManyUIDs(t *testing.T) {
 	}
 	require.Empty(t, index.accounts.overflow)
 }
+
+func addDeletedUIDs(t testing.TB, name string, count int) *Index {
+	index := New(1)
+	t.Cleanup(index.Free)
+	for number := range count {
+		applyPut(t, index, logentry.TokenKey(logentry.KindToken, name, uint64(number+1), buildID(number)), &logentry.TokenRow{CreatedSequence: 2})
+	}
+	return index
+}
+
+func TestRevocationOfANameWritesABoundedNumberOfEntries(t *testing.T) {
+	index, writtenCount := addDeletedUIDs(t, "recreated", 100), 0
+	applyPut(t, index, logentry.NameKey(logentry.KindAccountTokensRevocation, "recreated"), &logentry.RevocationRow{Sequence: 3})
+	for _, entry := range index.accounts.entries.iterateValues {
+		if entry.tokensRevokedThrough != 0 {
+			writtenCount++
+		}
+	}
+	require.LessOrEqual(t, writtenCount, maxChainedEntries)
+}
+
+func BenchmarkRevocationOfANameWithManyUIDs(b *testing.B) {
+	index := addDeletedUIDs(b, "recreated", 100_000)
+	for b.Loop() {
+		applyPut(b, index, logentry.NameKey(logentry.KindAccountTokensRevocation, "recreated"), &logentry.RevocationRow{Sequence: 3})
+	}
+}

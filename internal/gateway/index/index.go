@@ -123,7 +123,9 @@ func (x *Index) Lookup(id *token.ID, record *Record, storage *Storage) freshness
 func (x *Index) collectOwnerFacts(entry *tokenEntry, name []byte, facts *registry.TokenFacts) {
 	account := x.accounts.getEntry(entry.account)
 	facts.CreatedSequence, facts.Account = entry.createdSequence(), account.getFacts()
-	facts.SetRevokedThrough(account.tokensRevokedThrough, len(name), x.prefixLengths, func(length uint32) uint64 {
+	var tokensRevokedThrough uint64
+	facts.Account.RevokedThrough, tokensRevokedThrough = x.accounts.getNameRevocations(account, name)
+	facts.SetRevokedThrough(tokensRevokedThrough, len(name), x.prefixLengths, func(length uint32) uint64 {
 		return x.prefixRevocations[string(name[:length])]
 	})
 }
@@ -240,7 +242,8 @@ func (x *Index) applyAccount(change *Change) {
 }
 
 func (x *Index) applyNameRevocation(change *Change) {
-	revokeEntry := func(entry *accountEntry) {
+	x.accounts.findOrAdd(change.key.Name, nameOnlyUID)
+	for _, entry := range x.accounts.iterateName(change.key.Name) {
 		if change.key.Kind == logentry.KindAccountRevocation {
 			entry.accountRevokedThrough = change.sequence
 		} else {
@@ -251,13 +254,7 @@ func (x *Index) applyNameRevocation(change *Change) {
 		}
 		x.listSearch.isDue = x.listSearch.isDue || entry.tokenCount > 0
 	}
-	x.accounts.findOrAdd(change.key.Name, nameOnlyUID)
-	for _, entry := range x.accounts.iterateName(change.key.Name) {
-		revokeEntry(entry)
-	}
-	for _, reference := range x.accounts.overflow[string(change.key.Name)] {
-		revokeEntry(x.accounts.getEntry(reference))
-	}
+	x.listSearch.isDue = x.listSearch.isDue || len(x.accounts.overflow[string(change.key.Name)]) > 0
 }
 
 // Statistics describes the size of an index.
