@@ -45,6 +45,13 @@ func TestTokenCommandsWithInputAsPeopleHaveIt(t *testing.T) {
 			c.requireImport(client.ImportImported, describeImport(ledgerAccount, "rotated"))
 			c.requireValid(runner.withProfile(rotatorProfile).withStdin("rotated").runJSON(exitSuccess, "token", "rotate", "-").Token)
 		},
+		"the deletion of an imported secret can be repeated": func(c *testCluster, runner commandRunner) {
+			c.requireImport(client.ImportImported, describeImport(ledgerAccount, "deleted"))
+			runner = runner.withStdin("deleted")
+			first := runner.runJSON(exitSuccess, "token", "delete", "-", "--yes", "--request-id", "deletion")
+			require.Equal(c.t, first, runner.runJSON(exitSuccess, "token", "delete", "-", "--yes", "--request-id", "deletion"))
+			runner.runJSON(exitFailure, "token", "delete", "-", "--yes")
+		},
 		"an expiry after the year 9999 in UTC is imported": func(c *testCluster, runner commandRunner) {
 			runner.withStdin("account,sha256,expire_time\n"+formatRow("far", "9999-12-31 23:59:59-05")).runText(exitSuccess, "token", "import", "-")
 			c.requireValid("far")

@@ -48,9 +48,14 @@ func (app *application) printResult(document any, printText func(output io.Write
 	output := bufio.NewWriter(app.stdout)
 	printText(output)
 	if err := output.Flush(); err != nil {
-		return fmt.Errorf("write to stdout: %w", err)
+		return newLostResultError(err)
 	}
 	return nil
+}
+
+// newLostResultError keeps a command that has taken effect from passing for a rejected one.
+func newLostResultError(cause error) error {
+	return withExitCode(exitUnavailable, fmt.Errorf("write to stdout, after the command has run: %w", cause))
 }
 
 func (app *application) printJSON(document any) error {
@@ -58,7 +63,7 @@ func (app *application) printJSON(document any) error {
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
 	if err := encoder.Encode(document); err != nil {
-		return fmt.Errorf("write JSON to stdout: %w", err)
+		return newLostResultError(err)
 	}
 	app.hasPrintedResult = true
 	return nil

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -59,6 +60,7 @@ func (app *application) resolveTokenID(ctx context.Context, argument string) (st
 	}
 	err = app.runWithClient(func(registryClient *client.Client) error {
 		service := tessalyv1.NewRegistryServiceClient(registryClient.Connection())
+		var deletedID string
 		for _, digest := range digests {
 			record, err := service.GetToken(ctx, &tessalyv1.GetTokenRequest{ImportedSha256: digest})
 			if client.ReasonOf(err) == client.ReasonPermissionDenied {
@@ -71,6 +73,13 @@ func (app *application) resolveTokenID(ctx context.Context, argument string) (st
 			if tokenID = record.GetTokenId(); client.ReasonOf(err) != client.ReasonNotFound {
 				return err
 			}
+			// The error names the ID of a deleted token, which the repeat of its deletion needs.
+			if id, parseErr := token.ParseID(tokenIDPattern.FindString(err.Error())); parseErr == nil && !id.IsDigestID() {
+				deletedID = cmp.Or(deletedID, id.String())
+			}
+		}
+		if tokenID = deletedID; tokenID != "" {
+			return nil
 		}
 		return &client.Error{Reason: client.ReasonNotFound, Message: "stdin has neither a registry token nor the secret of an existing imported token"}
 	})

@@ -26,3 +26,13 @@ func TestCommittedRotationWhoseSecretIsLostIsNotReportedAsRejected(t *testing.T)
 	})
 	require.NotContains(t, stderr.String(), "tsr_")
 }
+
+func TestCommittedImportWhoseResultIsLostIsNotReportedAsRejected(t *testing.T) {
+	mock := startMockRegistry(t)
+	for _, format := range []string{"--json=false", "--json"} {
+		var stderr strings.Builder
+		arguments := []string{"account", "import", "-", format, "--config", mock.profilePath}
+		require.Equal(t, exitUnavailable, Run(t.Context(), arguments, strings.NewReader(`{"name": "a"}`), fullDiskWriter{}, &stderr))
+		require.Contains(t, stderr.String(), "after the command has run")
+	}
+}
