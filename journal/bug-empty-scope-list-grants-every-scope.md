@@ -8,9 +8,12 @@
 
 **Fix.** The Go client refuses it. Nil keeps its meaning.
 
-**Not covered.** An `ExpectedRevision` of 0 stays unconditional, in the Go client and in gRPC, and so does an empty list in gRPC. Neither a `uint64` field nor a generated stub tells those from an omitted value.
-An `optional` field would, but it changes the field's type in the Go stubs, so programs that set it would no longer compile. Regenerated stubs in other languages would start to send the 0 that is documented as unconditional.
+Some protobuf libraries encode a zero that a program has set. The gRPC server finds such an `expected_revision` in a request's bytes and refuses it, as the JSON API does. It looks only at a
+request that is longer than its shortest encoding, so the others cost one computation of their size.
 
-**Test.** `TestEmptyScopeListIsNotSent`. It failed before the fix.
+**What cannot be fixed.** Protobuf has no encoding of an empty list, and most generated stubs and the Go client's `uint64` have none of a zero. Those requests have exactly the bytes of ones that omit the field, which must keep working.
+An `optional` field would change its type in the Go stubs, so programs that set it would no longer compile. A second field would protect only the programs that are rewritten to use it.
+
+**Tests.** `TestEmptyScopeListIsNotSent` and `TestEncodedZeroRevisionIsRefused`. Both failed before their fixes. `TestZeroValuesFromAGeneratedStubAreRefused` is marked as expected to fail.
 
 **Cost.** A program that passed an empty list for all scopes must pass nil.

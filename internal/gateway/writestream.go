@@ -107,7 +107,7 @@ func (s *writeStream) admitCall(byteCount int) error {
 	return nil
 }
 
-// receiveCalls starts the calls of one message. It returns io.EOF once the caller has closed its side and every reply is sent.
+// receiveCalls starts the calls of one message. After the last or a malformed one it sends every reply, and returns io.EOF or the error.
 func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamServer) error {
 	if !s.replies.HasSpace() {
 		if grpcserver.ReleaseReader(s.ctx); !s.replies.WaitForSpace(s.ctx, nil) {
@@ -115,11 +115,9 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 		}
 	}
 	message, err := stream.Recv()
-	if errors.Is(err, io.EOF) {
+	if err != nil {
 		grpcserver.ReleaseReader(s.ctx)
 		s.finishCalls()
-	}
-	if err != nil {
 		return err
 	}
 	isInline := message.SizeVT()+len(message.GetCalls())*inlineWriteOverheadBytes <= maxInlineWriteBytes

@@ -45,7 +45,10 @@ func (l *Limited) decode(data []byte) error {
 			return err
 		}
 	}
-	return DecodeMessage(data, l.Message)
+	if err := DecodeMessage(data, l.Message); err != nil {
+		return err
+	}
+	return checkExpectedRevisions(l.Message, data)
 }
 
 // computeOverhead fails if data is malformed or would exceed maxDecodingOverheadBytes. It decodes nothing.
