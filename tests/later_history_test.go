@@ -1,19 +1,20 @@
 package tests
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/provision"
 )
 
@@ -37,9 +38,62 @@ func TestLostStoresRefuseOnceTheyReachTheVault(t *testing.T) {
 	require.NoError(t, c.KillNodes(remaining...))
 	c.startNodes(lost...)
 	c.waitUntilListening(lost...)
-	time.Sleep(refusalTimeout)
-	isValid := c.pollForCheckResult(lost[0], subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
+	c.waitUntilNodesReport(contradictedProblem, lost...)
+	c.requireNeverValid(lost[0], subject.Token)
+
+	// The evidence outlasts its witness and a restart, and stops writes too.
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), lost...)...))
+	c.startNodes(lost...)
+	c.waitUntilNodesReport(contradictedProblem, lost...)
+	ctx, cancel := context.WithTimeout(c.ctx, 4*time.Second)
+	defer cancel()
+	_, err = c.openGatewayClient(lost[0]).Write(ctx, client.CreateAccount{Name: "abandoned"})
+	require.Error(t, err)
+
+	c.startNodes(remaining...)
+	c.waitUntilRevoked(subject.TokenID)
+}
+
+// The lost stores cannot connect to a node that knows the recovery, and only a gateway connects to them.
+func TestGatewayTellsLostStoresOfTheRecovery(t *testing.T) {
+	const gateway = "gateway-a1"
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, GatewaysPerZone: 1, ShardCount: 1})
+	c.createAccountWithToken(ledgerAccount)
+	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
+	lost := c.getReplica(c.waitForLeader(ledgerAccount, stores...), ledgerAccount).GetVoters()[1:]
+	require.NoError(t, c.KillNodes(lost...))
+	c.waitUntilLost(1, lost...)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	epoch := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait").Shards[0].Epoch
+	require.NoError(t, c.WaitUntilReady(c.ctx, gateway))
+
+	require.NoError(t, c.KillNodes(append(stores, "gateway-b1", "gateway-c1")...))
+	for _, name := range lost {
+		path := provision.Directory(c.Directory()).NodeConfigFile(name)
+		node, err := config.LoadNode(path)
+		require.NoError(t, err)
+		delete(node.Peers, gateway)
+		require.NoError(t, config.Write(path, node))
+	}
+	c.startNodes(lost...)
+	c.waitUntil(func() error {
+		status, err := c.GetNodeStatus(c.ctx, lost[0])
+		return errors.Join(err, expectTrue(status.GetTopologyVersion() >= epoch, "topology_version=%d, expected at least %d", status.GetTopologyVersion(), epoch))
+	})
+}
+
+const contradictedProblem = "see 'Contradicted history' in the runbook"
+
+func (c *testCluster) waitUntilNodesReport(expected string, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		c.waitForProblem(name, expected)
+	}
+}
+
+func (c *testCluster) requireNeverValid(gateway, secret string) {
+	c.t.Helper()
+	require.False(c.t, c.pollForCheckResult(gateway, secret, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout), "gateway=%s: a revoked token is valid", gateway)
 }
 
 // saveAllStores restarts every store. rollBack returns them to that moment with the marks of their runtime directories,
@@ -66,23 +120,80 @@ func (c *testCluster) saveAllStores() (rollBack func()) {
 			require.NoError(c.t, os.WriteFile(path, mark, 0o600))
 		}
 		c.startNodes(stores...)
-		require.NoError(c.t, c.WaitUntilReady(c.ctx, stores...))
+		c.waitUntilVerified(stores...)
 	}
 }
 
 func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {
-	const gateway = "gateway-a1"
-	c := startCluster(t, devcluster.Options{GatewaysPerZone: 1, ShardCount: 1})
+	const witness, restarted = "gateway-a1", "gateway-b1"
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, GatewaysPerZone: 1, ShardCount: 1})
+	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
+	rollBack := c.saveAllStores()
+	revocation := c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.requireInvalid(subject.Token, reasonRevoked)
+
+	require.NoError(t, c.KillNodes(restarted))
+	rollBack()
+	c.requireNeverValid(witness, subject.Token)
+	c.waitUntilNodesReport(contradictedProblem, devcluster.ListNames(c.ListNodes(devcluster.RoleStore))...)
+	c.startNodes(restarted)
+	c.waitUntilListening(restarted)
+	c.requireNeverValid(restarted, subject.Token)
+
+	c.waitUntilLost(1)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	status := c.waitForQuarantine("store:", revocation)
+	require.False(t, status.MissingSince.Before(other.CommitTime), "missing_since=%s", status.MissingSince)
+	c.acceptLoss(status)
+	c.requireValid(other.Token)
+}
+
+// No store has an entry with the gateway's sequence any more, so no hash can be compared.
+func TestGatewayRefusesRolledBackStoresWithATruncatedLog(t *testing.T) {
+	const witness = "gateway-a1"
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, GatewaysPerZone: 1, ShardCount: 1, ConfigOverrides: buildShortLogOverrides()})
+	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
 	subject := c.createAccountWithToken(ledgerAccount)
 	rollBack := c.saveAllStores()
-	registryClient := c.openGatewayClient(gateway)
-	_, err := registryClient.Write(c.ctx, client.RevokeToken{TokenID: subject.TokenID})
-	require.NoError(t, err)
-	require.Equal(t, client.InvalidRevoked, c.checkUntilAnswered(registryClient, subject.Token).Reason)
-
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.requireInvalid(subject.Token, reasonRevoked)
+	require.NoError(t, errors.Join(c.PauseNode(witness), c.KillNodes("gateway-b1", "gateway-c1")))
+	witnessedIndex := c.getReplica(c.waitForLeader(ledgerAccount, stores...), ledgerAccount).GetLastIndex()
 	rollBack()
-	isValid := c.pollForCheckResult(gateway, subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
+	c.startNodes("gateway-b1")
+	require.NoError(t, c.WaitUntilReady(c.ctx, "gateway-b1"))
+	c.operator = c.openGatewayClient("gateway-b1")
+	for _, name := range stores {
+		// The margin covers the Raft entries that have no sequence.
+		for c.getReplica(name, ledgerAccount).GetFirstIndex() < witnessedIndex+50 {
+			c.commitWrite(client.UpdateAccount{Name: ledgerAccount, Document: new(generateDocument(64 << 10))})
+		}
+	}
+	// A restart empties the stores' tails in memory.
+	require.NoError(t, c.KillNodes(stores...))
+	c.startNodes(stores...)
+
+	require.NoError(t, c.ResumeNode(witness))
+	c.requireNeverValid(witness, subject.Token)
+	c.waitUntilNodesReport(contradictedProblem, witness, "gateway-b1")
+}
+
+func TestVaultStopsTheChecksOfRolledBackStoresUntilARecovery(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
+	rollBack := c.saveAllStores()
+	revocation := c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount})
+	c.waitForArchive(revocation.CommitTime)
+	rollBack()
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.watchNeverValid(subject.Token)
+
+	c.waitUntilLost(1)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "recovery", "approve").Run() })
+	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
+	c.requireInvalid(subject.Token, reasonRevoked)
+	c.requireValid(other.Token)
 }
 
 func TestRolledBackStoresWithATruncatedLogRaiseAForkAlarm(t *testing.T) {
@@ -111,9 +222,8 @@ func TestRolledBackStoresWithATruncatedLogRaiseAForkAlarm(t *testing.T) {
 	copies := c.waitForCopies(func(status copyReport) error {
 		return expectTrue(hasForkAlarm(status) || status.ArchivedThrough.After(restartTime), "expected a fork alarm or a current archive")
 	})
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		for _, status := range copies {
-			assert.True(t, hasForkAlarm(status), "copy=%s has gaps=%+v, expected a fork alarm", status.Copy, status.Gaps)
-		}
-	})
+	for _, status := range copies {
+		require.True(t, hasForkAlarm(status), "copy=%s has gaps=%+v, expected a fork alarm", status.Copy, status.Gaps)
+	}
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 }

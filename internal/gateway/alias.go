@@ -77,6 +77,8 @@ func (c *check) tryImportedNow(text string) bool {
 // decideWithoutToken fills the response and returns true unless a current alias leads to a token.
 func (c *check) decideWithoutToken(alias index.Alias) bool {
 	switch {
+	case c.isContradicted():
+		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
 	case alias.HasTombstone:
 		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_REVOKED)
 	case alias.Exists:

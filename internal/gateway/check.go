@@ -103,12 +103,20 @@ func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) 
 	if record.Facts.Exists && c.access != nil && !c.access.Allows(registry.PermissionCheck, account) {
 		result, reason = tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
 	}
+	if c.isContradicted() {
+		result, reason = tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0
+	}
 	*response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
 	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		response.Account, response.AccountUid = account, record.AccountUID
 		response.Scopes = registry.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes)
 		response.Audiences, response.ExpireTimeUnixSeconds = record.Audiences, int64(record.Facts.Expiry)
 	}
+}
+
+// isContradicted reports whether a witness knows of committed writes that the index of the check's shard lacks.
+func (c *check) isContradicted() bool {
+	return c.gateway.options.Topology.IsContradicted(c.shard.number)
 }
 
 // IsAffectedBy implements freshness.Query. An update replaces the whole account row, so the response after several

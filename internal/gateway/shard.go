@@ -39,7 +39,8 @@ type shard struct {
 
 	mutex sync.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
-	epoch uint64
+	epoch     uint64
+	witnessed witnessedHistory
 	// index and holder are nil while no snapshot is loaded.
 	index  *index.Index
 	holder *holder
@@ -118,6 +119,7 @@ func (s *shard) observeEpoch(epoch uint64) {
 	if s.epoch = epoch; s.holder != nil {
 		s.reloadLocked(false)
 	}
+	s.witnessed = witnessedHistory{}
 	if current := s.leader.Load(); current != nil && current.term < epoch {
 		current.abandonCalls()
 		s.leader.Store(nil)
@@ -266,6 +268,7 @@ func (s *shard) install(loaded *index.Index, id freshness.HolderID, position *lo
 	s.holder = freshness.NewHolder[*index.Change](id, loaded, freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())}, s.witness)
 	s.receivedHash = s.holder.Base().Hash
 	s.snapshotSequence = position.GetSequence()
+	s.witnessed.latestCommitTime = position.GetCommitTime()
 	s.hasDiverged.Store(false)
 	s.isSnapshotTooOld.Store(false)
 	if leader := s.leader.Load(); leader != nil {
@@ -294,6 +297,7 @@ func (s *shard) unloadLocked() {
 		return
 	}
 	s.holder.Close()
+	s.witnessed.sequence = s.holder.Base().Sequence
 	if leader := s.leader.Load(); leader != nil {
 		leader.session.returnLease(&nodepb.LeaseReturn{Shard: s.number, HolderId: uint64(s.holder.ID())})
 	}

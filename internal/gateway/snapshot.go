@@ -41,8 +41,7 @@ func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		replicas := l.listReplicas(target)
 		if leader := target.leader.Load(); leader != nil && target.hasDiverged.Load() {
-			// The replica that gave the last snapshot may have the other history too.
-			l.options.Logger.Warn("the leader has another history; reloading", "shard", target.number, "store_id", leader.session.storeID)
+			// Only the leader's snapshot can show that its history lacks what this gateway has received.
 			replicas = []*session{leader.session}
 		} else if leader != nil && target.isSnapshotTooOld.Load() {
 			// The replica that gave the last snapshot may still be behind the leader's log.
@@ -50,7 +49,7 @@ func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 		} else if attempt < sameZoneAttemptCount && l.hasReplicaInZone(target) {
 			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != l.options.Zone })
 		}
-		if len(replicas) > 0 {
+		if l.checkHistory(target, nil) == nil && len(replicas) > 0 && !l.options.Topology.HasFinalContradiction(target.number) {
 			source := replicas[attempt%len(replicas)]
 			if err := l.loadSnapshot(ctx, target, source); err != nil {
 				l.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
@@ -84,7 +83,7 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 
 	start := time.Now()
 	loaded := index.New(uint32(len(l.getShards())))
-	position, err := readSnapshot(ctx, source, target.number, loaded)
+	position, err := readSnapshot(ctx, source, target.number, loaded, func(first *nodepb.SnapshotChunk) error { return l.checkHistory(target, first) })
 	if err != nil {
 		loaded.Free()
 		return err
@@ -100,8 +99,8 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 	return nil
 }
 
-// readSnapshot applies a replica's validity rows to the index and returns their position.
-func readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index) (*logentry.Position, error) {
+// readSnapshot applies a replica's validity rows to the index and returns their position. It stops if checkFirst fails.
+func readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index, checkFirst func(*nodepb.SnapshotChunk) error) (*logentry.Position, error) {
 	client, err := source.dial(transport.LaneBulk)
 	if err != nil {
 		return nil, err
@@ -115,6 +114,9 @@ func readSnapshot(ctx context.Context, source *session, shardNumber uint32, load
 		return nil, err
 	}
 	chunk, err := stream.Recv()
+	if err == nil {
+		err = checkFirst(chunk)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,7 @@ func (n *node) listProblems() []string {
 	if n.gateway != nil && n.findMembershipProblem() == "" {
 		problems = append(problems, n.listStoreProblems()...)
 	}
+	problems = append(problems, n.listHistoryProblems()...)
 	if n.store != nil && n.store.MeasureApplyLag() > maxHealthyApplyLag {
 		problems = append(problems, fmt.Sprintf("the state database is over %s behind the log", maxHealthyApplyLag))
 	}

@@ -70,13 +70,14 @@ func (n *node) buildStoreOptions() store.Options {
 			AuthorizeStore:   n.authorizeStore,
 			ValidateVoters:   func(_ uint32, voters []uint64) error { return placement.ValidateVoters(n.topology, voters) },
 			CanLead:          n.canLead,
+			IsStopping:       n.stopping.Load,
 			ElectionTimeout:  n.config.Raft.ElectionTimeout.Duration,
 			RetainedLogBytes: int64(n.config.Raft.RetainedLogSize),
 			SegmentSize:      int64(n.config.Raft.SegmentSize),
 
 			SnapshotBytesPerSecond: int64(n.config.Raft.SnapshotRate),
 		},
-		IsTopologyRecent:   n.monitor.IsTopologyRecent,
+		IsTopologyRecent:   n.isTopologyRecent,
 		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration, WatermarkLag: n.config.Testing.WatermarkLag.Duration},
 		Lease:              n.config.BuildLeaderConfig(),
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),
@@ -114,7 +115,7 @@ func (n *node) authorizeStore(ctx context.Context, storeID uint64) error {
 // canLead is false until the time for commits is known. It is also false without a recent topology, because such a
 // leader refuses every call that another voter could serve.
 func (n *node) canLead() bool {
-	return !n.stopping.Load() && n.monitor.GetMajority().IsKnown() && n.monitor.IsTopologyRecent()
+	return !n.stopping.Load() && n.monitor.GetMajority().IsKnown() && n.isTopologyRecent()
 }
 
 // describeShards returns the state of the store's shard replicas by Raft group.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -13,10 +14,16 @@ import (
 // copyContactTimeout exceeds the time between two polls of a vault copy with the longest flush interval.
 const copyContactTimeout = 7 * time.Second
 
+// vaultReportTimeout exceeds a vault node's reconnection delay and two of its polls at the default flush interval.
+const vaultReportTimeout = 2 * time.Second
+
 // copyReports holds what the vault copies have told this process. It ignores copies beyond maxArchiveCopies.
 type copyReports struct {
 	// startTime is the monotonic time at which the store was opened.
 	startTime time.Duration
+	// isAwaited is the result of HasAwaitedVault. waitDeadline is the monotonic time at which that sets it, or zero.
+	isAwaited    atomic.Bool
+	waitDeadline atomic.Int64
 
 	mutex   sync.Mutex
 	reports []*copyReport
@@ -44,6 +51,36 @@ func (c *copyReports) recordContact(name string, now time.Duration, heads map[ui
 		// The decoded hash aliases the request.
 		c.reports[index].heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
 	}
+}
+
+// recordContradictions takes a vault node's evidence. It ignores a later epoch that begins in the future, since no recovery
+// could start a yet later one and so end the stop.
+func (s *Store) recordContradictions(witness string, reported []*nodepb.Contradiction) {
+	now := s.options.MajorityTime.Read().Latest
+	reported = slices.DeleteFunc(reported, func(listed *nodepb.Contradiction) bool {
+		return !listed.GetProvisional() && listed.GetCommitTime() > now
+	})
+	for _, listed := range reported {
+		listed.Witness = witness
+	}
+	if err := s.options.Topology.RecordContradictions(witness, reported); err != nil {
+		s.options.Logger.Error("the evidence against a shard's history was not stored", "witness", witness, "error", err)
+	}
+	s.copyReports.isAwaited.Store(true)
+}
+
+// HasAwaitedVault is true for good once a vault node has compared its history with this store's, isUnneeded has held, or
+// vaultReportTimeout has passed since the first call.
+func (s *Store) HasAwaitedVault(isUnneeded func() bool) bool {
+	c := &s.copyReports
+	if !c.isAwaited.Load() {
+		now := s.options.Clock.Monotonic()
+		c.waitDeadline.CompareAndSwap(0, int64(now+vaultReportTimeout))
+		if s.options.ArchiveCopyCount == 0 || now >= time.Duration(c.waitDeadline.Load()) || isUnneeded() {
+			c.isAwaited.Store(true)
+		}
+	}
+	return c.isAwaited.Load()
 }
 
 // ListReachableCopies returns the vault copies that have lately called this store. isComplete is false if the store has

@@ -32,6 +32,8 @@ type EpochStart struct {
 	// IsTrusted ends the quarantine once each of UnconfirmedVoters has shown that it has no further write.
 	IsTrusted         bool
 	UnconfirmedVoters []uint64
+	// ContradictedTime is that of nodepb.PendingRecovery.
+	ContradictedTime int64
 	// KeepTransition, if set, receives the transition if the store's own state is used. It suits the voters whose logs
 	// reach ShortestLogIndex.
 	KeepTransition   func(*EpochTransition)
@@ -50,9 +52,9 @@ type ArchivedState struct {
 }
 
 // isTermCurrent reports whether a leader of term may act. It may not if a recovery has ended its epoch, or may
-// have done so while this store was not running.
+// have done so while this store was not running, or if a witness has shown that its history lacks writes.
 func (s *Store) isTermCurrent(shard uint32, term uint64) bool {
-	return term >= s.options.Topology.GetShardEpoch(shard) && s.options.IsTopologyRecent()
+	return term >= s.options.Topology.GetShardEpoch(shard) && s.options.IsTopologyRecent() && !s.options.Topology.HasFinalContradiction(shard)
 }
 
 // confirmLeadership is multiraft.Host.ConfirmLeadership for current terms only.
@@ -240,6 +242,9 @@ func (b *epochBuilder) buildRow(kind logentry.Kind, previous []byte) ([]byte, er
 func (b *epochBuilder) installOwnState(end *logentry.HistoryEnd) error {
 	state, err := b.buildState("store:"+b.StoreName, end)
 	if err != nil {
+		return err
+	}
+	if b.recovery.MissingSince, err = b.findMissingSince(end); err != nil {
 		return err
 	}
 	first := new(logentry.Entry)

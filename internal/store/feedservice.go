@@ -30,6 +30,9 @@ func (s *feedService) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRe
 		return nil, status.Error(codes.Unavailable, "store has no topology yet")
 	}
 	response := &nodepb.DescribeFeedResponse{ClusterId: s.store.options.ClusterID, ShardCount: topology.GetShardCount()}
+	for _, placed := range topology.GetShards() {
+		response.ShardEpochs = append(response.ShardEpochs, placed.GetEpoch())
+	}
 	for _, node := range topology.GetNodes() {
 		if node.GetStoreId() != 0 {
 			response.Stores = append(response.Stores, &nodepb.FeedStore{Name: node.GetName(), Zone: node.GetZone(), NodeAddress: node.GetNodeAddress()})
@@ -85,8 +88,9 @@ func (s *feedService) AcknowledgeArchive(ctx context.Context, request *nodepb.Ac
 	if err := s.store.archive.record(copyName, request.GetSequences()); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
-	s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), request.GetHeads())
 	identity, _ := s.store.options.IdentifyCaller(ctx) // identifyCopy has checked it.
+	s.store.recordContradictions("vault:"+identity.Name, request.GetContradictions())
+	s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), request.GetHeads())
 	s.store.vaultNodes.recordReport(s.store.options.Clock.Monotonic(), identity, request)
 	return &nodepb.AcknowledgeArchiveResponse{}, nil
 }

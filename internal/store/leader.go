@@ -47,6 +47,8 @@ type leader struct {
 	replica   *replica
 	options   *Options
 	term      uint64
+	// inheritedSequence precedes the term's first entry.
+	inheritedSequence uint64
 	// ctx ends with the term.
 	ctx context.Context
 	// releasedSequence is the end of the latest released proposal of this term.
@@ -103,6 +105,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 		overlay:    overlay.Overlay{CacheRowCount: cachedRowCount / int(max(r.store.options.Topology.Get().GetShardCount(), minCacheDivisor))},
 		position:   r.applier.applied.get().GetPosition(),
 	}
+	l.inheritedSequence = l.position.GetSequence()
 	l.publisher = r.store.hub.NewPublisher(follow.Term{
 		Shard:            r.shard,
 		Claim:            multiraft.Claim{Group: GetGroup(r.shard), Term: term},
@@ -156,7 +159,8 @@ func (l *leader) run(ctx context.Context) {
 		if l.overlay.ByteCount() < maxInFlightBytes[PriorityBackground] {
 			appliedChanged = nil
 		}
-		if isTick {
+		// A contradicted history must not grow, or a recovery could prefer it to the vault's.
+		if isTick && !l.options.Topology.HasFinalContradiction(l.replica.shard) {
 			l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
 			l.index.decayRecentGrowth(l.options.Clock.Monotonic())
 			l.proposeRoster()
@@ -290,6 +294,8 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	}
 	if environment.Sequence == 1 {
 		outcome.Mutations = append(outcome.Mutations, logentry.NewOriginMutation(environment.CommitTime))
+	} else if err := l.recordDiscontinuity(reader, proposal.position, environment.CommitTime, &outcome); err != nil {
+		return registry.Outcome{}, err
 	}
 	entry := &logentry.Entry{
 		Sequence:     environment.Sequence,

@@ -51,6 +51,9 @@ func convertReadError(err error) error {
 }
 
 func (s *Store) readRecords(ctx context.Context, request *nodepb.ReadRequest) (response *nodepb.ReadResponse, err error) {
+	if s.options.Topology.IsContradicted(request.GetShard()) {
+		return nil, status.Errorf(codes.Unavailable, "shard=%d lacks committed writes; see 'tessaly cluster status'", request.GetShard())
+	}
 	if err := s.waitForSequence(ctx, request.GetShard(), request.GetMinimumSequence()); err != nil {
 		return nil, err
 	}

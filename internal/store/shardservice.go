@@ -106,8 +106,13 @@ func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, str
 		if err != nil {
 			return err
 		}
+		discontinuities, err := readDiscontinuities(view)
+		if err != nil {
+			return err
+		}
 		source := s.store.getReplica(request.GetShard())
 		send := func(chunk *nodepb.SnapshotChunk) error {
+			chunk.Discontinuities, discontinuities = discontinuities, nil
 			// The gateway continues from the snapshot's position. The usual retention outlasts a small one.
 			if source != nil && chunk.SizeVT() >= chunkBytes {
 				source.raft.HoldLog(state.GetIndex())

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -143,6 +144,8 @@ func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
 	for pause := rand.N(m.schedule.Load().getInterval(name)); ctx.Err() == nil; pause = m.schedule.Load().getInterval(name) {
 		sent := m.options.Clock.Monotonic()
 		report, err := m.Probe(ctx, name)
+		// The provisional evidence of an unreachable store ends, since the vault reports it to the others too.
+		_ = m.options.Topology.RecordContradictions(name, report.GetContradictions()) // The next probe repeats a failed write.
 		if ctx.Err() == nil {
 			m.recordProbe(name, sent, report, err)
 		}
@@ -155,6 +158,7 @@ func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
 		case <-ctx.Done():
 		}
 	}
+	_ = m.options.Topology.RecordContradictions(name, nil) // It adds nothing to write.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.peers, name)
@@ -168,7 +172,7 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request := &nodepb.ProbeRequest{TopologyVersion: m.options.Topology.Get().GetVersion()}
+	request := &nodepb.ProbeRequest{TopologyVersion: m.options.Topology.Get().GetVersion(), Contradictions: m.options.Topology.ListFinalContradictions()}
 	report, err := nodepb.NewMembershipServiceClient(connection).Probe(ctx, request)
 	if err != nil {
 		return nil, err
@@ -176,13 +180,16 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	return report, m.options.Topology.Update(report.Topology)
 }
 
-// sendTopology updates a store that may know none of the current stores, and so cannot ask them. Both nodes must be stores
-// of the topology. The store ID shows that the peer's data directory belongs to this cluster, and not to a later one with its name.
+// sendTopology updates a store that may know none of the current stores, and so cannot ask them. A gateway or a replaced
+// store takes part only if the peer has missed a recovery, and may be serving an abandoned history.
+// The store ID shows that the peer's data directory belongs to this cluster, and not to a later one with its name.
 func (m *Monitor) sendTopology(ctx context.Context, name string, report *nodepb.ProbeResponse) {
 	cache := m.options.Topology
 	self, _ := cache.NodeByName(m.options.Name)
 	peer, _ := cache.NodeByStoreID(report.Node.GetStoreId())
-	if self.GetStoreId() == 0 || peer.GetName() != name {
+	isMember, isFormer := peer.GetName() == name, slices.Contains(cache.Get().GetFormerStoreIds(), report.Node.GetStoreId())
+	hasMissedRecovery := report.TopologyVersion < cache.Get().GetMetadata().GetEpoch()
+	if isDue := isMember && self.GetStoreId() != 0 || (isMember || isFormer) && hasMissedRecovery; !isDue {
 		return
 	}
 	connection, err := m.options.Dialer.DialNode(name, transport.LaneControl)

@@ -34,6 +34,7 @@ type LostGroup struct {
 	SurvivorID uint64
 	// The remaining fields are those of nodepb.PendingRecovery.
 	AwaitsVault, IsTrusted, RequiresNewestLog bool
+	ContradictedTime                          int64
 }
 
 // NewUnplacedTopology returns the topology of a cluster that has lost every node.
@@ -79,7 +80,9 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 			placed.BootstrapStoreIds = slices.Clone(placed.StoreIds)
 		}
 		placed.Epoch = recovery.Epoch
-		placed.Recovery = &nodepb.PendingRecovery{AwaitsVault: lost.AwaitsVault, Trusted: lost.IsTrusted, RequiresNewestLog: lost.RequiresNewestLog, StartedBy: recovery.StartedBy}
+		placed.Recovery = &nodepb.PendingRecovery{
+			AwaitsVault: lost.AwaitsVault, Trusted: lost.IsTrusted, RequiresNewestLog: lost.RequiresNewestLog, ContradictedTime: lost.ContradictedTime, StartedBy: recovery.StartedBy,
+		}
 	}
 	return next, nil
 }

@@ -23,6 +23,8 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 		response.ConfiguredMembers = options.ConfiguredMembers
 		return response, nil
 	}
+	_ = options.Topology.RecordContradictions("", request.Contradictions) // The next probe repeats a failed write.
+	response.Contradictions = options.Topology.ListReportableContradictions()
 	if current.Version > request.TopologyVersion {
 		response.Topology = current
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,14 +29,36 @@ func (m *Manager) mergeAbandonedReplicas(ctx context.Context) {
 		if !slices.ContainsFunc(m.options.Topology.Get().GetShards(), func(placed *nodepb.GroupPlacement) bool { return placed.Epoch != 0 }) {
 			continue
 		}
+		savedReplicaCount := m.savedReplicaCount.Load()
 		replicas, err := m.options.Store.ListUnmergedReplicas()
 		for _, replica := range replicas {
 			err = errors.Join(err, m.mergeReplica(ctx, replica))
 		}
+		if err == nil && len(replicas) > 0 {
+			replicas, err = m.options.Store.ListUnmergedReplicas()
+		}
+		m.lastMerge.Store(&mergeResult{savedReplicaCount: savedReplicaCount, isComplete: len(replicas) == 0, err: err})
 		if m.logNewError(ctx, &loggedError, err); err != nil {
 			wakeup.Sleep(ctx, mergeRetryDelay)
 		}
 	}
+}
+
+// mergeResult describes one pass over the abandoned replicas.
+type mergeResult struct {
+	// savedReplicaCount is that of the Manager before the pass.
+	savedReplicaCount uint64
+	isComplete        bool
+	err               error
+}
+
+// CheckMerged fails while the store has an abandoned replica whose revocations it has not sent. It does no I/O.
+func (m *Manager) CheckMerged() error {
+	last := cmp.Or(m.lastMerge.Load(), &mergeResult{isComplete: true})
+	if last.err == nil && (!last.isComplete || last.savedReplicaCount < m.savedReplicaCount.Load()) {
+		return errors.New("the store has not sent them yet")
+	}
+	return last.err
 }
 
 // mergeReplica does nothing while the shard has no leader.

@@ -75,7 +75,7 @@ func (s *peerService) ReplaceTopology(ctx context.Context, request *nodepb.Repla
 	if expected := options.Credentials.Identity().ClusterID; request.Topology.GetClusterId() != expected {
 		return nil, apierror.New(reasonInvalid, "replace topology: cluster_id=%q, expected %q", request.Topology.GetClusterId(), expected)
 	}
-	if err := options.Topology.ReplaceAfter(request.ExpectedVersion, request.Topology, func() { s.manager.offerTopology(ctx, request) }); err != nil {
+	if err := options.Topology.ReplaceAfter(request.ExpectedVersion, request.Topology, func() error { return s.manager.offerTopology(ctx, request) }); err != nil {
 		return nil, apierror.New(reasonUnavailable, "node %q: %v", options.Self.Name, err)
 	}
 	return new(nodepb.ReplaceTopologyResponse), nil

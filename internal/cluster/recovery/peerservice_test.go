@@ -3,26 +3,42 @@ package recovery
 import (
 	"errors"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/cluster/peers"
 	"github.com/tessaly/registry/internal/cluster/topology"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
 )
 
-// Such a recovery starts only when the decider returns, although its shards may serve again by then.
+// Such a recovery would start only when the decider returns, although its shards may serve again by then.
 func TestIsolatedDeciderStoresNoRecoveryAlone(t *testing.T) {
 	credentials := pkitest.NewCluster(t).IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "a1"})
-	m := NewManager(Options{Topology: topology.NewCache(), Credentials: credentials})
+	m := NewManager(Options{Self: &nodepb.Node{Name: "a1"}, Topology: topology.NewCache(), Credentials: credentials})
 	m.dialPeer = func(string) (nodepb.RecoveryPeerServiceClient, error) { return nil, errors.New("unreachable") }
 	next := buildTopology(testEpoch)
 	next.ClusterId = credentials.Identity().ClusterID
 
 	_, err := (&peerService{manager: m}).ReplaceTopology(t.Context(), &nodepb.ReplaceTopologyRequest{Topology: next, Recipients: []string{"b1", "c1"}})
-	require.Equal(t, err == nil, m.options.Topology.Get() != nil)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Nil(t, m.options.Topology.Get()) })
+	require.ErrorContains(t, err, "none of nodes [b1 c1] has confirmed")
+	require.Nil(t, m.options.Topology.Get())
+}
+
+func TestNodeThatWasPausedStoresNoOutdatedRecovery(t *testing.T) {
+	credentials := pkitest.NewCluster(t).IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "a1"})
+	m := NewManager(Options{Self: &nodepb.Node{Name: "a1"}, Topology: topology.NewCache(), Credentials: credentials, Monitor: peers.NewMonitor(peers.Options{Clock: new(clock.Clock)})})
+	next := buildTopology(testEpoch)
+	next.ClusterId = credentials.Identity().ClusterID
+	replaceTopology := func(deadline time.Time) error {
+		_, err := (&peerService{manager: m}).ReplaceTopology(t.Context(), &nodepb.ReplaceTopologyRequest{Topology: next, Deadline: deadline.UnixNano()})
+		return err
+	}
+
+	require.ErrorContains(t, replaceTopology(time.Now().Add(-time.Second)), "is older than")
+	require.Nil(t, m.options.Topology.Get())
+	require.NoError(t, replaceTopology(time.Now().Add(time.Hour)))
 }

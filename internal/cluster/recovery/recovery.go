@@ -18,6 +18,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -70,6 +71,9 @@ type Manager struct {
 	groupMutexes [token.MaxShardCount + 1]sync.Mutex
 	// transitions holds, under those mutexes, what this store has seeded while the group's recovery is pending.
 	transitions [token.MaxShardCount + 1]*store.EpochTransition
+	// savedReplicaCount counts the replicas that this process has saved as abandoned.
+	savedReplicaCount atomic.Uint64
+	lastMerge         atomic.Pointer[mergeResult]
 }
 
 // NewManager returns a manager that changes no replica until Run.

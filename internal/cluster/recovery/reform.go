@@ -135,6 +135,7 @@ func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.
 			if err := m.options.Store.SaveAbandonedReplica(group - store.GetGroup(0)); err != nil {
 				return err
 			}
+			m.savedReplicaCount.Add(1)
 		}
 		if err := host.RemoveReplica(group); err != nil {
 			return err
@@ -195,6 +196,7 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers
 		Shard: shard, Epoch: placed.Epoch, Voters: placed.BootstrapStoreIds, ExpectsVault: m.options.ExpectsVault,
 		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
 		IsTrusted: placed.Recovery.Trusted && !own.LogUnreadable, UnconfirmedVoters: answers.listUnconfirmedVoters(group, own),
+		ContradictedTime: placed.Recovery.ContradictedTime,
 		KeepTransition:   func(transition *store.EpochTransition) { m.transitions[group] = transition },
 		ShortestLogIndex: answers.findShortestLog(group, placed.BootstrapStoreIds),
 	})

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,9 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store"
 )
+
+// planLifetime bounds the time until a node stores a planned topology.
+const planLifetime = 5 * peerTimeout
 
 // assessment is the condition of the cluster before a recovery.
 type assessment struct {
@@ -57,7 +61,22 @@ func (m *Manager) planTopology(a *assessment, recovery placement.Recovery) (*nod
 	if newest := a.findHighestCounter(); recovery.Epoch <= newest {
 		return nil, apierror.New(reasonPrecondition, "the clocks give epoch=%d, expected more than %d: correct the stores' clocks", recovery.Epoch, newest)
 	}
+	for shard, placed := range a.topology.Shards {
+		if lost, isLost := recovery.Groups[store.GetGroup(uint32(shard))]; isLost {
+			lost.ContradictedTime = m.findContradictedTime(uint32(shard), placed)
+			recovery.Groups[store.GetGroup(uint32(shard))] = lost
+		}
+	}
 	return placement.PlanRecovery(a.topology, recovery)
+}
+
+// findContradictedTime returns nodepb.PendingRecovery.ContradictedTime for a recovery that follows, or replaces, placed's.
+func (m *Manager) findContradictedTime(shard uint32, placed *nodepb.GroupPlacement) int64 {
+	earliest := placed.GetRecovery().GetContradictedTime()
+	for _, contradiction := range m.options.Topology.ListContradictions(shard) {
+		earliest = min(cmp.Or(earliest, contradiction.CommitTime), contradiction.CommitTime)
+	}
+	return earliest
 }
 
 // startEpoch installs the result of planTopology, and logs that with the given attributes.
@@ -108,7 +127,7 @@ func (m *Manager) assessCluster(ctx context.Context, request *tessalyv1.StartRec
 		}
 		a.newNodes = append(a.newNodes, report.Node)
 	}
-	return a, a.findLostGroups(request.WithoutVault)
+	return a, a.findLostGroups(request.WithoutVault, m.options.Topology.IsContradicted)
 }
 
 // inspectEmptyCluster requires every configured node, as a bootstrap does, so that empty nodes cannot form a second
@@ -139,12 +158,13 @@ func (m *Manager) inspectMembers(ctx context.Context, a *assessment, shardCount 
 	return nil
 }
 
-func (a *assessment) findLostGroups(withoutVault bool) error {
+// findLostGroups selects the groups that lack a quorum, and the shards whose history a witness contradicts.
+func (a *assessment) findLostGroups(withoutVault bool, isContradicted func(shard uint32) bool) error {
 	a.plan.MetadataLost = a.answers.isLost(placement.MetadataGroup, a.topology.Metadata, withoutVault)
 	needsVault := slices.ContainsFunc(a.answers, (*nodepb.InspectGroupsResponse).GetExpectsVault)
 	for shard, placed := range a.topology.Shards {
 		group := store.GetGroup(uint32(shard))
-		if !a.answers.isLost(group, placed, withoutVault) {
+		if !a.answers.isLost(group, placed, withoutVault) && !isContradicted(uint32(shard)) {
 			continue
 		}
 		survivor := a.answers.findSurvivor(group).GetNode()
@@ -182,6 +202,7 @@ func (m *Manager) installTopology(ctx context.Context, a *assessment, next *node
 	}
 	decider = cmp.Or(a.decider, decider)
 	request := &nodepb.ReplaceTopologyRequest{ExpectedVersion: a.topology.Version, Topology: next}
+	request.Deadline = m.options.Monitor.GetMajority().Read().Latest + int64(planLifetime)
 	request.Recipients = slices.DeleteFunc(listNames(a.members), func(name string) bool { return name == decider.Name })
 	client, err := m.dialPeer(decider.Name)
 	if err != nil {
@@ -193,23 +214,29 @@ func (m *Manager) installTopology(ctx context.Context, a *assessment, next *node
 	return m.options.Topology.Update(next)
 }
 
-// offerTopology returns once one of the request's recipients has its topology, or none has taken it. The decider
-// stores it only afterwards: a recovery that only a crashed node knew of would stop its shards when that node
-// restarts, although they may serve again by then.
-func (m *Manager) offerTopology(ctx context.Context, request *nodepb.ReplaceTopologyRequest) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peerTimeout/2)
+// offerTopology succeeds once one of the request's recipients has its topology, or if there is no recipient. A recovery that only
+// one crashed, paused or isolated node knew of would stop its shards when that node returns, although they may serve again by then.
+func (m *Manager) offerTopology(ctx context.Context, request *nodepb.ReplaceTopologyRequest) error {
+	if request.Deadline != 0 && m.options.Monitor.GetMajority().Read().Earliest > request.Deadline {
+		return fmt.Errorf("the plan for epoch=%d is older than %s", request.Topology.GetVersion(), planLifetime)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peerTimeout)
 	defer cancel()
+	errs := make([]error, len(request.Recipients))
 	var calls sync.WaitGroup
-	for _, name := range request.Recipients {
+	for index, name := range request.Recipients {
 		calls.Go(func() {
 			client, err := m.dialPeer(name)
 			if err == nil {
-				_, err = client.ReplaceTopology(ctx, &nodepb.ReplaceTopologyRequest{ExpectedVersion: request.ExpectedVersion, Topology: request.Topology})
+				_, err = client.ReplaceTopology(ctx, &nodepb.ReplaceTopologyRequest{ExpectedVersion: request.ExpectedVersion, Topology: request.Topology, Deadline: request.Deadline})
 			}
-			if err == nil {
+			if errs[index] = err; err == nil {
 				cancel()
 			}
 		})
 	}
-	calls.Wait()
+	if calls.Wait(); len(errs) == 0 || slices.Contains(errs, nil) {
+		return nil
+	}
+	return fmt.Errorf("none of nodes %v has confirmed epoch=%d: %w", request.Recipients, request.Topology.GetVersion(), errs[0])
 }

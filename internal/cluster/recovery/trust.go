@@ -101,6 +101,9 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 			witnesses["store:"+answer.Node.Name] = true
 		}
 	}
+	for _, contradiction := range m.options.Topology.ListContradictions(described.Shard) {
+		witnesses[contradiction.Witness] = true
+	}
 	client, err := m.dialPeer(described.Source)
 	if err != nil {
 		return nil, err

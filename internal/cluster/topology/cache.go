@@ -18,6 +18,8 @@ type Cache struct {
 	// updateMutex serializes Update.
 	updateMutex sync.Mutex
 	current     atomic.Pointer[snapshot]
+
+	contradictions contradictionTable
 }
 
 // snapshot is one immutable topology version with its look-up tables.
@@ -53,12 +55,17 @@ func NewCache() *Cache {
 
 // OpenCache returns a cache that is persisted at path. It is empty if the file does not exist.
 func OpenCache(path string) (*Cache, error) {
-	topology, err := readFile(path)
+	topology, err := readFile[nodepb.Topology](path)
 	if err != nil {
 		return nil, err
 	}
 	cache := &Cache{path: path}
 	cache.current.Store(newSnapshot(topology))
+	stored, err := readFile[nodepb.ContradictionList](path + contradictionsFileSuffix)
+	if err != nil {
+		return nil, err
+	}
+	cache.updateContradictions("", stored.GetContradictions())
 	return cache, nil
 }
 
@@ -117,17 +124,19 @@ func (c *Cache) Update(topology *nodepb.Topology) error {
 
 // Replace is Update that fails unless the cache holds expectedVersion, which is zero for no topology.
 func (c *Cache) Replace(expectedVersion uint64, topology *nodepb.Topology) error {
-	return c.ReplaceAfter(expectedVersion, topology, func() {})
+	return c.ReplaceAfter(expectedVersion, topology, func() error { return nil })
 }
 
-// ReplaceAfter is Replace that calls prepare between the comparison and the update. No other update comes between them.
-func (c *Cache) ReplaceAfter(expectedVersion uint64, topology *nodepb.Topology, prepare func()) error {
+// ReplaceAfter is Replace that calls prepare between the comparison and the update, and fails if that does. No other update comes between them.
+func (c *Cache) ReplaceAfter(expectedVersion uint64, topology *nodepb.Topology, prepare func() error) error {
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
 	if version := c.Get().GetVersion(); version != expectedVersion {
 		return fmt.Errorf("replace topology: version=%d, expected %d", version, expectedVersion)
 	}
-	prepare()
+	if err := prepare(); err != nil {
+		return err
+	}
 	return c.updateLocked(topology)
 }
 

@@ -9,7 +9,6 @@ import (
 	"os"
 
 	"github.com/tessaly/registry/internal/base/atomicfile"
-	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // The file holds a format version byte, a big-endian CRC-32 of the message, and the message.
@@ -19,7 +18,10 @@ const (
 )
 
 // readFile returns nil if path does not exist.
-func readFile(path string) (*nodepb.Topology, error) {
+func readFile[Content any, Message interface {
+	*Content
+	UnmarshalVT([]byte) error
+}](path string) (Message, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -37,15 +39,15 @@ func readFile(path string) (*nodepb.Topology, error) {
 	if actual, expected := crc32.ChecksumIEEE(message), binary.BigEndian.Uint32(data[1:]); actual != expected {
 		return nil, fmt.Errorf("read topology %s: checksum=%08x, expected %08x", path, actual, expected)
 	}
-	topology := &nodepb.Topology{}
-	if err := topology.UnmarshalVT(message); err != nil {
+	decoded := Message(new(Content))
+	if err := decoded.UnmarshalVT(message); err != nil {
 		return nil, fmt.Errorf("read topology %s: %w", path, err)
 	}
-	return topology, nil
+	return decoded, nil
 }
 
-func writeFile(path string, topology *nodepb.Topology) error {
-	message, err := topology.MarshalVT()
+func writeFile(path string, content interface{ MarshalVT() ([]byte, error) }) error {
+	message, err := content.MarshalVT()
 	if err != nil {
 		return fmt.Errorf("encode topology: %w", err)
 	}

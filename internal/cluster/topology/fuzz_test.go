@@ -20,7 +20,7 @@ func FuzzReadFile(f *testing.F) {
 	f.Add(seed[:fileHeaderSize-1])
 	f.Fuzz(func(t *testing.T, content []byte) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		loaded, err := readFile(path)
+		loaded, err := readFile[nodepb.Topology](path)
 		require.Equal(t, err == nil, loaded != nil)
 	})
 }

@@ -76,6 +76,9 @@ const (
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
 	KindOrigin Kind = 0x40
+	// KindDiscontinuities has no further key bytes and holds a DiscontinuitiesRow. It shows a rollback to whoever has
+	// an earlier position, also after the log has been truncated.
+	KindDiscontinuities Kind = 0x48
 )
 
 // FirstNonValidityKind bounds the kinds that a check reads: they are exactly those below it.

@@ -59,6 +59,8 @@ type lineage struct {
 	// origin is the value of the KindOrigin row.
 	origin   []byte
 	recovery logentry.RecoveryRow
+	// discontinuities is no part of the name, and is set only from an image.
+	discontinuities logentry.DiscontinuitiesRow
 }
 
 func (l *lineage) addRow(key, value []byte) error {
@@ -67,6 +69,8 @@ func (l *lineage) addRow(key, value []byte) error {
 		l.origin = bytes.Clone(value)
 	case bytes.Equal(key, logentry.SingletonKey(logentry.KindRecovery)):
 		return l.recovery.UnmarshalVT(value)
+	case bytes.Equal(key, logentry.SingletonKey(logentry.KindDiscontinuities)):
+		return l.discontinuities.UnmarshalVT(value)
 	}
 	return nil
 }
@@ -121,7 +125,7 @@ func (r *Reader) readLineage(ctx context.Context) (*lineage, error) {
 }
 
 // requireContinuation passes on the rows of a store's image, and ends them with ErrFork if they are of another epoch
-// or cluster than the archive. No hash connects an image beyond the head with the head, so only its rows can tell.
+// or cluster than the archive, or follow a rollback. No hash connects an image beyond the head with the head, so only its rows can tell.
 func (r *Reader) requireContinuation(ctx context.Context, rows RowBatches) RowBatches {
 	head := r.GetHead().GetSequence()
 	if head == 0 {
@@ -147,6 +151,9 @@ func (r *Reader) requireContinuation(ctx context.Context, rows RowBatches) RowBa
 		if offered.differsFrom(archived) {
 			return fmt.Errorf("%w: the cluster has epoch=%d origin=%x, expected %d and %x", ErrFork,
 				offered.recovery.GetEpoch(), offered.origin, archived.recovery.GetEpoch(), archived.origin)
+		}
+		if offered.discontinuities.Excludes(r.GetHead()) {
+			return fmt.Errorf("%w: the cluster has continued from a position before sequence=%d", ErrFork, head)
 		}
 		return nil
 	})

@@ -29,6 +29,7 @@ type follower struct {
 	shard   *history.Shard
 	// needsImage is set when damage has left the head without a base, and no other copy can supply one.
 	needsImage atomic.Bool
+	epochs     knownEpochs
 	// nextPermanentRetry and lastGapCount belong to the repair task.
 	nextPermanentRetry time.Duration
 	lastGapCount       int

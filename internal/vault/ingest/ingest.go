@@ -105,6 +105,9 @@ func (g *Ingester) Run(ctx context.Context) {
 	tasks.Go(func() {
 		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "legal holds", (*follower).applyLegalHolds) })
 	})
+	tasks.Go(func() {
+		g.repeat(ctx, pollPeriod, func() { g.visitFollowers(ctx, "read epoch", (*follower).readArchivedEpoch) })
+	})
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
 	}
@@ -177,7 +180,9 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		}
 		archived[shard.GetNumber()] = sequence
 	}
-	return &nodepb.AcknowledgeArchiveRequest{Sequences: archived, Heads: heads, Space: g.options.MeasureSpace(), OnlyCopy: len(g.options.Peers) == 0}
+	return &nodepb.AcknowledgeArchiveRequest{
+		Sequences: archived, Heads: heads, Space: g.options.MeasureSpace(), OnlyCopy: len(g.options.Peers) == 0, Contradictions: g.listContradictions(description),
+	}
 }
 
 func (g *Ingester) listFollowers() []*follower {

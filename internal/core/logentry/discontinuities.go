@@ -1,0 +1,48 @@
+package logentry
+
+import "slices"
+
+// maxDiscontinuities bounds a DiscontinuitiesRow.
+const maxDiscontinuities = 64
+
+// AddDiscontinuity appends the entry that follows previous and has commitTime. Beyond maxDiscontinuities it drops, of the older
+// half, the one with the shortest time since its predecessor, which can hide the fewest writes.
+func (r *DiscontinuitiesRow) AddDiscontinuity(previous *Position, commitTime int64) {
+	if len(r.Discontinuities) >= maxDiscontinuities {
+		shortest := 0
+		for index, listed := range r.Discontinuities[:maxDiscontinuities/2] {
+			if listed.measureInterval() < r.Discontinuities[shortest].measureInterval() {
+				shortest = index
+			}
+		}
+		r.Discontinuities = slices.Delete(r.Discontinuities, shortest, shortest+1)
+	}
+	r.Discontinuities = append(r.Discontinuities, &Discontinuity{Sequence: previous.GetSequence() + 1, CommitTime: commitTime, PreviousCommitTime: previous.GetCommitTime()})
+}
+
+func (d *Discontinuity) measureInterval() int64 { return d.GetCommitTime() - d.GetPreviousCommitTime() }
+
+// Excludes reports whether the row's history cannot contain a committed position. r may be nil.
+func (r *DiscontinuitiesRow) Excludes(position *Position) bool {
+	return slices.ContainsFunc(r.GetDiscontinuities(), func(listed *Discontinuity) bool {
+		return (&Position{Sequence: listed.GetSequence(), CommitTime: listed.GetCommitTime()}).Excludes(position)
+	})
+}
+
+// Excludes reports whether no history contains both p and other, because sequences and commit times increase together.
+// other needs no hash, and its commit time may be an upper bound.
+func (p *Position) Excludes(other *Position) bool {
+	return p.GetSequence() <= other.GetSequence() && p.GetCommitTime() > other.GetCommitTime()
+}
+
+// FindTimeBefore returns the latest commit time in the row that precedes commitTime, or zero.
+func (r *DiscontinuitiesRow) FindTimeBefore(commitTime int64) (latest int64) {
+	for _, listed := range r.GetDiscontinuities() {
+		for _, candidate := range [...]int64{listed.GetPreviousCommitTime(), listed.GetCommitTime()} {
+			if candidate < commitTime {
+				latest = max(latest, candidate)
+			}
+		}
+	}
+	return latest
+}

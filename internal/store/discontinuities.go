@@ -1,0 +1,57 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+)
+
+// minDiscontinuityInterval is the time without an entry after which a leader may have been restored with its memory.
+const minDiscontinuityInterval = 3 * idleInterval
+
+func readDiscontinuities(reader registry.Reader) (*logentry.DiscontinuitiesRow, error) {
+	value, _, err := reader.Get(logentry.SingletonKey(logentry.KindDiscontinuities))
+	if err != nil {
+		return nil, err
+	}
+	return decodeDiscontinuities(value)
+}
+
+func decodeDiscontinuities(value []byte) (*logentry.DiscontinuitiesRow, error) {
+	row := new(logentry.DiscontinuitiesRow)
+	if err := row.UnmarshalVT(value); err != nil {
+		return nil, fmt.Errorf("decode discontinuities: %w", err)
+	}
+	return row, nil
+}
+
+// recordDiscontinuity adds a mutation to outcome if its entry, which follows previous, is a logentry.Discontinuity.
+func (l *leader) recordDiscontinuity(reader registry.Reader, previous *logentry.Position, commitTime int64, outcome *registry.Outcome) error {
+	if previous.GetSequence() != l.inheritedSequence && time.Duration(commitTime-previous.GetCommitTime()) < minDiscontinuityInterval {
+		return nil
+	}
+	row, err := readDiscontinuities(reader)
+	if err != nil {
+		return err
+	}
+	row.AddDiscontinuity(previous, commitTime)
+	value, err := row.MarshalVT()
+	outcome.Mutations = append(outcome.Mutations, &logentry.Mutation{Key: logentry.SingletonKey(logentry.KindDiscontinuities), Value: value})
+	return err
+}
+
+// findMissingSince returns the time from which a source that ends at end may lack writes. The store's own history may have
+// continued after the writes that a witness has and it lacks.
+func (b *epochBuilder) findMissingSince(end *logentry.HistoryEnd) (int64, error) {
+	if b.ContradictedTime == 0 || end.GetCommittedTime() < b.ContradictedTime {
+		return end.GetCommittedTime(), nil
+	}
+	value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
+	if err != nil {
+		return 0, err
+	}
+	row, err := decodeDiscontinuities(value)
+	return row.FindTimeBefore(b.ContradictedTime), err
+}
