@@ -61,12 +61,15 @@ type writeIdentity struct {
 
 // identifyWrite gives a repeat the admin token of its first call. It fails if it no longer has that, because with another
 // token the write would take effect again.
-func (c *Client) identifyWrite(options []WriteOption, operations ...*tessalyv1.Operation) (writeIdentity, *Error) {
+func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, operations ...*tessalyv1.Operation) (writeIdentity, *Error) {
 	identity := writeIdentity{requestID: getSuppliedRequestID(options), adminToken: getPinnedToken(c.pinAdminToken(context.Background()))}
 	// The revocation of one token is idempotent, and must not fail because the first admin token has been revoked.
 	needsSamePrincipal := slices.ContainsFunc(operations, func(operation *tessalyv1.Operation) bool { return operation.GetRevokeToken() == nil })
 	if identity.requestID == "" {
-		identity.requestID = requestid.AddTag(requestid.Generate(operations...), computeCredentialTag(identity.adminToken))
+		if identity.requestID = requestid.Generate(operations...); hasSuppliedToken {
+			identity.requestID = requestid.RemoveTime(identity.requestID)
+		}
+		identity.requestID = requestid.AddTag(identity.requestID, computeCredentialTag(identity.adminToken))
 	} else if earlier, found := c.unsettledWrites.findWrite(c.readElapsed(), identity.requestID); found {
 		if identity.isRepeat = earlier.mayHaveArrived; identity.isRepeat && needsSamePrincipal {
 			identity.adminToken = earlier.adminToken
@@ -116,14 +119,18 @@ func (c *Client) recordOutcome(identity writeIdentity, err error) {
 // reportUnsentWrite completes the error of a write that failed in the read before it, as that of any other attempt.
 func (c *Client) reportUnsentWrite(options []WriteOption, operations []Operation, err error) error {
 	messages := make([]*tessalyv1.Operation, len(operations))
+	hasSuppliedToken := false
 	for index, operation := range operations {
 		prepared, _ := operation.prepare() // Only the record that it names matters.
-		messages[index] = prepared.message
+		messages[index], hasSuppliedToken = prepared.message, hasSuppliedToken || prepared.hasSuppliedToken()
 	}
-	identity, failure := c.identifyWrite(options, messages...)
+	identity, failure := c.identifyWrite(options, hasSuppliedToken, messages...)
 	_, err = new(writeState).buildResult(identity, cmp.Or(failure, convertError(err)))
 	if failure == nil {
 		c.recordOutcome(identity, err)
 	}
 	return err
 }
+
+// hasSuppliedToken reports whether the operation issues a token that an earlier call may have issued.
+func (p preparedOperation) hasSuppliedToken() bool { return p.tokenID != "" && p.secret == "" }

@@ -55,7 +55,7 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	if err != nil {
 		return WriteResult{}, err
 	}
-	identity, failure := c.identifyWrite(options, prepared.message)
+	identity, failure := c.identifyWrite(options, prepared.hasSuppliedToken(), prepared.message)
 	if failure != nil {
 		return WriteResult{}, failure
 	}
@@ -97,19 +97,19 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 		return failAll(c.reportUnsentWrite(options, operations, err))
 	}
 	states := make([]writeState, len(operations))
-	request := new(tessalyv1.BatchWriteRequest)
+	request, hasSuppliedToken := new(tessalyv1.BatchWriteRequest), false
 	for index, operation := range filled {
 		prepared, err := operation.prepare()
 		if err != nil {
 			return failAll(newError(ReasonInvalidArgument, "operations[%d]: %v", index, err))
 		}
-		states[index].prepared = prepared
+		states[index].prepared, hasSuppliedToken = prepared, hasSuppliedToken || prepared.hasSuppliedToken()
 		request.Operations = append(request.Operations, prepared.message)
 	}
 	if len(operations) == 0 {
 		return results, nil
 	}
-	identity, failure := c.identifyWrite(options, request.Operations...)
+	identity, failure := c.identifyWrite(options, hasSuppliedToken, request.Operations...)
 	if failure != nil {
 		return failAll(failure)
 	}

@@ -3,19 +3,21 @@ package tests
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestRepeatedIssuanceDoesNotEscapeALostRevocationOfItsName(t *testing.T) {
@@ -27,6 +29,8 @@ func TestRepeatedIssuanceDoesNotEscapeALostRevocationOfItsName(t *testing.T) {
 			c.commitWrite(client.CreateAccount{Name: "by/prefix"})
 			c.stopC1WithEveryWrite()
 			early, late := c.commitWrite(client.IssueToken{Account: "by/name"}), c.commitWrite(client.IssueToken{Account: "by/prefix"})
+			deleted := c.commitWrite(client.IssueToken{Account: "by/name"})
+			c.commitWrite(client.DeleteToken{TokenID: deleted.TokenID})
 			c.commitWrite(client.RevokeAccountTokens{Account: "by/name"})
 			c.commitWrite(client.RevokePrefix{Prefix: "by/p"})
 			unrevoked := c.commitWrite(client.IssueToken{Account: "by/name"})
@@ -43,6 +47,7 @@ func TestRepeatedIssuanceDoesNotEscapeALostRevocationOfItsName(t *testing.T) {
 				return err
 			}
 			require.NoError(t, repeatIssuance("by/name", early))
+			require.NoError(t, repeatIssuance("by/name", deleted))
 
 			if source == "vault" {
 				c.startVaultNodes(c.listVaultNodes()...)
@@ -53,6 +58,7 @@ func TestRepeatedIssuanceDoesNotEscapeALostRevocationOfItsName(t *testing.T) {
 				c.startNodes("a1")
 			}
 			c.waitUntilRevoked(early.TokenID)
+			c.waitUntilRevoked(deleted.TokenID)
 			require.ErrorContains(t, repeatIssuance("by/prefix", late), "was revoked")
 			require.NoError(t, repeatIssuance("by/name", unrevoked))
 		})
@@ -63,6 +69,7 @@ func TestRepeatedIssuanceDoesNotEscapeALostRevocationOfItsName(t *testing.T) {
 func TestAttemptFromBeforeARecoveryHasNoEffect(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount, Disabled: true})
+	attemptTime := strconv.FormatInt(time.Now().Add(-time.Second).UnixNano(), 10)
 	c.stopC1WithEveryWrite()
 	c.replaceDisks("a1", "b1")
 	c.startNodes("c1")
@@ -80,10 +87,14 @@ func TestAttemptFromBeforeARecoveryHasNoEffect(t *testing.T) {
 	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(<-result))
 	c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
 	c.commitWrite(client.CreateAccount{Name: "later"})
+
+	// This attempt has waited in the socket of a paused gateway, or in a proxy.
+	_, err := service.UpdateAccount(metadata.AppendToOutgoingContext(c.ctx, tessalyv1.AttemptTimeMetadataKey, attemptTime), &tessalyv1.UpdateAccountRequest{Name: ledgerAccount, Disabled: new(false)})
+	require.ErrorContains(t, err, "before the recovery")
 	c.requireLedgerDisabled()
 }
 
-// Only the leader has logged the rotation. On its return it cannot tell whether that committed, so it sends the revocation.
+// Only the leader has logged the rotation. On its return it cannot tell whether that committed, so it sends the rotation.
 func TestUnansweredRotationStaysAtomicAcrossTrustedDisks(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	old := c.createAccountWithToken(ledgerAccount)
@@ -117,6 +128,25 @@ func TestUnansweredRotationStaysAtomicAcrossTrustedDisks(t *testing.T) {
 			activeCount++
 		}
 	}
-	// The leader may have stepped down before the first attempt.
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, activeCount) })
+	require.Equal(t, 1, activeCount)
+}
+
+func TestReturnedStoreSendsTheReplacementOfALostRotation(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	old := c.createAccountWithToken(ledgerAccount)
+	c.stopC1WithEveryWrite()
+	replacement := c.commitWrite(client.RotateToken{TokenID: old.TokenID})
+	c.forceRecoveryFromC1()
+	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
+	c.waitUntilSafeToStopAZone()
+
+	require.NoError(t, errors.Join(c.KillNodes("a1"), c.RestoreData("a1")))
+	c.startNodes("a1")
+	c.waitUntilRevoked(old.TokenID)
+	require.True(t, c.checkUntilAnswered(c.openGatewayClient("c1"), replacement.Token).Valid)
+
+	// A file in the place of a replica cannot be opened.
+	require.NoError(t, os.MkdirAll(filepath.Join(c.getNode("c1").DataDirectory, "abandoned"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(c.getNode("c1").DataDirectory, "abandoned", "shard-0000-sequence-1"), nil, 0o600))
+	c.waitUntilNodesReport("shard-0000-sequence-1", "c1")
 }

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"errors"
 	"math"
 	"os"
@@ -10,14 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // waitUntilCopyHas waits until one copy has archived instant, whichever others run.
@@ -137,6 +136,32 @@ func TestFormerDiskOfAReplacedCopyRevokes(t *testing.T) {
 	c.requireValid(later.Token)
 }
 
+// The shard hears a copy once in an epoch, and an older disk of the copy has used that report.
+func TestCopyWhoseOlderDiskHasReportedStopsTheChecks(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	revoked := c.createAccountWithToken(ledgerAccount)
+	c.waitForArchive(revoked.CommitTime)
+	require.NoError(t, errors.Join(c.KillNodes(c.listVaultNodes()...), c.SaveData("vault-a")))
+	c.startVaultNodes("vault-a")
+	c.stopC1WithEveryWrite()
+	c.waitUntilCopyHas("zone-a", c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount}).CommitTime)
+	directory := c.getNode("vault-a").DataDirectory
+	require.NoError(t, errors.Join(c.KillNodes("vault-a"), os.Rename(directory, directory+".newer"), c.RestoreData("vault-a")))
+	c.forceRecoveryFromC1()
+	c.startVaultNodes("vault-a")
+	c.waitUntil(func() error {
+		pending := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait").Shards[0].PendingCopies
+		return expectTrue(slices.Equal(pending, []string{"zone-b", "zone-c"}), "pending_copies=%v", pending)
+	})
+
+	require.NoError(t, errors.Join(c.KillNodes("vault-a"), os.RemoveAll(directory), os.Rename(directory+".newer", directory)))
+	c.startVaultNodes("vault-a")
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.waitUntilLost(1)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
+	c.waitUntilRevoked(revoked.TokenID)
+}
+
 func TestRebuildFromACopyThatMissedTwoEpochsStartsAboveThem(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	subject := c.createAccountWithToken(ledgerAccount)
@@ -216,7 +241,7 @@ func TestRestoreWhoseEndARecoveryLostIsCancelled(t *testing.T) {
 	})
 }
 
-// A shard cannot tell these repetitions from a new account with a new token.
+// No quarantine would cover the token of the account whose creation was repeated.
 func TestQuarantineRefusesARepeatedIssuanceOnARepeatedAccount(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	c.commitWrite(client.CreateAccount{Name: "older"})
@@ -230,16 +255,22 @@ func TestQuarantineRefusesARepeatedIssuanceOnARepeatedAccount(t *testing.T) {
 
 	c.commitWrite(client.CreateAccount{Name: "lost"})
 	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("c1"))
-	for account, result := range issued {
-		_, err := callUntilAnswered(c.testCluster, func() (*tessalyv1.WriteResult, error) {
-			return service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: account, TokenId: result.TokenID, RequestId: account})
-		})
-		require.NoError(t, err)
+	repeatIssuance := func(account string) (*tessalyv1.WriteResult, error) {
+		return service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: account, TokenId: issued[account].TokenID, RequestId: account})
 	}
-	c.requireQuarantined("older", issued["older"].Token)
-	token, err := c.operator.GetToken(c.ctx, issued["lost"].TokenID)
+	_, err := callUntilAnswered(c.testCluster, func() (*tessalyv1.WriteResult, error) { return repeatIssuance("older") })
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, client.StateActive, token.State) })
+	c.waitUntil(func() error {
+		_, err := repeatIssuance("lost")
+		require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
+		return expectTrue(strings.Contains(err.Error(), "may predate a recovery"), "error=%v, expected the shard's answer", err)
+	})
+	// The Go client gives this repetition a new request ID.
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_, err = c.operator.Write(ctx, client.IssueToken{Account: "lost", TokenID: issued["lost"].TokenID})
+	require.Error(t, err)
+	c.requireQuarantined("older", issued["older"].Token, issued["lost"].Token)
 }
 
 func TestRecoveryIsNeverKnownToOneCrashedNodeAlone(t *testing.T) {

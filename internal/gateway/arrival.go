@@ -103,6 +103,15 @@ func (a writeArrival) computeTime(shard uint32) int64 {
 	return max(a.clockTime, a.commitTimes.getTime(shard))
 }
 
+// computeTopologyVersion returns a version below the epoch of every recovery since the attempt left its caller, which may
+// be long before its arrival if this process was paused. An epoch is a time in microseconds; one in the future says nothing.
+func (a writeArrival) computeTopologyVersion() uint64 {
+	if a.attemptTime <= 0 || a.topologyVersion > uint64(a.latestClockTime/int64(time.Microsecond)) {
+		return a.topologyVersion
+	}
+	return min(a.topologyVersion, uint64(a.attemptTime/int64(time.Microsecond)+clock.MaxSkew.Microseconds()))
+}
+
 // checkAttemptTime refuses a write that left its caller too long before its arrival time for any of its parts.
 func (a writeArrival) checkAttemptTime(parts []*writePart) error {
 	for _, part := range parts {

@@ -132,6 +132,9 @@ func (c *writeCall) classifyRequest() (err error) {
 		c.requestID = requestid.Generate()
 	} else {
 		c.hasSuppliedID, c.needsLookup = true, !requestid.IsGeneratedFor(c.requestID, c.operations...)
+		if !c.needsLookup {
+			c.tokenGenerationTime = requestid.GetTime(c.requestID)
+		}
 	}
 	if c.class, c.size, err = c.gateway.admission.classifyWrite(c.principal, c.operations); err != nil {
 		c.gateway.metrics.denials.recordDenials(c.principal.GetName(), len(c.operations), err.Error())
@@ -207,6 +210,8 @@ type writeSender struct {
 	// size is that of the request.
 	size     int
 	reserved *reservation
+	// tokenGenerationTime is that of nodepb.WriteRequest.
+	tokenGenerationTime int64
 }
 
 func (s *writeSender) split(operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*writePart, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/statedb"
@@ -92,6 +93,11 @@ func mergeView(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFu
 	// What an included replica has beyond the shard's history never committed, and must not take effect now.
 	if !registry.IncludesHistory(recovery, end) {
 		for _, kind := range registry.LostRowKinds {
+			if kind == logentry.KindTokenRevocation {
+				if err := mergeRotations(view, recovery, merge); err != nil {
+					return err
+				}
+			}
 			if err := mergeRows(view, kind, end.GetPosition().GetCommitTime(), merge); err != nil {
 				return err
 			}
@@ -107,6 +113,16 @@ func mergeView(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFu
 	return err
 }
 
+func mergeRotations(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFunc) error {
+	rotations, err := registry.ListLostRotations(view, recovery)
+	for batch := range slices.Chunk(rotations, registry.MaxLostRotations) {
+		if err == nil {
+			_, err = merge(&nodepb.MergeRevocationsRequest{Rotations: batch})
+		}
+	}
+	return err
+}
+
 // abandonedHistory implements registry.AbandonedHistory. A replica has one version of each row.
 type abandonedHistory struct{ view *statedb.View }
 
@@ -117,6 +133,20 @@ func (h abandonedHistory) ScanRevocations(kind logentry.Kind, _ uint64, visit re
 func (h abandonedHistory) ScanTokens(names registry.NameRange, visit registry.RowVisitor) error {
 	start, end := names.KeyBounds(logentry.KindToken)
 	return h.scanRows(start, end, visit)
+}
+
+func (h abandonedHistory) ScanDeletedTokens(isSelected func(account string) bool, visit func(token.ID) error) error {
+	return h.scanRows(logentry.SingletonKey(logentry.KindTokenMarker), logentry.SingletonKey(logentry.KindTokenMarker+1), func(key, value []byte) error {
+		var marker logentry.TokenMarkerRow
+		parsed, err := logentry.ParseKey(key)
+		if err := errors.Join(err, marker.UnmarshalVT(value)); err != nil || marker.GetAccount() == "" || !isSelected(marker.GetAccount()) {
+			return err
+		}
+		if _, found, err := h.view.Get(logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), parsed.TokenID)); found || err != nil {
+			return err
+		}
+		return visit(parsed.TokenID)
+	})
 }
 
 func (h abandonedHistory) scanRows(start, end []byte, visit registry.RowVisitor) (visitErr error) {

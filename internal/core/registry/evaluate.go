@@ -50,6 +50,10 @@ type evaluator struct {
 	transaction
 	Environment
 	access Access
+	// tokenGenerationTime is that of the request.
+	tokenGenerationTime int64
+	// recovery is nil until an issuance has read it.
+	recovery *logentry.RecoveryRow
 	// accounts caches the accounts that the request has read, with its changes.
 	accounts map[string]*cachedAccount
 	// revokedRanges holds the prefixes whose tokens the request has revoked.
@@ -87,6 +91,7 @@ type effect struct {
 func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest, laterParts ...*nodepb.WriteRequest) (Outcome, error) {
 	environment.Limits = environment.Limits.withDefaults()
 	e := &evaluator{transaction: transaction{reader: reader}, Environment: environment, access: NewAccess(request.GetPrincipal())}
+	e.tokenGenerationTime = request.GetTokenGenerationTime()
 	e.reserveMutations(len(request.GetOperations()))
 	var outcome Outcome
 	// A principal that can write nothing is refused the same way each time, and gets no request row.

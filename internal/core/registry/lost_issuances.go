@@ -3,8 +3,13 @@ package registry
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // A recovery can lose both the issuance of a token and the revocation of a name or prefix that covered it. A repeat of that
@@ -20,6 +25,8 @@ type AbandonedHistory interface {
 	ScanRevocations(kind logentry.Kind, endSequence uint64, visit RowVisitor) error
 	// ScanTokens visits every known version of the token rows of names.
 	ScanTokens(names NameRange, visit RowVisitor) error
+	// ScanDeletedTokens visits the issued IDs of which ScanTokens knows no row.
+	ScanDeletedTokens(isSelected func(account string) bool, visit func(token.ID) error) error
 }
 
 // SendRevokedIssuances passes to send, in batches, the rows of the tokens that were issued and then revoked by name or
@@ -35,6 +42,9 @@ func SendRevokedIssuances(history AbandonedHistory, row *logentry.RecoveryRow, s
 				return fmt.Errorf("send revoked issuances: epoch=%d: %w", scanner.recovery.GetEpoch(), err)
 			}
 		}
+		if err := scanner.visitDeletedTokens(); err != nil {
+			return fmt.Errorf("send deleted issuances: epoch=%d: %w", scanner.recovery.GetEpoch(), err)
+		}
 	}
 	return scanner.flushRows()
 }
@@ -44,16 +54,46 @@ type issuanceScanner struct {
 	send     func([]*logentry.Row) error
 	recovery *logentry.RecoveryRow
 	rows     []*logentry.Row
+	// revokedNames and revokedPrefixes are those of the revocations that recovery may have lost.
+	revokedNames, revokedPrefixes []string
 }
 
-func (s *issuanceScanner) mayBeLost(sequence uint64) bool {
-	return sequence > max(s.recovery.GetSourceEnd().GetCommittedSequence(), importedSequence) && sequence < s.recovery.GetStartSequence()
+func (s *issuanceScanner) mayBeLost(sequence uint64) bool { return mayHaveLost(s.recovery, sequence) }
+
+// mayHaveLost reports whether the entry at sequence is in the missing interval of one recovery.
+func mayHaveLost(recovery *logentry.RecoveryRow, sequence uint64) bool {
+	return sequence > getLastSurvivingSequence(recovery) && sequence < recovery.GetStartSequence()
+}
+
+func mayAnyHaveLost(row *logentry.RecoveryRow, sequence uint64) bool {
+	return slices.ContainsFunc(ListRecoveries(row), func(recovery *logentry.RecoveryRow) bool { return mayHaveLost(recovery, sequence) })
+}
+
+func getLastSurvivingSequence(recovery *logentry.RecoveryRow) uint64 {
+	return max(recovery.GetSourceEnd().GetCommittedSequence(), importedSequence)
+}
+
+// visitDeletedTokens adds the deleted tokens of the revoked names. Their sequences are unknown, but none of them was valid in the end.
+func (s *issuanceScanner) visitDeletedTokens() error {
+	names, prefixes := slices.Sorted(slices.Values(s.revokedNames)), s.revokedPrefixes
+	if s.revokedNames, s.revokedPrefixes = nil, nil; len(names)+len(prefixes) == 0 {
+		return nil
+	}
+	return s.history.ScanDeletedTokens(func(account string) bool {
+		_, isNamed := slices.BinarySearch(names, account)
+		return isNamed || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(account, prefix) })
+	}, func(id token.ID) error { return s.addRow(id, getLastSurvivingSequence(s.recovery)) })
 }
 
 func (s *issuanceScanner) visitRevocation(key, value []byte) error {
 	revocation, err := decodeLostRevocation(&logentry.Row{Key: key, Value: value})
 	if err != nil || !s.mayBeLost(revocation.sequence) {
 		return err
+	}
+	if name := string(revocation.key.Name); revocation.key.Kind == logentry.KindPrefixRevocation {
+		s.revokedPrefixes = append(s.revokedPrefixes, name)
+	} else {
+		s.revokedNames = append(s.revokedNames, name)
 	}
 	return s.history.ScanTokens(revocation.getRange(), func(key, value []byte) error { return s.visitToken(key, value, revocation.sequence) })
 }
@@ -69,10 +109,15 @@ func (s *issuanceScanner) visitToken(key, value []byte, revokedThrough uint64) e
 	if created > revokedThrough || !s.mayBeLost(created) || hasSurvived {
 		return nil
 	}
-	if value, err = (&logentry.RevocationRow{Sequence: created}).MarshalVT(); err != nil {
+	return s.addRow(parsed.TokenID, created)
+}
+
+func (s *issuanceScanner) addRow(id token.ID, createdSequence uint64) error {
+	value, err := (&logentry.RevocationRow{Sequence: createdSequence}).MarshalVT()
+	if err != nil {
 		return err
 	}
-	if s.rows = append(s.rows, &logentry.Row{Key: logentry.IDKey(logentry.KindTokenMarker, parsed.TokenID), Value: value}); len(s.rows) < MaxRestoreBatchSteps {
+	if s.rows = append(s.rows, &logentry.Row{Key: logentry.IDKey(logentry.KindTokenMarker, id), Value: value}); len(s.rows) < MaxRestoreBatchSteps {
 		return nil
 	}
 	return s.flushRows()
@@ -96,10 +141,26 @@ func (r *restorer) blockLostIssuance(issuance lostRevocation) (name string) {
 		}
 		return ""
 	}
-	record := tokenRecord{id: id, account: marker.GetAccount(), uid: marker.GetAccountUid(), row: new(logentry.TokenRow)}
-	if r.getRow(record.buildKey(logentry.KindToken), record.row) && record.row.GetCreatedSequence() <= issuance.sequence {
+	// A token that both histories have deleted need not have been lost.
+	if record := r.getTokenRecord(id); record == nil && !mayAnyHaveLost(r.getRecovery(), issuance.sequence) || record != nil && record.row.GetCreatedSequence() <= issuance.sequence {
 		return ""
 	}
 	issuance.key.Kind = logentry.KindTokenRevocation
 	return r.reapplyRevocation(issuance)
+}
+
+// checkNotRepeatedInQuarantine refuses an issuance that may repeat a lost one, if no quarantine would cover its token. The
+// revocation of its ID may be lost too.
+func (e *evaluator) checkNotRepeatedInQuarantine(request *tessalyv1.IssueTokenRequest, account *logentry.AccountRow) error {
+	if request.GetTtl() != nil {
+		return nil
+	}
+	if e.recovery == nil {
+		e.recovery = e.getRecovery()
+	}
+	if through := GetQuarantinedThrough(e.recovery); through == 0 || account.GetCreatedSequence() <= through || e.tokenGenerationTime > e.recovery.GetMissingUntil() {
+		return nil
+	}
+	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"token_id=%s may predate a recovery that has lost its revocation; set a ttl instead, or repeat the issuance when the quarantine has ended", request.GetTokenId())
 }

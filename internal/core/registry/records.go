@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -39,6 +40,25 @@ func (t *transaction) getMarker(id token.ID) *logentry.TokenMarkerRow {
 	return marker
 }
 
+// getTokenRecord returns nil unless a token has the ID.
+func (t *transaction) getTokenRecord(id token.ID) *tokenRecord {
+	marker := t.getMarker(id)
+	record := &tokenRecord{id: id, account: marker.GetAccount(), uid: marker.GetAccountUid(), row: new(logentry.TokenRow)}
+	if record.account == "" || !t.getRow(record.buildKey(logentry.KindToken), record.row) {
+		return nil
+	}
+	return record
+}
+
+// scanAccountTokens visits the applied tokens of one UID until visit returns false.
+func (t *transaction) scanAccountTokens(name string, uid uint64, visit func(*tokenRecord) bool) {
+	start := logentry.OwnerKey(logentry.KindToken, name, uid)
+	t.scanRows(start, logentry.PrefixEnd(start), func(key, value []byte) bool {
+		record := &tokenRecord{id: t.parseKey(key).TokenID, account: name, uid: uid, row: new(logentry.TokenRow)}
+		return t.decodeRow(key, bytes.Clone(value), record.row) && visit(record)
+	})
+}
+
 // findToken returns the token with an ID, if the permission covers its account.
 func (t *transaction) findToken(access *Access, permission Permission, idText string) (*tokenRecord, error) {
 	id, err := ParseTokenID("token_id", idText)
@@ -72,14 +92,19 @@ func (t *transaction) getWatermark() token.Expiry {
 
 // getRevokedThrough returns the sequence of the revocation of a name or prefix, or zero.
 func (t *transaction) getRevokedThrough(kind logentry.Kind, name string) uint64 {
+	return t.getNameRevocation(kind, name).GetSequence()
+}
+
+// getNameRevocation returns the revocation of a name or prefix, or nil.
+func (t *transaction) getNameRevocation(kind logentry.Kind, name string) *logentry.RevocationRow {
 	key := logentry.NameKey(kind, name)
 	value, found := t.getValue(key)
 	if !found {
-		return 0
+		return nil
 	}
-	var row logentry.RevocationRow
-	t.decodeRow(key, value, &row)
-	return row.GetSequence()
+	row := new(logentry.RevocationRow)
+	t.decodeRow(key, value, row)
+	return row
 }
 
 func (t *transaction) getPrefixLengths() []uint32 {

@@ -12,20 +12,36 @@ import (
 // maxVaultCopies bounds the names in a recovery row.
 const maxVaultCopies = 64
 
+// MaxLostRotations bounds those of one request, since each may copy a document of the largest size.
+const MaxLostRotations = 8
+
 // MergeRevocations evaluates revocations of earlier epochs, from the vault copy copyName or, if that is empty, from a
 // store's abandoned replica. It returns the resulting recovery row, and changes nothing if that has another epoch than
 // the request. See MayCopyMerge for when a copy is heard.
 func MergeRevocations(reader Reader, environment Environment, request *nodepb.MergeRevocationsRequest, copyName string) (Outcome, *logentry.RecoveryRow, error) {
 	r := newRestorer(reader, environment)
 	row := r.getRecovery()
-	if row.GetEpoch() == 0 || row.GetEpoch() != request.GetEpoch() || !MayCopyMerge(row, copyName) {
+	if row.GetEpoch() == 0 || row.GetEpoch() != request.GetEpoch() {
 		return Outcome{NeedsNoEntry: true}, row, r.err
 	}
 	revocations, err := decodeLostRevocations(request.GetRevocations())
 	if err != nil {
 		return Outcome{}, nil, err
 	}
+	if count := len(request.GetRotations()); count > MaxLostRotations || count > 0 && copyName != "" {
+		return Outcome{}, nil, newArgumentError("rotations: count=%d, expected at most %d from a store, and none from a vault copy", count, MaxLostRotations)
+	}
+	if !MayCopyMerge(row, copyName) {
+		return Outcome{NeedsNoEntry: true}, row, r.requireNoneMissing(revocations, row, copyName)
+	}
 	previous := proto.CloneOf(row)
+	for _, rotation := range request.GetRotations() {
+		isApplied, err := r.reapplyRotation(rotation, row)
+		if err != nil {
+			return Outcome{}, nil, err
+		}
+		row.Trusted = row.GetTrusted() && !isApplied
+	}
 	for _, revocation := range revocations {
 		// An earlier release may have started the epoch below the sequences of an abandoned one.
 		if revocation.sequence = min(revocation.sequence, row.GetStartSequence()); r.applyLostRow(revocation) {
@@ -43,6 +59,19 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 		r.putRow(logentry.SingletonKey(logentry.KindRecovery), row)
 	}
 	return Outcome{Mutations: r.mutations, Operations: r.operations, NeedsNoEntry: len(r.mutations) == 0}, row, r.err
+}
+
+// requireNoneMissing fails if a copy that has been heard has a further revocation, as it does if an older copy of its disk
+// has sent the report. The caller discards the mutations.
+func (r *restorer) requireNoneMissing(revocations []lostRevocation, row *logentry.RecoveryRow, copyName string) error {
+	for _, revocation := range revocations {
+		// The bound of a revocation that a rollback has lost rises as later records are removed.
+		isDecisive := revocation.key.Kind == logentry.KindTokenRevocation || findEarlierSource(row, revocation) != nil
+		if isDecisive && r.applyLostRow(revocation) && r.err == nil {
+			return newPreconditionError("epoch=%d lacks a revocation of copy=%s, which has already sent its report; see 'Contradicted history' in the runbook", row.GetEpoch(), copyName)
+		}
+	}
+	return r.err
 }
 
 // MayCopyMerge reports whether the row's epoch still takes revocations from a copy. A copy is heard once, so that its key

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -49,9 +47,16 @@ func TestCopyRevokesOnlyEarlierTokensAndOnlyOnceInAnEpoch(t *testing.T) {
 		f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Complete: true, Revocations: []*logentry.Row{buildRevocation(t, logentry.NameKey(logentry.KindAccountTokensRevocation, name), 1<<40)}})
 	}
 	revoke("b")
-	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	sequence := f.Sequence
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", SourceEnd: new(logentry.HistoryEnd)})
 	newer := f.issue("a", time.Hour)
 	revoke("a")
+	// A copy that has been heard may repeat its report, and learns of a further revocation that the shard lacks.
+	revoke("a")
+	further := &nodepb.MergeRevocationsRequest{Epoch: testEpoch, Revocations: []*logentry.Row{buildRevocation(t, logentry.NameKey(logentry.KindAccountTokensRevocation, "b"), sequence)}}
+	outcome, _, err := registry.MergeRevocations(f, f.GetEnvironment(), further, "a")
+	require.ErrorContains(t, err, "has already sent its report")
+	f.Commit(outcome.Mutations)
 	revoke("b")
 	require.Equal(t, stateRevoked, f.getToken(older).GetState())
 	require.Equal(t, stateActive, f.getToken(newer).GetState())
@@ -85,9 +90,7 @@ func TestTokenThatIsNewerThanALostAccountRevocationStaysRevoked(t *testing.T) {
 	f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{lost}})
 	require.Equal(t, stateRevoked, f.getToken(later).GetState())
 	f.write(deleteAccount("a"))
-	state := f.getToken(later).GetState()
-	require.NotEqual(t, stateActive, state)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateRevoked, state) })
+	require.Equal(t, stateRevoked, f.getToken(later).GetState())
 }
 
 func TestAcceptanceNeedsTheRevocationsOfTheVault(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -108,4 +109,8 @@ func TestRevokedIssuanceWithASequenceOfTheTailCannotBeRepeated(t *testing.T) {
 		return nil
 	}))
 	f.requireOutcome(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION, operator, issueToken("a", id.String()))
+}
+
+func (revokedTokenHistory) ScanDeletedTokens(func(string) bool, func(token.ID) error) error {
+	return nil
 }

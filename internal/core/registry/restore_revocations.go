@@ -23,6 +23,8 @@ var LostRowKinds = append(slices.Clip(RevocationKinds), logentry.KindSecretID)
 type lostRevocation struct {
 	key      logentry.Key
 	sequence uint64
+	// commitTime is that of logentry.RevocationRow.
+	commitTime int64
 	// secretID is the value of a KindSecretID row, which has no sequence.
 	secretID token.ID
 }
@@ -137,7 +139,7 @@ func decodeLostRevocation(row *logentry.Row) (lostRevocation, error) {
 	}
 	var value logentry.RevocationRow
 	err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key))
-	return lostRevocation{key: key, sequence: value.GetSequence()}, err
+	return lostRevocation{key: key, sequence: value.GetSequence(), commitTime: value.GetCommitTime()}, err
 }
 
 func validateRevocationKey(key logentry.Key) error {
@@ -155,7 +157,7 @@ func validateRevocationKey(key logentry.Key) error {
 
 // reapplyRevocation writes a revocation unless the shard has it or a later one, and returns the name that it concerns.
 func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
-	kind, row := revocation.key.Kind, &logentry.RevocationRow{Sequence: revocation.sequence}
+	kind, row := revocation.key.Kind, revocation.buildRow()
 	if kind == logentry.KindTokenRevocation {
 		id := revocation.key.TokenID
 		if id.Expiry() <= r.getWatermark() || r.isIDRevoked(id) {
@@ -165,15 +167,46 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		if marker == nil {
 			r.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
 		}
+		row.Reapplied = true
 		r.putRow(logentry.IDKey(kind, id), row)
 		return marker.GetAccount()
 	}
-	if name = string(revocation.key.Name); r.getRevokedThrough(kind, name) < revocation.sequence {
-		// A source log that has another entry at the revocation's sequence continues with a deposed leader's entries, which never committed.
-		row.Sequence = max(revocation.sequence, findSourceBelow(r.getRecovery(), revocation.sequence).GetPosition().GetSequence())
-		if r.putRow(logentry.NameKey(kind, name), row); kind == logentry.KindPrefixRevocation {
-			r.addPrefixLength(name)
-		}
+	name = string(revocation.key.Name)
+	own := r.getNameRevocation(kind, name)
+	if own.Includes(row) {
+		return name
+	}
+	// A source log that has another entry at the revocation's sequence continues with entries of another history.
+	row.Sequence = max(revocation.sequence, findEarlierSource(r.getRecovery(), revocation).GetPosition().GetSequence())
+	if row.GetSequence() <= own.GetSequence() {
+		return name
+	}
+	row.CommitTime = max(row.GetCommitTime(), own.GetCommitTime())
+	switch r.putRow(logentry.NameKey(kind, name), row); kind {
+	case logentry.KindPrefixRevocation:
+		r.addPrefixLength(name)
+	case logentry.KindAccountRevocation:
+		r.revokeLaterTokens(name, row.GetSequence())
+	default:
 	}
 	return name
+}
+
+func (l lostRevocation) buildRow() *logentry.RevocationRow {
+	return &logentry.RevocationRow{Sequence: l.sequence, CommitTime: l.commitTime}
+}
+
+// revokeLaterTokens revokes by ID the tokens that an account got while its revocation was lost. Only the account's row relates
+// them to that revocation, so its deletion would change their state.
+func (r *restorer) revokeLaterTokens(name string, revokedThrough uint64) {
+	account := r.getAccountRow(name)
+	if account == nil || account.GetCreatedSequence() > revokedThrough {
+		return
+	}
+	r.scanAccountTokens(name, account.GetUid(), func(record *tokenRecord) bool {
+		if record.row.GetCreatedSequence() > revokedThrough && record.id.Expiry() > r.getWatermark() && !r.isIDRevoked(record.id) {
+			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, record.id), &logentry.RevocationRow{Sequence: r.Sequence})
+		}
+		return r.mutationBytes < maxMutationBytes
+	})
 }

@@ -25,10 +25,10 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 			continue
 		}
 		// No committed record of the source is newer than such a revocation, and the times of the others prove no order.
-		if source := findSourceBelow(t.getRecovery(), revocation.sequence); source != nil && latestCommitTimes[index] > source.GetCommittedTime() {
+		if source := findEarlierSource(t.getRecovery(), revocation); source != nil && latestCommitTimes[index] > source.GetCommittedTime() {
 			continue
 		}
-		bounded := new(logentry.RevocationRow)
+		bounded := revocation.buildRow()
 		if bounded.Sequence, err = findRevocationBound(reader, revocation, latestCommitTimes[index]); err == nil {
 			rows[index].Value, err = bounded.MarshalVT()
 		}
@@ -39,14 +39,19 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 	return t.err
 }
 
-// findSourceBelow returns the source of the first recovery after sequence, if its committed sequence is lower, or nil.
-func findSourceBelow(row *logentry.RecoveryRow, sequence uint64) *logentry.HistoryEnd {
+// findEarlierSource returns the source of the first recovery after a revocation if its committed entries precede that, or nil.
+// After a rollback only the times show the order.
+func findEarlierSource(row *logentry.RecoveryRow, revocation lostRevocation) *logentry.HistoryEnd {
 	recoveries := ListRecoveries(row)
-	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return sequence < recovery.GetStartSequence() })
-	if index < 0 || sequence <= recoveries[index].GetSourceEnd().GetCommittedSequence() {
+	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return revocation.sequence < recovery.GetStartSequence() })
+	if index < 0 {
 		return nil
 	}
-	return recoveries[index].GetSourceEnd()
+	source := recoveries[index].GetSourceEnd()
+	if revocation.commitTime > source.GetCommittedTime() || revocation.commitTime == 0 && revocation.sequence > source.GetCommittedSequence() {
+		return source
+	}
+	return nil
 }
 
 // createdRow is the row of an account or a token.

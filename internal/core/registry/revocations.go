@@ -11,7 +11,11 @@ import (
 )
 
 func (e *evaluator) putRevocation(key []byte) {
-	e.putRow(key, &logentry.RevocationRow{Sequence: e.Sequence})
+	row := &logentry.RevocationRow{Sequence: e.Sequence}
+	if logentry.KindOf(key) != logentry.KindTokenRevocation {
+		row.CommitTime = e.CommitTime
+	}
+	e.putRow(key, row)
 }
 
 // revokeToken records a revocation whether or not the token exists, because a restore can recreate a

@@ -28,6 +28,9 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	if err != nil {
 		return effect{}, err
 	}
+	if err := e.checkNotRepeatedInQuarantine(request, account.row); err != nil {
+		return effect{}, err
+	}
 	row := &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences()}
 	if HasReservedScope(row.GetScopes()) {
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
@@ -146,6 +149,9 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 		// A rejection would be wrong if an absent store or vault copy has an earlier attempt, whose revocation it sends when it returns.
 		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
 	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
+		if committed, isAnswered, err := e.repeatLostRotation(old, request.GetNewTokenId()); isAnswered {
+			return committed, err
+		}
 		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
 	}
 	if facts.isExpired(e.getClockTime().Add(e.ClockUncertainty).UnixNano()) {

@@ -29,13 +29,28 @@ var encoding = base32.HexEncoding.WithPadding(base32.NoPadding)
 
 // Generate returns an ID for the operations: the time in milliseconds, 80 random bits, and a hash of the records that
 // they name. The rows of consecutive IDs are neighbors in a store, which makes them cheaper to look up, insert and
-// compact. Nothing else depends on the time.
+// compact. See also GetTime.
 func Generate(operations ...*tessalyv1.Operation) string {
 	var id [idSize]byte
 	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
 	_, _ = rand.Read(id[randomOffset:hashOffset]) // It never returns an error.
 	binary.BigEndian.PutUint32(id[hashOffset:], hashTargets(operations))
 	return encoding.EncodeToString(id[:])
+}
+
+// GetTime returns when Generate returned requestID, in Unix nanoseconds, or zero. No token ID of the request is older.
+func GetTime(requestID string) int64 {
+	if id := decodeID(requestID); id != nil {
+		return int64(binary.BigEndian.Uint64(id)>>16) * int64(time.Millisecond)
+	}
+	return 0
+}
+
+// RemoveTime returns a result of Generate for which GetTime is zero.
+func RemoveTime(requestID string) string {
+	id := decodeID(requestID)
+	clear(id[:randomOffset])
+	return encoding.EncodeToString(id)
 }
 
 // IsGeneratedFor reports whether Generate returned requestID for operations on the same records. Those went to the same

@@ -15,6 +15,8 @@ import (
 type Revocation struct {
 	Key, Value []byte
 	Sequence   uint64
+	// CommitTime is the latest of all versions, and is in Value too. It is another version's if two histories have used the same sequences.
+	CommitTime int64
 	// ExtentEnd is the end of the latest unbroken history that holds the row.
 	ExtentEnd *logentry.Position
 }
@@ -38,6 +40,7 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 		state := r.GetState()
 		return r.scanRows(ctx, start, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
 			var newest Revocation
+			var latestCommitTime int64
 			for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
 				version, err := c.readVersion()
 				if c.step(); err != nil {
@@ -52,12 +55,22 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 					return fmt.Errorf("decode revocation: key=%x: %w", version.Key, err)
 				}
 				sequence, extentEnd := row.GetSequence(), findExtent(state, current.getSequence()).GetLast()
+				if sequence < end {
+					latestCommitTime = max(latestCommitTime, row.GetCommitTime())
+				}
 				if sequence < end && cmp.Or(cmp.Compare(sequence, newest.Sequence), cmp.Compare(extentEnd.GetSequence(), newest.ExtentEnd.GetSequence())) > 0 {
-					newest = Revocation{Key: version.Key, Value: version.Value, Sequence: sequence, ExtentEnd: extentEnd}
+					newest = Revocation{Key: version.Key, Value: version.Value, Sequence: sequence, CommitTime: row.GetCommitTime(), ExtentEnd: extentEnd}
 				}
 			}
 			if newest.Key == nil {
 				return nil
+			}
+			if newest.CommitTime < latestCommitTime {
+				value, err := (&logentry.RevocationRow{Sequence: newest.Sequence, CommitTime: latestCommitTime}).MarshalVT()
+				if err != nil {
+					return err
+				}
+				newest.Value, newest.CommitTime = value, latestCommitTime
 			}
 			return emit(newest)
 		})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
@@ -39,3 +40,6 @@ func (h abandonedHistory) ScanTokens(names registry.NameRange, visit registry.Ro
 	}
 	return nil
 }
+
+// ScanDeletedTokens visits nothing, because the archive keeps the row of a deleted token.
+func (abandonedHistory) ScanDeletedTokens(func(string) bool, func(token.ID) error) error { return nil }

@@ -2,11 +2,15 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -54,23 +58,28 @@ func (m *Manager) followShardRecoveries(ctx context.Context, shard *history.Shar
 	}
 }
 
-// completeRecovery sends the revocations that the shard lacks in epoch, unless this copy has done so, and cancels the
-// jobs of earlier epochs.
+// completeRecovery sends the revocations that the shard lacks in epoch, and cancels the jobs of earlier epochs.
 func (m *Manager) completeRecovery(ctx context.Context, shard *history.Shard, epoch uint64) error {
 	find, number := m.options.FindLeader, shard.GetNumber()
 	recovery, err := find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch})
 	if err != nil {
 		return err
 	}
-	if registry.MayCopyMerge(recovery, m.options.CopyNames[m.options.CopyIndex]) {
-		if err := m.mergeShard(ctx, shard, recovery); err != nil {
-			return err
-		}
+	switch err = m.mergeShard(ctx, shard, recovery); {
+	case err == nil:
+		shard.SetUnmergedRecovery(nil)
 		m.options.Logger.Info("the recovered shard has this copy's revocations", "shard", number, "epoch", epoch)
+	case status.Code(err) == codes.FailedPrecondition && !m.mayMerge(recovery):
+		shard.SetUnmergedRecovery(recovery)
 	}
-	return m.cancelEarlierJobs(ctx, shard, recovery)
+	return errors.Join(err, m.cancelEarlierJobs(ctx, shard, recovery))
 }
 
+func (m *Manager) mayMerge(recovery *logentry.RecoveryRow) bool {
+	return registry.MayCopyMerge(recovery, m.options.CopyNames[m.options.CopyIndex])
+}
+
+// mergeShard compares the revocations even if the shard has heard this copy, whose report may have come from an older disk.
 func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, recovery *logentry.RecoveryRow) error {
 	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
 		return err
@@ -91,12 +100,13 @@ func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, recovery
 		_, err := find.mergeRevocations(ctx, request)
 		return err
 	})
-	if err == nil {
-		err = registry.SendRevokedIssuances(abandonedHistory{ctx, shard}, recovery, func(rows []*logentry.Row) error {
-			_, err := find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Revocations: rows})
-			return err
-		})
+	if err != nil || !m.mayMerge(recovery) {
+		return err
 	}
+	err = registry.SendRevokedIssuances(abandonedHistory{ctx, shard}, recovery, func(rows []*logentry.Row) error {
+		_, err := find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Revocations: rows})
+		return err
+	})
 	if err == nil {
 		_, err = find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{
 			Shard: number, Epoch: epoch, Complete: true, VaultCopies: m.options.CopyNames, HasReplacedStorage: isNewerThanALoss(shard, recovery),

@@ -72,8 +72,8 @@ func (c *revocationComparer) scanLostRevocations(ctx context.Context, kinds []lo
 // token IDs, which have one length, that is the stream's order. Those of names are loaded into memory.
 type liveRevocations struct {
 	stream *liveStream
-	// sequences is nil for the kinds that are keyed by token ID.
-	sequences map[string]uint64
+	// rows is nil for the kinds that are keyed by token ID.
+	rows map[string]*logentry.RevocationRow
 }
 
 func (c *revocationComparer) openLiveRevocations(ctx context.Context, kind logentry.Kind) (*liveRevocations, error) {
@@ -87,20 +87,20 @@ func (c *revocationComparer) openLiveRevocations(ctx context.Context, kind logen
 	} else if kind == logentry.KindTokenRevocation || kind == logentry.KindSecretID {
 		return &liveRevocations{stream: stream}, nil
 	}
-	live := &liveRevocations{sequences: map[string]uint64{}}
+	live := &liveRevocations{rows: map[string]*logentry.RevocationRow{}}
 	for ; err == nil && stream.row != nil; err = stream.advance() {
 		var row logentry.RevocationRow
 		if err := row.UnmarshalVT(stream.row.GetValue()); err != nil {
 			return nil, fmt.Errorf("decode live revocation: key=%x: %w", stream.row.GetKey(), err)
 		}
-		live.sequences[string(stream.row.GetKey())] = row.GetSequence()
+		live.rows[string(stream.row.GetKey())] = &row
 	}
 	return live, err
 }
 
 func (l *liveRevocations) covers(revocation history.Revocation) (bool, error) {
-	if l.sequences != nil {
-		return l.sequences[string(revocation.Key)] >= revocation.Sequence, nil
+	if l.rows != nil {
+		return l.rows[string(revocation.Key)].Includes(&logentry.RevocationRow{Sequence: revocation.Sequence, CommitTime: revocation.CommitTime}), nil
 	}
 	for l.stream.row != nil && bytes.Compare(l.stream.row.GetKey(), revocation.Key) < 0 {
 		if err := l.stream.advance(); err != nil {
