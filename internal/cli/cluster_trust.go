@@ -89,7 +89,10 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 			return err
 		}
 	}
-	return app.printResult(result, result.printText)
+	if err := app.printResult(result, result.printText); err != nil || len(result.Problems) == 0 {
+		return err
+	}
+	return fmt.Errorf("%d groups were re-formed, but %d stay down; start or name the stores that they lack, or force a recovery", len(result.Groups), len(result.Problems))
 }
 
 // planTrust repeats the plan for a short time while it lacks the vault's positions.
