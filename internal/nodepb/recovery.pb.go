@@ -1160,7 +1160,11 @@ type MergeRevocationsRequest struct {
 	// With complete: the copy's storage is newer than the lost writes, so a former storage of the copy may have more of them.
 	HasReplacedStorage bool `protobuf:"varint,9,opt,name=has_replaced_storage,json=hasReplacedStorage,proto3" json:"has_replaced_storage,omitempty"`
 	// Only a store may send these. It sends each before the revocation of its token_id.
-	Rotations     []*LostRotation `protobuf:"bytes,10,rep,name=rotations,proto3" json:"rotations,omitempty"`
+	Rotations []*LostRotation `protobuf:"bytes,10,rep,name=rotations,proto3" json:"rotations,omitempty"`
+	// The caller reaches no leader, so the called store sends the request to the one that it knows.
+	NeedsRelay bool `protobuf:"varint,11,opt,name=needs_relay,json=needsRelay,proto3" json:"needs_relay,omitempty"`
+	// The name of that caller, in the relayed request.
+	RelayedFor    string `protobuf:"bytes,12,opt,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1267,20 @@ func (x *MergeRevocationsRequest) GetRotations() []*LostRotation {
 		return x.Rotations
 	}
 	return nil
+}
+
+func (x *MergeRevocationsRequest) GetNeedsRelay() bool {
+	if x != nil {
+		return x.NeedsRelay
+	}
+	return false
+}
+
+func (x *MergeRevocationsRequest) GetRelayedFor() string {
+	if x != nil {
+		return x.RelayedFor
+	}
+	return ""
 }
 
 // LostRotation says that an abandoned replica has new_token_id as the replacement of token_id.
@@ -1431,7 +1449,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"stateEpoch\x88\x01\x01B\x0e\n" +
 	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xbc\x03\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xfe\x03\n" +
 	"\x17MergeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1444,7 +1462,11 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x120\n" +
 	"\x14has_replaced_storage\x18\t \x01(\bR\x12hasReplacedStorage\x12;\n" +
 	"\trotations\x18\n" +
-	" \x03(\v2\x1d.tessaly.node.v1.LostRotationR\trotations\"\x97\x01\n" +
+	" \x03(\v2\x1d.tessaly.node.v1.LostRotationR\trotations\x12\x1f\n" +
+	"\vneeds_relay\x18\v \x01(\bR\n" +
+	"needsRelay\x12\x1f\n" +
+	"\vrelayed_for\x18\f \x01(\tR\n" +
+	"relayedFor\"\x97\x01\n" +
 	"\fLostRotation\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12 \n" +
 	"\fnew_token_id\x18\x02 \x01(\tR\n" +
