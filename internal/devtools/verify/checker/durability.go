@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -102,9 +103,10 @@ func isVersionOf(write, read *history.Event) bool {
 func checkIdempotence(x *index, result *Result) {
 	for _, attempts := range x.attempts {
 		decided := filterEvents(attempts, isDecided)
-		for position := 1; position < len(decided) && x.isDurable(decided[0]); position++ {
-			first, repeat := decided[0], decided[position]
-			result.expect(first.Outcome == repeat.Outcome && first.Result == repeat.Result,
+		slices.SortStableFunc(decided, func(left, right *history.Event) int { return cmp.Compare(left.End, right.End) })
+		for position := 1; position < len(decided); position++ {
+			first, repeat := decided[position-1], decided[position]
+			result.expect(first.Outcome == repeat.Outcome && first.Result == repeat.Result || x.isLostBetween(first, repeat),
 				"a repeated request ID returned a different result", first, repeat)
 		}
 	}

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tessaly/registry/internal/devtools/verify/history"
@@ -10,7 +9,7 @@ import (
 // An operator's command that overrides a lost quorum may lose the writes of one interval, Fault.Loss. An account without a
 // write in that interval keeps every promise. For any other account, the history is checked in full up to the end of the
 // interval, and from then on only its revocations are: all of them for a quarantined token, and otherwise those outside such intervals
-// and those that a vault copy had archived.
+// and those that a vault copy had archived, or that a returned store has.
 
 // mayBeLost reports whether loss may include the effect of a write or a restore, or what a read has revealed.
 func mayBeLost(event *history.Event, loss *history.Interval) bool {
@@ -22,12 +21,7 @@ func mayBeLostBy(event, fault *history.Event) bool {
 	return event.End <= fault.Fault.Loss.End && mayBeLost(event, fault.Fault.Loss)
 }
 
-// isDurable reports whether no command may have lost event.
-func (x *index) isDurable(event *history.Event) bool {
-	return !slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool { return mayBeLostBy(event, fault) })
-}
-
-// mayBeMerged reports whether a fault's recovery may apply only the revocation of a write, and late. An abandoned replica
+// mayBeMerged reports whether a fault's recovery may apply a write late. An abandoned replica
 // may have logged the write, and nothing tells whether it committed.
 func mayBeMerged(write, fault *history.Event) bool {
 	return write.Outcome == history.Unknown && fault.Start <= write.End && write.Start <= fault.End
@@ -55,7 +49,7 @@ func (x *index) addMergedRevocations(account *partition) (extended []*history.Ev
 // were issued between the recovery and its merge, which no single point in an order explains. So it stands for each token from before the
 // fault's end that a read after the command is the first to show as revoked.
 func listMergedTokens(account *partition, write, fault *history.Event) (tokenIDs []string) {
-	if write.Kind == history.RotateToken {
+	if write.Kind == history.RotateToken && mayPreventRotation(account, write) {
 		return []string{write.Request.TokenID}
 	} else if !write.Kind.IsRevocation() || write.Request.TokenID != "" {
 		return nil
@@ -69,6 +63,14 @@ func listMergedTokens(account *partition, write, fault *history.Event) (tokenIDs
 	return slices.Sorted(slices.Values(tokenIDs))
 }
 
+// mayPreventRotation reports whether a later write may have disabled or deleted a rotation's token, so that only its revocation is merged.
+func mayPreventRotation(account *partition, rotation *history.Event) bool {
+	issue := &history.Event{Start: rotation.Start, Request: history.Request{NewTokenID: rotation.Request.TokenID}}
+	return slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool {
+		return change.Kind != history.RotateToken && !change.Kind.IsRevocation() && canInvalidate(change, issue)
+	})
+}
+
 // isRecovering reports whether an event overlaps the time from a command that may lose writes to the end of its fault.
 func (x *index) isRecovering(event *history.Event) bool {
 	return slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool { return fault.Fault.Loss.End <= event.End && event.Start <= fault.End })
@@ -76,10 +78,7 @@ func (x *index) isRecovering(event *history.Event) bool {
 
 // applyLosses ends an account's history at the first loss that may affect it, and keeps the whole in afterLoss.
 func (x *index) applyLosses(account *partition) {
-	// A token cannot be rotated during a quarantine.
-	account.writes = filterEvents(x.addMergedRevocations(account), func(write *history.Event) bool {
-		return write.Kind != history.RotateToken || write.Outcome != history.Rejected || !x.isRecovering(write)
-	})
+	account.writes = x.addMergedRevocations(account)
 	for _, fault := range x.lossFaults {
 		loss := fault.Fault.Loss
 		if !slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool { return mayBeLost(change, loss) }) {
@@ -94,11 +93,11 @@ func (x *index) applyLosses(account *partition) {
 	}
 }
 
-// mustSurvive reports whether a revocation holds after every quarantine: it is durable, or a copy had archived it before
-// each command that may have lost it.
-func (x *index) mustSurvive(revocation *history.Event) bool {
+// mustSurvive reports whether a revocation holds at now outside a quarantine: for each command that may have lost it, a copy had
+// archived it, or the absent stores have returned.
+func (x *index) mustSurvive(revocation *history.Event, now history.Time) bool {
 	return !slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool {
-		return mayBeLostBy(revocation, fault) && !x.isArchived(revocation, fault)
+		return mayBeLostBy(revocation, fault) && x.findMergeTime(fault) > now && !x.isArchived(revocation, fault)
 	})
 }
 
@@ -114,20 +113,23 @@ func (x *index) isArchived(write, fault *history.Event) bool {
 	})
 }
 
-// findTokensOfNewAccounts returns the IDs of the tokens whose issue, and the creation of whose account, may have committed after
-// lossTime. No quarantine covers them, so a lost revocation of such an ID, which preceded a repeated attempt to issue it, does not hold.
-func findTokensOfNewAccounts(account *partition, lossTime history.Time) map[string]bool {
-	tokenIDs, isAccountNew := map[string]bool{}, false
-	for _, write := range account.writes {
-		commitTime := cmp.Or(write.Result.CommitTime, getLatestEffect(write))
-		if write.Outcome != history.Rejected && min(commitTime, getLatestEffect(write)) > lossTime {
-			tokenIDs[write.Request.NewTokenID], isAccountNew = true, isAccountNew || write.Kind == history.CreateAccount
+// findMergeTime returns the time from which the revocations that fault may have lost hold again, or endOfTime.
+func (x *index) findMergeTime(fault *history.Event) history.Time {
+	for _, later := range x.byKind[history.InjectFault] {
+		if later.Start > fault.Start && later.Fault.IsMerge {
+			return later.End
+		} else if later.Start > fault.Start && later.Fault.Loss != nil {
+			break
 		}
 	}
-	if !isAccountNew {
-		return nil
-	}
-	return tokenIDs
+	return endOfTime
+}
+
+// isLostBetween reports whether a command may have lost the result of an attempt before its repeat was answered.
+func (x *index) isLostBetween(attempt, repeat *history.Event) bool {
+	return slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool {
+		return mayBeLostBy(attempt, fault) && repeat.End > fault.Fault.Loss.End
+	})
 }
 
 // hasLostWrites reports whether the accounts that event names may have lost writes before it ended.

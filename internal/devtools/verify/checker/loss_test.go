@@ -68,6 +68,21 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.add(start, start+1, history.RotateToken, history.Request{TokenID: "t", NewTokenID: "u"}).Outcome = history.Rejected
 		}
 	}
+	returnAndCheck := func(checkStart int) func(*script) {
+		return func(s *script) {
+			revokeAndCheck(150, 151, checkStart)(s)
+			s.addFault(310, 350, history.Fault{IsMerge: true})
+		}
+	}
+	repeatRevocation := func(starts ...int) func(*script) {
+		return func(s *script) {
+			s.addLoss()
+			for _, start := range starts {
+				attempt := s.add(start, start+1, history.RevokeToken, tokenRequest)
+				attempt.Request.ID, attempt.Result.CommitTime = "repeated", attempt.Start
+			}
+		}
+	}
 	runScripts(t, map[string]scriptCase{
 		"loses a revocation of the interval":            {build: revokeAndCheck(100, 101, 250)},
 		"loses it during the quarantine":                {revokeAndCheck(100, 101, 249), []string{Revocation}},
@@ -91,12 +106,21 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addLoss()
 			s.addCheck(400, 401, history.StateAbsent)
 		}, []string{FalseInvalid, Linearizability}},
-		"merges the revocation of an unanswered rotation": {build: revokeWithoutReplacement(60)},
-		"merges an unanswered revocation of a name":       {build: mergeNameRevocation(history.StateActive)},
-		"loses a write beside a merged revocation":        {mergeNameRevocation(history.StateAbsent), []string{Linearizability}},
-		"divides a rotation outside a recovery":           {revokeWithoutReplacement(310), []string{Linearizability}},
-		"rejects a rotation during the recovery":          {build: rejectRotation(300)},
-		"rejects a rotation after the recovery":           {rejectRotation(301), []string{Linearizability}},
+		"merges only the revocation of an unanswered rotation": {revokeWithoutReplacement(60), []string{Linearizability}},
+		"does so after the account's disable": {build: func(s *script) {
+			revokeWithoutReplacement(60)(s)
+			s.add(310, 311, history.UpdateAccount, history.Request{Disable: true})
+		}},
+		"loses a revocation until its store returns": {build: returnAndCheck(340)},
+		"loses a revocation of a returned store":     {returnAndCheck(400), []string{Revocation}},
+		"answers a lost request anew":                {build: repeatRevocation(150, 210)},
+		"answers a request anew before the command":  {repeatRevocation(150, 160), []string{Idempotence}},
+		"answers a lost request anew twice":          {repeatRevocation(150, 210, 220), []string{Idempotence}},
+		"merges an unanswered revocation of a name":  {build: mergeNameRevocation(history.StateActive)},
+		"loses a write beside a merged revocation":   {mergeNameRevocation(history.StateAbsent), []string{Linearizability}},
+		"divides a rotation outside a recovery":      {revokeWithoutReplacement(310), []string{Linearizability}},
+		"rejects a rotation during the recovery":     {rejectRotation(300), []string{Linearizability}},
+		"rejects a rotation after the recovery":      {rejectRotation(301), []string{Linearizability}},
 	})
 }
 

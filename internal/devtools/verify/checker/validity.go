@@ -20,27 +20,27 @@ func checkRevocation(x *index, result *Result) {
 	for _, account := range x.partitions {
 		checkRevokedReads(account.reads, findRevocations(account, acceptEvent), result)
 		if whole := account.afterLoss; whole != nil {
-			newTokens := findTokensOfNewAccounts(whole, account.lossTime)
-			isQuarantined := func(read *history.Event) bool {
-				return read.End <= account.quarantineEnd && !newTokens[read.Request.TokenID]
-			}
+			isQuarantined := func(read *history.Event) bool { return read.End <= account.quarantineEnd }
 			laterReads := filterEvents(whole.reads, func(read *history.Event) bool { return read.End > account.lossTime })
 			checkRevokedReads(filterEvents(laterReads, isQuarantined), findRevocations(whole, acceptEvent), result)
-			checkRevokedReads(slices.DeleteFunc(laterReads, isQuarantined), x.findSurvivingRevocations(whole, newTokens), result)
+			x.checkSurvivingRevocations(whole, slices.DeleteFunc(laterReads, isQuarantined), result)
 		}
 	}
 }
 
-// findSurvivingRevocations is findRevocations for those that hold outside a quarantine.
-func (x *index) findSurvivingRevocations(account *partition, newTokens map[string]bool) map[string]*history.Event {
-	revocations, issues := findRevocations(account, x.isDurable), findIssues(account)
-	for tokenID, revocation := range findRevocations(account, x.mustSurvive) {
-		// No quarantine covers the repeat of a lost issue on a new account, so it is valid until a copy has sent its revocation.
-		if revocation.Request.TokenID == tokenID || !newTokens[tokenID] || x.isDurable(issues[tokenID]) {
-			revocations[tokenID] = revocation
+// checkSurvivingRevocations compares each read outside a quarantine with the revocations that hold at its start.
+func (x *index) checkSurvivingRevocations(account *partition, reads []*history.Event, result *Result) {
+	startTimes := []history.Time{0}
+	for _, fault := range x.lossFaults {
+		if mergeTime := x.findMergeTime(fault); mergeTime != endOfTime {
+			startTimes = append(startTimes, mergeTime)
 		}
 	}
-	return revocations
+	for _, start := range slices.Backward(startTimes) {
+		isLater := func(read *history.Event) bool { return read.Start >= start }
+		checkRevokedReads(filterEvents(reads, isLater), findRevocations(account, func(revocation *history.Event) bool { return x.mustSurvive(revocation, start) }), result)
+		reads = slices.DeleteFunc(reads, isLater)
+	}
 }
 
 func acceptEvent(*history.Event) bool { return true }

@@ -68,6 +68,8 @@ type Injector struct {
 	isRecovered bool
 	hasStalled  bool
 	logOffsets  map[string]int64
+	// awaitsMerge is set while a store that has the writes of the latest loss may be absent.
+	awaitsMerge bool
 	// nodeWithFullDisk is allowed to exit.
 	nodeWithFullDisk string
 	// binaries has each zone's executable during a rolling upgrade. The current one is the empty string.
@@ -222,6 +224,11 @@ func (i *Injector) awaitRecovery(ctx context.Context) error {
 	})
 	if i.isRecovered = err == nil; !i.isRecovered {
 		return errStalled
+	}
+	// A store is not healthy until it has sent the revocations of its abandoned replicas.
+	if i.awaitsMerge {
+		i.awaitsMerge = false
+		i.Recorder.Add(&history.Event{Kind: history.InjectFault, Start: i.Recorder.Now(), Fault: &history.Fault{Name: "merge", IsMerge: true}})
 	}
 	return nil
 }

@@ -112,6 +112,7 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 	if err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(trusted), i.startNodes(append(stopped, trusted)...)); err != nil {
 		return err
 	}
+	i.awaitsMerge = true
 	return i.overrideQuorum(ctx, injected, lossStart, command...)
 }
 

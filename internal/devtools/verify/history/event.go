@@ -234,6 +234,9 @@ type Fault struct {
 	Loss *Interval `json:"loss,omitzero"`
 	// QuarantineEnd is set if every shard was quarantined. The operator accepted the loss after this time.
 	QuarantineEnd Time `json:"quarantine_end,omitzero"`
+	// IsMerge marks an event that is no fault. It ends after the absent stores of the latest Loss have returned with their disks,
+	// and have sent their revocations.
+	IsMerge bool `json:"is_merge,omitzero"`
 	// ErasedCopy names a vault copy whose disk was lost between Start and End.
 	ErasedCopy string `json:"erased_copy,omitzero"`
 }
