@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/base/memory"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault"
@@ -168,8 +170,23 @@ type copyResult[T any] struct {
 	err      error
 }
 
+// slowHandshakeTimeout is how long a command waits while the handshakes with all copies time out, as they can on a busy machine.
+const slowHandshakeTimeout = 10 * time.Second
+
 // callVaultCopies calls every copy in parallel, trying a copy's next node while one is unavailable.
 func callVaultCopies[T any](ctx context.Context, c *vaultClient, call func(context.Context, grpc.ClientConnInterface) (T, error)) []copyResult[T] {
+	hasOtherResult := func(result copyResult[T]) bool {
+		return result.err == nil || !strings.Contains(result.err.Error(), "handshake failed: "+context.DeadlineExceeded.Error())
+	}
+	for start := time.Now(); ; {
+		results := callVaultCopiesOnce(ctx, c, call)
+		if slices.ContainsFunc(results, hasOtherResult) || time.Since(start) > slowHandshakeTimeout || !wakeup.Sleep(ctx, recoveryPollInterval) {
+			return results
+		}
+	}
+}
+
+func callVaultCopiesOnce[T any](ctx context.Context, c *vaultClient, call func(context.Context, grpc.ClientConnInterface) (T, error)) []copyResult[T] {
 	results := make([]copyResult[T], len(c.copies))
 	var calls sync.WaitGroup
 	for index, vaultCopy := range c.copies {
