@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tessaly/registry/internal/base/durable"
 	"github.com/tessaly/registry/internal/raft/multiraft"
@@ -34,16 +33,8 @@ func (s *Store) SaveAbandonedReplica(shard uint32) error {
 	if err != nil {
 		return err
 	}
-	if retired.keepsSavedEntries() {
-		retired.saveRetiredLog(log, log.committed.GetSequence())
-	}
+	retired.saveRetiredLog(log, log.committed.GetSequence())
 	return retired.saveAbandonedState(log)
-}
-
-// keepsSavedEntries reports whether the replica is retired and the store will get another, which then serves its saved entries.
-func (r *replica) keepsSavedEntries() bool {
-	shards := r.store.options.Topology.Get().GetShards()
-	return r.raft.IsRetired() && int(r.shard) < len(shards) && slices.Contains(shards[r.shard].GetStoreIds(), r.store.id)
 }
 
 func (r *replica) saveAbandonedState(log *survivingLog) error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,13 +24,14 @@ type UnmergedReplica struct {
 	Shard     uint32
 	Epoch     uint64
 	Directory string
+	sequence  uint64
 }
 
 // MergeFunc sends a request to the shard's leader.
 type MergeFunc func(*nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error)
 
 // ListUnmergedReplicas returns the abandoned replicas for which MergeAbandonedReplica has not succeeded in their shards'
-// current epochs. Every recovery can lose what an earlier epoch has merged.
+// current epochs, highest sequence first. Every recovery can lose what an earlier epoch has merged.
 func (s *Store) ListUnmergedReplicas() (replicas []UnmergedReplica, err error) {
 	fileSystem := s.options.FS
 	parent := fileSystem.PathJoin(s.options.DataDirectory, abandonedDirectoryName)
@@ -39,8 +41,8 @@ func (s *Store) ListUnmergedReplicas() (replicas []UnmergedReplica, err error) {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		found, sequence := UnmergedReplica{Directory: fileSystem.PathJoin(parent, name)}, uint64(0)
-		if _, err := fmt.Sscanf(name, abandonedNameFormat, &found.Shard, &sequence); err != nil || name != fmt.Sprintf(abandonedNameFormat, found.Shard, sequence) {
+		found := UnmergedReplica{Directory: fileSystem.PathJoin(parent, name)}
+		if _, err := fmt.Sscanf(name, abandonedNameFormat, &found.Shard, &found.sequence); err != nil || name != fmt.Sprintf(abandonedNameFormat, found.Shard, found.sequence) {
 			continue
 		}
 		found.Epoch = s.options.Topology.GetShardEpoch(found.Shard)
@@ -48,6 +50,7 @@ func (s *Store) ListUnmergedReplicas() (replicas []UnmergedReplica, err error) {
 			replicas = append(replicas, found)
 		}
 	}
+	slices.SortStableFunc(replicas, func(left, right UnmergedReplica) int { return cmp.Compare(right.sequence, left.sequence) })
 	return replicas, nil
 }
 

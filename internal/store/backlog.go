@@ -2,7 +2,7 @@ package store
 
 import "github.com/tessaly/registry/internal/nodepb"
 
-// DescribeBacklogs returns the vault's backlog in each shard replica that has state, by Raft group. It may read the disk.
+// DescribeBacklogs returns the vault's backlog in each shard that has state or saved entries, by Raft group. It may read the disk.
 func (s *Store) DescribeBacklogs() map[uint32]*nodepb.ArchiveBacklog {
 	if s.options.ArchiveCopyCount == 0 {
 		return nil
@@ -21,6 +21,9 @@ func (s *Store) DescribeBacklogs() map[uint32]*nodepb.ArchiveBacklog {
 			HasEntries: s.HasUnarchivedLog(replica.shard), LacksNextEntry: first > s.archive.findArchivedSequence(replica.shard, 1)+1,
 			FirstSequence: first, LastSequence: last,
 		}
+	}
+	for _, saved := range s.describeSavedShards() {
+		backlogs[GetGroup(saved.GetShard())] = &nodepb.ArchiveBacklog{HasEntries: s.HasUnarchivedLog(saved.GetShard()), LacksNextEntry: true}
 	}
 	return backlogs
 }

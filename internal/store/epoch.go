@@ -200,7 +200,7 @@ func (b *epochBuilder) buildState(source string, end *logentry.HistoryEnd) (*sto
 		commitTime = max(commitTime, each.GetCommitTime())
 	}
 	bounds := b.store.options.MajorityTime.Read()
-	now := max(bounds.Earliest, commitTime+1)
+	now := computeStartTime(bounds, commitTime)
 	startSequence, err := computeStartSequence(known, now)
 	if err != nil {
 		return nil, err

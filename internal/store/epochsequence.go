@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 )
 
@@ -40,4 +41,13 @@ func computeStartSequence(known []*logentry.Position, startTime int64) (uint64, 
 		return 0, fmt.Errorf("start_time=%s gives start_sequence=%d, expected at most %d", time.Unix(0, startTime).UTC().Format(time.RFC3339), start, uint64(maxStartSequence))
 	}
 	return start, nil
+}
+
+// computeStartTime returns the commit time of an epoch whose newest known entry has commitTime. While that is ahead of the clocks,
+// each lost entry has added a nanosecond, and a vault copy that has those follows only a later epoch.
+func computeStartTime(now clock.Interval, commitTime int64) int64 {
+	if commitTime > now.Latest+int64(clock.MaxSkew) {
+		return commitTime + int64(time.Second)
+	}
+	return max(now.Earliest, commitTime+1)
 }

@@ -60,6 +60,7 @@ func (s *feedService) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRe
 			Epoch:         s.store.options.Topology.GetShardEpoch(replica.shard),
 		})
 	}
+	response.Replicas = append(response.Replicas, s.store.describeSavedShards()...)
 	return response, nil
 }
 

@@ -44,6 +44,9 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 	if request.GetFirstSequence() == 0 {
 		return status.Error(codes.InvalidArgument, "first_sequence=0, expected at least 1")
 	}
+	if s.store.getReplica(request.GetShard()) == nil && s.store.savedLog.getLastSequence(request.GetShard()) > 0 {
+		return s.store.sendSavedEntries(request, stream)
+	}
 	replica, err := s.store.findReplica(request.GetShard())
 	if err != nil {
 		return err

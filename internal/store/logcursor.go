@@ -172,12 +172,7 @@ func (r *replica) findRunStart(last uint64) (uint64, error) {
 	if start > last || last > r.committed.Load().GetPosition().GetSequence() {
 		start = last + 1
 	}
-	for _, file := range slices.Backward(r.store.savedLog.listFiles(r.shard)) {
-		if file.lastSequence+1 >= start {
-			start = min(start, file.firstSequence)
-		}
-	}
-	return start, nil
+	return r.store.savedLog.extendRun(r.shard, start), nil
 }
 
 // newLogReader is follow.Term.NewLogReader.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -39,7 +40,7 @@ func (s *Store) MergeReplicaRevocations(ctx context.Context, request *nodepb.Mer
 	if err != nil {
 		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}
-	return s.mergeRevocations(ctx, request, "store:"+identity.Name, "")
+	return s.mergeRevocations(ctx, request, "store:"+cmp.Or(request.GetRelayedFor(), identity.Name), "")
 }
 
 func (s *Store) mergeRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest, principal, copyName string) (*logentry.RecoveryRow, error) {
@@ -78,4 +79,16 @@ func (s *Store) prepareLostRevocations(ctx context.Context, request lostRevocati
 	return task, s.readView(request.GetShard(), func(view *statedb.View) error {
 		return registry.BoundLostRevocations(view, request.GetRevocations(), request.GetLatestCommitTimes())
 	})
+}
+
+// ListLostTombstones is registry.ListLostTombstones on the shard's leader.
+func (s *Store) ListLostTombstones(ctx context.Context, shard uint32, rows []*logentry.Row) (tombstones map[uint32][]*logentry.Row, err error) {
+	if err := s.waitForCommittedEntries(ctx, shard); err != nil {
+		return nil, err
+	}
+	err = s.readView(shard, func(view *statedb.View) (err error) {
+		tombstones, err = registry.ListLostTombstones(view, rows, s.options.Topology.Get().GetShardCount())
+		return err
+	})
+	return tombstones, err
 }

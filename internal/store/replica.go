@@ -269,7 +269,7 @@ func (r *replica) Close() error {
 // Destroy implements multiraft.StateMachine.
 func (r *replica) Destroy() error {
 	err := errors.Join(r.Close(), r.store.db.RemoveShard(r.shard))
-	if r.keepsSavedEntries() {
+	if r.raft.IsRetired() {
 		return err
 	}
 	return errors.Join(err, r.removeSavedEntries())

@@ -82,19 +82,22 @@ type retention struct {
 // backlog budget. Removing the replica would discard them.
 func (s *Store) HasUnarchivedLog(shard uint32) bool {
 	found := s.getReplica(shard)
-	if found == nil || s.options.ArchiveCopyCount == 0 {
+	if s.options.ArchiveCopyCount == 0 {
 		return false
 	}
 	copyCount := s.options.ArchiveCopyCount
 	if s.vaultNodes.hasOnlyOneCopy() {
 		copyCount = 1
 	}
-	committed, archived := found.committed.Load(), s.archive.findArchivedSequence(shard, copyCount)
+	archived := s.archive.findArchivedSequence(shard, copyCount)
+	if hasSavedEntries := archived < s.savedLog.getLastSequence(shard); hasSavedEntries || found == nil {
+		return hasSavedEntries
+	}
+	committed := found.committed.Load()
 	// After a restart, the log has committed entries beyond the state until they are applied again, which needs a verification.
 	isReplaying := committed.GetIndex() < found.raft.FindCommitIndex()
 	firstIndex := max(found.getFirstIndex(), found.raft.FindRetentionIndex(s.getLogBudget())+1)
-	return isReplaying || archived < s.savedLog.getLastSequence(shard) ||
-		firstIndex <= committed.GetIndex() && archived < committed.GetPosition().GetSequence()
+	return isReplaying || firstIndex <= committed.GetIndex() && archived < committed.GetPosition().GetSequence()
 }
 
 // getLogBudget returns the part of the backlog budget that the saved entries leave to the Raft log.
@@ -141,11 +144,10 @@ func (r *replica) saveUnarchivedLog() error {
 }
 
 // trimSavedEntries removes the saved entries that the vault has, and the oldest ones beyond the backlog budget.
-func (r *replica) trimSavedEntries() error {
-	s := r.store
-	archived := s.archive.findArchivedSequence(r.shard, s.options.ArchiveCopyCount)
+func (s *Store) trimSavedEntries(shard uint32) error {
+	archived := s.archive.findArchivedSequence(shard, s.options.ArchiveCopyCount)
 	excessBytes := s.savedLog.countBytes() - s.backlogBudgetBytes.Load()
-	return s.savedLog.removeFiles(r.shard, func(file savedFile) bool {
+	return s.savedLog.removeFiles(shard, func(file savedFile) bool {
 		if file.lastSequence > archived && excessBytes <= 0 && s.options.ArchiveCopyCount > 0 {
 			return false
 		}
@@ -170,9 +172,14 @@ func (s *Store) advanceTruncationLimits() {
 		budgetBytes = s.options.BacklogBudgetBytes
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
+	for _, shard := range s.savedLog.listShards() {
+		if err := s.trimSavedEntries(shard); err != nil {
+			s.options.Logger.Error("saved entries were not removed", "shard", shard, "error", err)
+		}
+	}
 	for _, replica := range s.listReplicas() {
 		replica.proposals.removeBefore(replica.getFirstIndex())
-		if err := errors.Join(replica.trimSavedEntries(), replica.advanceTruncationLimit(s.getLogBudget())); err != nil && s.running.Err() == nil {
+		if err := replica.advanceTruncationLimit(s.getLogBudget()); err != nil && s.running.Err() == nil {
 			replica.logger.Error("truncation limit did not advance", "error", err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 
@@ -91,6 +92,13 @@ func (l *savedLog) listFiles(shard uint32) []savedFile {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.files[shard]
+}
+
+// listShards returns, in order, the shards that have or had files.
+func (l *savedLog) listShards() []uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Sorted(maps.Keys(l.files))
 }
 
 func (l *savedLog) countBytes() int64 {

@@ -76,7 +76,7 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 }
 
 func (s *importService) MergeRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
-	return s.manager.options.Store.MergeCopyRevocations(ctx, request)
+	return s.manager.mergeWithTombstones(ctx, request, s.manager.options.Store.MergeCopyRevocations)
 }
 
 // waitForVoters returns once assessment.isSeedReady holds. The stores may need a moment to agree on the topology version.

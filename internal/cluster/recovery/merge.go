@@ -30,14 +30,14 @@ func (m *Manager) mergeAbandonedReplicas(ctx context.Context) {
 			continue
 		}
 		savedReplicaCount := m.savedReplicaCount.Load()
+		// An older replica must not confirm that the store has no further writes before a newer one has been heard.
+		isBlocked := m.findUnsavedShards()
 		replicas, err := m.options.Store.ListUnmergedReplicas()
 		for _, replica := range replicas {
-			err = errors.Join(err, m.mergeReplica(ctx, replica))
+			mergeErr := m.mergeReplica(ctx, replica, !isBlocked[replica.Shard])
+			isBlocked[replica.Shard], err = isBlocked[replica.Shard] || mergeErr != nil, errors.Join(err, mergeErr)
 		}
-		if err == nil && len(replicas) > 0 {
-			replicas, err = m.options.Store.ListUnmergedReplicas()
-		}
-		m.lastMerge.Store(&mergeResult{savedReplicaCount: savedReplicaCount, isComplete: len(replicas) == 0, err: err})
+		m.lastMerge.Store(&mergeResult{savedReplicaCount: savedReplicaCount, err: err})
 		if m.logNewError(ctx, &loggedError, err); err != nil {
 			wakeup.Sleep(ctx, mergeRetryDelay)
 		}
@@ -48,30 +48,54 @@ func (m *Manager) mergeAbandonedReplicas(ctx context.Context) {
 type mergeResult struct {
 	// savedReplicaCount is that of the Manager before the pass.
 	savedReplicaCount uint64
-	isComplete        bool
 	err               error
 }
 
 // CheckMerged fails while the store has an abandoned replica whose revocations it has not sent. It does no I/O.
 func (m *Manager) CheckMerged() error {
-	last := cmp.Or(m.lastMerge.Load(), &mergeResult{isComplete: true})
-	if last.err == nil && (!last.isComplete || last.savedReplicaCount < m.savedReplicaCount.Load()) {
+	last := cmp.Or(m.lastMerge.Load(), new(mergeResult))
+	if last.err == nil && last.savedReplicaCount < m.savedReplicaCount.Load() {
 		return errors.New("the store has not sent them yet")
 	}
 	return last.err
 }
 
-// mergeReplica does nothing while the shard has no leader.
-func (m *Manager) mergeReplica(ctx context.Context, replica store.UnmergedReplica) error {
+// findUnsavedShards returns the shards whose replica on this store belongs to an earlier epoch.
+func (m *Manager) findUnsavedShards() map[uint32]bool {
+	shards := map[uint32]bool{}
+	for shard, placed := range m.options.Topology.Get().GetShards() {
+		shards[uint32(shard)] = m.retireReplica(store.GetGroup(uint32(shard)), placed)
+	}
+	return shards
+}
+
+// findRelay returns another reachable store that knows epoch, or "". A replaced machine resolves its replacement's name to itself.
+func (m *Manager) findRelay(epoch uint64) string {
+	peers := m.options.Monitor.Peers()
+	for _, name := range slices.Sorted(maps.Keys(peers)) {
+		report := peers[name].Report
+		if _, isMember := m.options.Topology.NodeByStoreID(report.GetNode().GetStoreId()); isMember && name != m.options.Self.Name && report.TopologyVersion >= epoch {
+			return name
+		}
+	}
+	return ""
+}
+
+func (m *Manager) mergeReplica(ctx context.Context, replica store.UnmergedReplica, mayComplete bool) error {
 	name := m.findLeader(replica.Shard, replica.Epoch)
-	if name == "" {
-		return nil
+	needsRelay := name == ""
+	if name = cmp.Or(name, m.findRelay(replica.Epoch)); name == "" {
+		return fmt.Errorf("send revocations: directory=%s: no store with epoch=%d is reachable", replica.Directory, replica.Epoch)
 	}
 	leader, err := m.dialPeer(name)
 	if err == nil {
 		err = m.options.Store.MergeAbandonedReplica(replica, func(request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+			if request.Complete && !mayComplete {
+				return nil, errors.New("a newer replica of the shard must be sent first")
+			}
 			ctx, cancel := context.WithTimeout(ctx, mergeCallTimeout)
 			defer cancel()
+			request.NeedsRelay = needsRelay
 			return leader.MergeRevocations(ctx, request)
 		})
 	}

@@ -104,7 +104,19 @@ func (s *peerService) MergeRevocations(ctx context.Context, request *nodepb.Merg
 	if options.Store == nil {
 		return nil, apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
 	}
-	return options.Store.MergeReplicaRevocations(ctx, request)
+	if !request.NeedsRelay {
+		return s.manager.mergeWithTombstones(ctx, request, options.Store.MergeReplicaRevocations)
+	}
+	caller, err := options.Credentials.IdentifyCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	leader, err := s.manager.dialLeader(request.Shard, request.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	request.NeedsRelay, request.RelayedFor = false, caller.Name
+	return leader.MergeRevocations(ctx, request)
 }
 
 // submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.

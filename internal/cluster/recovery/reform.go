@@ -66,7 +66,7 @@ func (m *Manager) reformGroups(ctx context.Context, groups []*nodepb.GroupPlacem
 	var pendingVoters []uint64
 	for group, placed := range groups {
 		m.retireReplica(uint32(group), placed)
-		if m.isPendingVoter(placed) {
+		if m.isPendingVoter(placed) || m.mayReplaceSeed(uint32(group), placed) {
 			pendingVoters = append(pendingVoters, placed.BootstrapStoreIds...)
 		}
 	}

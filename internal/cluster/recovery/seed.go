@@ -17,7 +17,22 @@ func (m *Manager) inspectStores(ctx context.Context) *assessment {
 	a := &assessment{topology: m.options.Topology.Get()}
 	stores := slices.DeleteFunc(slices.Clone(a.topology.GetNodes()), func(node *nodepb.Node) bool { return node.StoreId == 0 })
 	a.answers, _ = m.inspectNodes(ctx, listNames(stores))
+	if m.isUnlistedStore() {
+		own, _ := (&peerService{manager: m}).InspectGroups(ctx, nil) // It never fails.
+		a.answers = append(a.answers, own)
+	}
 	return a
+}
+
+// isUnlistedStore reports whether this store is no member, as after a recovery by nodes that had missed its addition.
+func (m *Manager) isUnlistedStore() bool {
+	_, isMember := m.options.Topology.NodeByName(m.options.Self.Name)
+	return !isMember && m.options.Store != nil
+}
+
+// mayReplaceSeed reports whether this store has a replica of a pending group that the seed does not know of.
+func (m *Manager) mayReplaceSeed(group uint32, placed *nodepb.GroupPlacement) bool {
+	return placed.GetRecovery() != nil && m.isUnlistedStore() && m.retireReplica(group, placed)
 }
 
 // listRetired returns the answers of the stores that have the assessed topology, and so have retired their replicas.
@@ -55,8 +70,8 @@ func (s inventory) listUnconfirmedVoters(group uint32, replica *nodepb.Inspected
 	return slices.DeleteFunc(voters, func(storeID uint64) bool { return s.findStore(storeID).GetReplicas()[group].GetAppliedIndex() > 0 })
 }
 
-// replaceSeeds gives a further epoch to each shard that this store is to seed and of which another has a newer log. That
-// store becomes its seed.
+// replaceSeeds gives a further epoch to each shard for which canSeedShard holds and of which a store has a newer log than the seed.
+// That store becomes its seed.
 func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
 	a := &assessment{topology: stores.topology, answers: stores.listRetired()}
 	recovery := placement.Recovery{KeepsPlacement: true, Groups: map[uint32]placement.LostGroup{}}
@@ -83,7 +98,7 @@ func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
 	return m.startEpoch(ctx, a, next, "groups_with_newer_logs", slices.Sorted(maps.Keys(recovery.Groups)))
 }
 
-// canSeedShard reports whether this store is the seed of a shard whose voters have all answered that it is not seeded.
+// canSeedShard reports whether this store is, or may become, the seed of a shard whose voters have all answered that it is not seeded.
 func (m *Manager) canSeedShard(group uint32, placed *nodepb.GroupPlacement, answers inventory) bool {
-	return group != placement.MetadataGroup && m.isPendingSeed(placed) && answers.canSeed(group, placed)
+	return group != placement.MetadataGroup && (m.isPendingSeed(placed) || m.mayReplaceSeed(group, placed)) && answers.canSeed(group, placed)
 }

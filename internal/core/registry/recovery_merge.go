@@ -82,9 +82,10 @@ func MayCopyMerge(row *logentry.RecoveryRow, copyName string) bool {
 
 // confirmVoter records whether a store's replica of an earlier epoch contradicts the disks that an operator has trusted.
 func confirmVoter(row *logentry.RecoveryRow, storeID uint64, replica *logentry.HistoryEnd) {
+	isAncestor := slices.ContainsFunc(ListRecoveries(row), func(recovery *logentry.RecoveryRow) bool { return recovery.GetEpoch() == replica.GetEpoch() })
 	for _, recovery := range ListRecoveries(row) {
-		switch {
-		case replica == nil || recovery.GetSourceEnd().GetEpoch() != replica.GetEpoch() || len(recovery.GetUnconfirmedVoters()) == 0:
+		switch sourceEpoch := recovery.GetSourceEnd().GetEpoch(); {
+		case replica == nil || len(recovery.GetUnconfirmedVoters()) == 0 || replica.GetEpoch() < sourceEpoch || replica.GetEpoch() > sourceEpoch && isAncestor:
 		case IncludesHistory(row, replica):
 			recovery.UnconfirmedVoters = slices.DeleteFunc(recovery.GetUnconfirmedVoters(), func(voter uint64) bool { return voter == storeID })
 		default:

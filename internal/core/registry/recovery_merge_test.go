@@ -155,6 +155,16 @@ func TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite(t *testing.T
 	}
 }
 
+// The store sends its newest replica first.
+func TestReplicaOfALostEpochKeepsAnOlderOneFromEndingTheQuarantine(t *testing.T) {
+	f := newFixture(t)
+	source := &logentry.HistoryEnd{Epoch: 1, LastTerm: 2, LastIndex: 9}
+	f.startEpoch(&logentry.RecoveryRow{Trusted: true, UnconfirmedVoters: []uint64{3}, SourceEnd: source})
+	for _, end := range []*logentry.HistoryEnd{{Epoch: 5, LastTerm: 6, LastIndex: 20}, source} {
+		require.Empty(t, f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Complete: true, StoreId: 3, ReplicaEnd: end}).GetAcceptedBy())
+	}
+}
+
 func TestRotationStaysUndecidedWhileAnAbsentStoreMayHaveLoggedIt(t *testing.T) {
 	f := newFixture(t)
 	f.write(createAccount("a"))

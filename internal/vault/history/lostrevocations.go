@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -23,7 +24,7 @@ type Revocation struct {
 
 // ScanRevocations yields the revocations of one kind with a sequence below end, ordered by key length and then by key.
 // It omits those of tokens that expire at or before expiredThrough. It also takes KindSecretID, whose rows have
-// the sequence of their entry or image.
+// the sequence of their entry or image, and then yields each ID that a secret has had.
 //
 // It reads every version, not one state: the epoch after a recovery can lack a revocation of the epoch before it, or
 // have an older one of the same name, and entries that no image precedes count too.
@@ -55,6 +56,12 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 					return fmt.Errorf("decode revocation: key=%x: %w", version.Key, err)
 				}
 				sequence, extentEnd := row.GetSequence(), findExtent(state, current.getSequence()).GetLast()
+				if kind == logentry.KindSecretID && sequence < end && newest.Key != nil && !bytes.Equal(newest.Value, version.Value) {
+					if err := emit(newest); err != nil {
+						return err
+					}
+					newest = Revocation{}
+				}
 				if sequence < end {
 					latestCommitTime = max(latestCommitTime, row.GetCommitTime())
 				}

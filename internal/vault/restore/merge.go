@@ -42,20 +42,29 @@ func (m *Manager) followRecoveries(ctx context.Context) {
 }
 
 func (m *Manager) followShardRecoveries(ctx context.Context, shard *history.Shard) {
-	var completedEpoch uint64
+	var completedEpoch, comparedMissingCount uint64
 	for loggedError, delay := "", time.Duration(0); sleep(ctx, delay) == nil; {
 		delay = epochPollInterval
 		leader, _ := m.options.FindLeader(shard.GetNumber())
-		if leader.Epoch == 0 || leader.Epoch == completedEpoch {
+		// A backfill can bring the lost entries of a copy that reaches no store.
+		missingCount := countMissingEntries(shard)
+		if leader.Epoch == 0 || leader.Epoch == completedEpoch && missingCount == comparedMissingCount {
 			continue
 		}
 		if err := m.completeRecovery(ctx, shard, leader.Epoch); err == nil {
-			completedEpoch, loggedError = leader.Epoch, ""
+			completedEpoch, comparedMissingCount, loggedError = leader.Epoch, missingCount, ""
 		} else if delay = mergeRetryDelay; err.Error() != loggedError && ctx.Err() == nil {
 			loggedError = err.Error()
 			m.options.Logger.Warn("a recovered shard may lack this copy's revocations; retrying", "shard", shard.GetNumber(), "epoch", leader.Epoch, "error", err)
 		}
 	}
+}
+
+func countMissingEntries(shard *history.Shard) (count uint64) {
+	for _, gap := range shard.ListGaps() {
+		count += gap.Last.GetSequence() - gap.After.GetSequence()
+	}
+	return count
 }
 
 // completeRecovery sends the revocations that the shard lacks in epoch, and cancels the jobs of earlier epochs.

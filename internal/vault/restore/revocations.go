@@ -107,7 +107,9 @@ func (l *liveRevocations) covers(revocation history.Revocation) (bool, error) {
 			return false, err
 		}
 	}
-	return bytes.Equal(l.stream.row.GetKey(), revocation.Key), nil
+	// A secret may have been imported again under another ID.
+	isSameValue := logentry.KindOf(revocation.Key) != logentry.KindSecretID || bytes.Equal(l.stream.row.GetValue(), revocation.Value)
+	return bytes.Equal(l.stream.row.GetKey(), revocation.Key) && isSameValue, nil
 }
 
 // sendBatches passes the lost rows to send, each with its history.Revocation.ExtentEnd.

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// A recovery removes the replicas of the stores outside the new placement. Their saved entries stay until the vault has them.
+
+// describeSavedShards lists the shards that have saved entries and no replica.
+func (s *Store) describeSavedShards() (replicas []*nodepb.FeedReplica) {
+	for _, shard := range s.savedLog.listShards() {
+		if files := s.savedLog.listFiles(shard); len(files) > 0 && s.getReplica(shard) == nil {
+			replicas = append(replicas, &nodepb.FeedReplica{Shard: shard, FirstSequence: files[0].firstSequence})
+		}
+	}
+	return replicas
+}
+
+// extendRun returns the lowest sequence from which every entry before start is saved.
+func (l *savedLog) extendRun(shard uint32, start uint64) uint64 {
+	for _, file := range slices.Backward(l.listFiles(shard)) {
+		if file.lastSequence+1 >= start {
+			start = min(start, file.firstSequence)
+		}
+	}
+	return start
+}
+
+// sendSavedEntries is PullEntries for a result of describeSavedShards.
+func (s *Store) sendSavedEntries(request *nodepb.PullEntriesRequest, stream nodepb.FeedService_PullEntriesServer) error {
+	shard, sequence := request.GetShard(), request.GetFirstSequence()
+	if required := request.GetRequiredSequence(); required != 0 {
+		if sequence = max(sequence, s.savedLog.extendRun(shard, required+1)); sequence > required {
+			return status.Errorf(codes.OutOfRange, "shard=%d lacks required_sequence=%d", shard, required)
+		}
+	}
+	for {
+		entries, err := s.savedLog.readEntries(shard, sequence)
+		if err != nil {
+			return convertReadError(err)
+		} else if len(entries) == 0 {
+			return status.Errorf(codes.OutOfRange, "shard=%d sequence=%d: %v", shard, sequence, errTruncated)
+		}
+		if err := stream.Send(&nodepb.EntryBatch{Entries: entries}); err != nil {
+			return err
+		}
+		sequence += uint64(len(entries))
+	}
+}
