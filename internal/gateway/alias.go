@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"iter"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
@@ -34,6 +35,11 @@ func (q *aliasQuery) Read() freshness.Dependencies {
 
 // IsAffectedBy implements freshness.Query.
 func (q *aliasQuery) IsAffectedBy(change *index.Change) bool { return change.AffectsAliases() }
+
+// ListSubkeys implements freshness.SubkeyQuery.
+func (q *aliasQuery) ListSubkeys(key freshness.Key) iter.Seq[freshness.Key] {
+	return q.shard.index.ListSubkeys(key, nil)
+}
 
 // Answer implements freshness.Query.
 func (q *aliasQuery) Answer(uint64) { q.onResult(true) }

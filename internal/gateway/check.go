@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"unsafe"
 
@@ -131,6 +132,13 @@ func (c *check) IsAffectedBy(change *index.Change) bool {
 	c.decide(&record, &projected)
 	return projected.GetResult() != c.response.GetResult() || projected.GetInvalidReason() != c.response.GetInvalidReason() ||
 		!slices.Equal(projected.GetScopes(), c.response.GetScopes())
+}
+
+// ListSubkeys implements freshness.SubkeyQuery.
+func (c *check) ListSubkeys(key freshness.Key) iter.Seq[freshness.Key] {
+	var record index.Record
+	c.shard.index.Lookup(&c.id, &record, new(index.Storage))
+	return c.shard.index.ListSubkeys(key, record.AccountName)
 }
 
 // Answer implements freshness.Query.

@@ -2,7 +2,7 @@ package freshness
 
 import "sort"
 
-// maxComparedChanges bounds the calls of Query.IsAffectedBy for one key and one read. A query that depends on a key with more
+// maxComparedChanges bounds the calls of Query.IsAffectedBy for one key or subkey and one read. A query that depends on one with more
 // unreleased changes counts as affected by them, and waits for a lower floor or for their release.
 const maxComparedChanges = 32
 
@@ -26,6 +26,28 @@ type SequencedChange[Change any] struct {
 // changesByKey lists changes that the table lacks, in sequence order.
 type changesByKey[Change any] map[Key][]SequencedChange[Change]
 
+// changeKeys are those under which a change is listed. subkey may be zero.
+type changeKeys struct{ key, subkey Key }
+
+func (c changesByKey[Change]) addChange(table Table[Change], change SequencedChange[Change]) changeKeys {
+	keys := changeKeys{key: table.KeyOf(change.Change)}
+	c[keys.key] = append(c[keys.key], change)
+	if divided, ok := table.(SubkeyTable[Change]); ok {
+		if keys.subkey = divided.SubkeyOf(keys.key, change.Change); keys.subkey != 0 {
+			c[keys.subkey] = append(c[keys.subkey], change)
+		}
+	}
+	return keys
+}
+
+func (c changesByKey[Change]) removeOldest(key Key) {
+	if changes := c[key]; len(changes) > 1 {
+		c[key] = changes[1:]
+	} else {
+		delete(c, key)
+	}
+}
+
 // findBlockingSequence returns the sequence of a change in (after, through] that could alter the query's last result,
 // or zero if there is none. It is the newest such change of its key, so that the query is not read again for each earlier one.
 func (c changesByKey[Change]) findBlockingSequence(query Query[Change], keys Dependencies, after, through uint64) uint64 {
@@ -37,10 +59,26 @@ func (c changesByKey[Change]) findBlockingSequence(query Query[Change], keys Dep
 			continue
 		}
 		candidates := c.listChanges(key, after, through)
-		for index := len(candidates) - 1; index >= 0; index-- {
-			if index >= maxComparedChanges || query.IsAffectedBy(candidates[index].Change) {
-				return candidates[index].Sequence
-			}
+		var sequence uint64
+		isDivided := false
+		if len(candidates) > maxComparedChanges {
+			sequence, isDivided = c.findBlockingSubkey(query, key, after, through)
+		}
+		if !isDivided {
+			sequence = findBlockingChange(query, candidates)
+		}
+		if sequence != 0 {
+			return sequence
+		}
+	}
+	return 0
+}
+
+// findBlockingChange returns the sequence of the newest candidate that could alter the query's last result, or zero.
+func findBlockingChange[Change any](query Query[Change], candidates []SequencedChange[Change]) uint64 {
+	for index := len(candidates) - 1; index >= 0; index-- {
+		if index >= maxComparedChanges || query.IsAffectedBy(candidates[index].Change) {
+			return candidates[index].Sequence
 		}
 	}
 	return 0
@@ -56,8 +94,8 @@ func (c changesByKey[Change]) listChanges(key Key, after, through uint64) []Sequ
 // pendingChanges holds the changes that are received but not released.
 type pendingChanges[Change any] struct {
 	table Table[Change]
-	// queue has the key of each change, in sequence order.
-	queue []Key
+	// queue has the keys of each change, in sequence order.
+	queue []changeKeys
 	byKey changesByKey[Change]
 }
 
@@ -71,22 +109,19 @@ func (p *pendingChanges[Change]) add(change SequencedChange[Change], released ui
 		p.table.Apply(change.Change)
 		return
 	}
-	key := p.table.KeyOf(change.Change)
-	p.queue, p.byKey[key] = append(p.queue, key), append(p.byKey[key], change)
+	p.queue = append(p.queue, p.byKey.addChange(p.table, change))
 }
 
 func (p *pendingChanges[Change]) release(released uint64) {
 	for ; len(p.queue) > 0; p.queue = p.queue[1:] {
-		key := p.queue[0]
-		changes := p.byKey[key]
-		if changes[0].Sequence > released {
+		keys := p.queue[0]
+		oldest := p.byKey[keys.key][0]
+		if oldest.Sequence > released {
 			return
 		}
-		p.table.Apply(changes[0].Change)
-		if len(changes) > 1 {
-			p.byKey[key] = changes[1:]
-		} else {
-			delete(p.byKey, key)
+		p.table.Apply(oldest.Change)
+		if p.byKey.removeOldest(keys.key); keys.subkey != 0 {
+			p.byKey.removeOldest(keys.subkey)
 		}
 	}
 }

@@ -143,8 +143,7 @@ func (h *Holder[Change]) summarizeReplies(round *probeRound[Change]) {
 			if round.changes == nil {
 				round.changes = make(changesByKey[Change])
 			}
-			key := h.changes.table.KeyOf(change.Change)
-			round.changes[key] = append(round.changes[key], change)
+			round.changes.addChange(h.changes.table, change)
 		}
 	}
 	for _, changes := range round.changes {
