@@ -1,23 +1,50 @@
-# Two wrong clocks outvote a correct one
+# Two wrong clocks outvoted a correct one
 
-State: **open**. No fix was attempted.
-
-Found by a model's review of the code against the promises. Each case then showed on processes, with the clocks of two zones stepped together.
+**Found by** a model's review of the code against the promises. Each case then showed on processes, with the clocks of two zones stepped together.
 
 | Step | Result | Test |
 |---|---|---|
-| 1 h back | The gateway with the correct clock calls an expired token valid. | `TestTwoWrongClocksDoNotDecideExpiry` |
-| 1 h ahead | It calls a token invalid that has 30 minutes left. | The same |
-| 4 s back, for good | A restore exits with 0 and includes a write from after its target. | `TestRestoreUnderTwoWrongClocksIsExactOrRefused` |
-| 4 s ahead, and corrected while the vault is down | A restore exits with 0 and lacks a write from before its target. | The same |
+| 1 h back | The gateway with the correct clock called an expired token valid. | `TestTwoWrongClocksDoNotDecideExpiry` |
+| 1 h ahead | It called a token invalid that had 30 minutes left. | The same |
+| 1 h back | A token that expired after the step could be rotated into a valid one. This was found during the fix. | `TestTokenThatExpiresUnderTwoSlowClocksIsNotRotated` |
+| 4 s back, for good | A restore exited with 0 and included a write from after its target. | `TestRestoreUnderTwoWrongClocksIsExactOrRefused` |
+| 4 s ahead, and corrected while the vault was down | A restore exited with 0 and lacked a write from before its target. | The same |
 
 ## Cause
 
-`clock.SelectMajority` takes the median of the zones, and forgets that all three agreed a moment ago. The vault's `mismatchDetector` judges commit times by
-receipt times alone. An entry that arrives late looks like the vault's own lag, once commit times advance again.
+The time was the median of the zones, which forgets that all three agreed a moment ago. The vault judged commit times by receipt times alone, and an entry that arrives late looks like the vault's own lag.
 
-## Planned fix
+## Fix
 
-Keep the last time on which all zones agreed, advanced by the monotonic clock. While the median differs from it, span both, which refuses the affected tokens.
-Mark the entries that commit under such a span, and let the vault compare the stores' time with its own in a round trip.
-From a cold start, two slow clocks look like one fast clock, so only a refusal is safe. Nothing can show that all clocks are equally wrong.
+**The agreed time.** Each node keeps the last time on which three zones agreed, on its monotonic clock, and stores report theirs in probes. While the median is within 200 ms of it, the dissenter is the clock that moved, and nothing changes.
+Otherwise the bounds span every clock, and checks, reads and rotations refuse the tokens that expire between them. Commit times and the sweep take the lower bound, so two fast clocks no longer move either.
+
+- Following the agreed time instead of spanning would be wrong if all three clocks were wrong and two have just been corrected.
+- The agreed time follows the median by at most 200 parts per million while a zone dissents. Taking each median that is near it would let two clocks walk away in steps of 50 ms.
+- Nodes take the median of the zones' agreed times. With its own alone, a machine that was paused with its clocks would span for as long as another zone is down. Of two, the later counts, since monotonic clocks stop but do not jump.
+- It is saved in the runtime directory, for a restart of every process. The data directory has it as a wall time, which after a reboot still convicts a clock that is behind it.
+- While a store of an earlier release is reachable and there is no agreed time, the median becomes it. An upgrade with one wrong clock would otherwise begin to refuse.
+
+**Restores.** An entry records the span if it exceeds 1 s. The vault signs a `clock_mismatch` if its receipt time is that late too, so two fast clocks cost no history while the vault keeps up.
+Stores also report their time in `DescribeFeed`, and that round trip tells lag from a slow clock. It opens a mismatch if the stores have no agreed time, and keeps one open that a step of all three zones has opened.
+It opens none against three agreeing zones: one fast vault clock would then refuse restores.
+
+## What cannot be fixed
+
+| One history | The other | The product |
+|---|---|---|
+| Every store reboots, and one clock is an hour fast | They were off for an hour longer, and two clocks are an hour slow | Refuses the tokens that expire in that hour. `TestOneWrongClockRefusesNothingAfterEveryNodeRestarts` marks it. |
+| One machine's wall and monotonic clocks run at a wrong rate | Those of the two others do, at the opposite rate | Follows the two, because one wrong clock must stop nothing. |
+| Every reachable clock is right | All are equally wrong | Follows them. |
+
+In the first two, the vault's clocks could break the tie. Checks do not ask it, because it must have no say in a live answer.
+
+## Tests that changed
+
+Two zones no longer move commit times ahead, so `TestRestoreIsRefusedWhereAllZonesHadWrongClocks` steps three. The test of twenty days steps the vault and then each store by a day, and the entries of those moments
+are now rightly reported as a day early, so it accepts the commit times. `TestAgreedTimeTellsOneWrongClockFromTwo` has the sequences of steps and restarts.
+
+## Cost
+
+One field in a probe, and two small files written once a minute. Correcting two zones while the third is down leaves a span until it returns. A token that a gateway generates during a span gets its expiry from the lower bound, so it may be unavailable at once.
+Earlier releases ignore the new fields; their vault does not see the marks.

@@ -130,6 +130,8 @@ func TestRetentionOverTwentyDaysAndClockJumps(t *testing.T) {
 	c.runVaultCommand(exitSuccess, "hold", "add", "case-1")
 	origins := c.listOldestTimes()
 	documents := c.generateHistory()
+	// The zones' clocks skipped each day one after another, and the commit times of those moments were a day early.
+	c.runVaultCommand(exitSuccess, "clock", "accept-commit-times", "--yes")
 	c.requireOldestTimes(origins, "twenty days under a legal hold")
 	c.runVaultCommand(exitSuccess, "hold", "release", "case-1", "--yes")
 	c.revokeAndWatch(revoked)

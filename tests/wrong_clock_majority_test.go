@@ -1,11 +1,15 @@
 package tests
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -44,29 +48,102 @@ func TestTwoWrongClocksDoNotDecideExpiry(t *testing.T) {
 
 	c.stepClocksOfTwoZones(-time.Hour)
 	isValid := c.pollForCheckResult("c1", expired.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "an expired token is valid") })
+	require.False(t, isValid, "an expired token is valid")
 
 	c.stepClocksOfTwoZones(time.Hour)
 	isInvalid := c.pollForCheckResult("c1", unexpired.Token, tessalyv1.CheckResult_CHECK_RESULT_INVALID, 2*refusalTimeout)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isInvalid, "a token is invalid before its expiry") })
+	require.False(t, isInvalid, "a token is invalid before its expiry")
+
+	c.stepClocksOfTwoZones(0)
+	c.requireValid(unexpired.Token)
+}
+
+func TestTokenThatExpiresUnderTwoSlowClocksIsNotRotated(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	longLived := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	subject := c.commitWrite(client.IssueToken{Account: ledgerAccount, TTL: 3 * time.Second})
+	c.stepClocksOfTwoZones(-time.Hour)
+	for _, name := range c.listGateways() {
+		c.waitForProblem(name, "do not establish the time")
+	}
+	// Commit times now stand still, before the expiry unless the machine is slow.
+	time.Sleep(time.Until(subject.CommitTime.Add(5 * time.Second)))
+
+	// Without a TTL the gateway would read the token first, and refuse that.
+	request := &tessalyv1.RotateTokenRequest{TokenId: subject.TokenID, Ttl: durationpb.New(day)}
+	_, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).RotateToken(c.ctx, request)
+	require.Regexp(t, "may have expired|reason=EXPIRED", fmt.Sprint(err))
+	c.requireValid(longLived.Token)
+	c.commitWrite(client.RevokeToken{TokenID: longLived.TokenID})
+	c.requireInvalid(longLived.Token, reasonRevoked)
+}
+
+func TestOneWrongClockRefusesNothingAfterEveryNodeRestarts(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct {
+		offset   time.Duration
+		isReboot bool
+	}{
+		"fast": {time.Hour, false}, "slow, with a reboot": {-time.Hour, true}, "fast, with a reboot": {time.Hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, devcluster.Options{ShardCount: 1})
+			c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+			expired := c.commitWrite(client.IssueToken{Account: ledgerAccount, TTL: 3 * time.Second})
+			unexpired := c.commitWrite(client.IssueToken{Account: ledgerAccount, TTL: 30 * time.Minute})
+			require.True(t, c.pollForCheckResult("a1", expired.Token, tessalyv1.CheckResult_CHECK_RESULT_INVALID, testTimeout))
+			for _, name := range c.listGateways() {
+				c.waitUntil(func() error {
+					_, err := os.Stat(filepath.Join(c.getNode(name).DataDirectory, "agreed-time"))
+					return err
+				})
+			}
+			require.NoError(t, c.KillNodes(c.listGateways()...))
+			for _, name := range c.listGateways() {
+				if scenario.isReboot {
+					require.NoError(t, c.ClearRuntimeDirectory(name))
+				}
+			}
+			require.NoError(t, c.SetStartClockOffset("c1", scenario.offset))
+			// Two zones that agree would serve until they reach the third.
+			c.startNodes("c1", "a1")
+			c.waitForProblem("a1", "clock")
+			c.startNodes("b1")
+
+			c.requireInvalid(expired.Token, tessalyv1.InvalidReason_INVALID_REASON_EXPIRED)
+			if scenario.isReboot && scenario.offset > 0 {
+				// Two slow clocks after a longer outage look the same.
+				isValid := c.pollForCheckResult("a1", unexpired.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, time.Second)
+				knownbug.AllowFailure(t, func(t assert.TestingT) { assert.True(t, isValid, "a valid token is refused") })
+				require.NoError(t, c.SetClockOffset(c.ctx, "c1", 0))
+			}
+			c.requireValid(unexpired.Token)
+		})
+	}
 }
 
 func TestRestoreUnderTwoWrongClocksIsExactOrRefused(t *testing.T) {
 	t.Parallel()
 	// The vault tolerates 2 s.
 	const offset, expected = 4 * time.Second, "at the target"
+	writeUnderSlowClocks := func(c *restoreCluster) time.Time {
+		c.stepClocksOfTwoZones(-offset)
+		// Commit times stand still until the clocks have reached them again, and the vault refuses that interval.
+		resumeTime := time.Now().Add(time.Second)
+		c.waitUntil(func() error {
+			commitTime := c.writeVersion(expected).CommitTime
+			return expectTrue(commitTime.After(resumeTime), "commit_time=%s, expected one after %s", commitTime, resumeTime)
+		})
+		target := time.Now()
+		c.writeVersion("after the target")
+		return target
+	}
 	for name, writeHistory := range map[string]func(*restoreCluster) (target time.Time){
-		"clocks stay behind": func(c *restoreCluster) time.Time {
-			c.stepClocksOfTwoZones(-offset)
-			// Commit times stand still until the clocks have reached them again, and the vault refuses that interval.
-			resumeTime := time.Now().Add(time.Second)
-			c.waitUntil(func() error {
-				commitTime := c.writeVersion(expected).CommitTime
-				return expectTrue(commitTime.After(resumeTime), "commit_time=%s, expected one after %s", commitTime, resumeTime)
-			})
-			target := time.Now()
-			c.writeVersion("after the target")
-			return target
+		"clocks stay behind": writeUnderSlowClocks,
+		"the third clock is behind too": func(c *restoreCluster) time.Time {
+			require.NoError(c.t, c.SetClockOffset(c.ctx, "c1", -offset))
+			return writeUnderSlowClocks(c)
 		},
 		"step ends while the vault is down": func(c *restoreCluster) time.Time {
 			require.NoError(c.t, c.StopNodes(c.listVaultNodes()...))
@@ -94,7 +171,7 @@ func TestRestoreUnderTwoWrongClocksIsExactOrRefused(t *testing.T) {
 			}
 			account, err := c.operator.GetAccount(c.ctx, versionedAccount)
 			require.NoError(t, err)
-			knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, string(account.Document)) })
+			require.Equal(t, expected, string(account.Document))
 		})
 	}
 }

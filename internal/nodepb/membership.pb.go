@@ -126,7 +126,8 @@ type ProbeResponse struct {
 	Space *StoreSpace `protobuf:"bytes,40,opt,name=space,proto3" json:"space,omitempty"`
 	// The provisional ones are those that the vault has reported to this store.
 	Contradictions []*Contradiction `protobuf:"bytes,37,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
-	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock, or zero.
+	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock. It is negative if there
+	// is none, and zero from an earlier release.
 	AgreedTime    int64 `protobuf:"fixed64,30,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

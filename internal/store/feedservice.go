@@ -33,6 +33,9 @@ func (s *feedService) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRe
 	for _, placed := range topology.GetShards() {
 		response.ShardEpochs = append(response.ShardEpochs, placed.GetEpoch())
 	}
+	if majority := s.store.options.MajorityTime; majority.IsKnown() {
+		response.LatestTime, response.HasAgreedTime = majority.Read().Latest, majority.IsAgreed()
+	}
 	for _, node := range topology.GetNodes() {
 		if node.GetStoreId() != 0 {
 			response.Stores = append(response.Stores, &nodepb.FeedStore{Name: node.GetName(), Zone: node.GetZone(), NodeAddress: node.GetNodeAddress()})

@@ -286,6 +286,8 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	// A smaller lead comes from the commit times of other shards.
 	if lead := time.Duration(environment.CommitTime - now.Latest); lead > 2*clock.MaxSkew {
 		environment.CommitTimeLead = lead
+	} else {
+		environment.ClockUncertainty = max(-lead, 0)
 	}
 	if outcome, err = task.Evaluate(reader, environment); err != nil {
 		return registry.Outcome{}, err
@@ -305,6 +307,9 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 		RequestId:    task.RequestID,
 		Mutations:    outcome.Mutations,
 		Operations:   outcome.Operations,
+	}
+	if environment.ClockUncertainty > logentry.MaxCommitTimeUncertainty {
+		entry.CommitTimeUncertainty = int64(environment.ClockUncertainty)
 	}
 	encoded := logentry.Encode(entry)
 	if len(encoded) > maxEntryBytes {

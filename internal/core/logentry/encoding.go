@@ -8,10 +8,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // FormatVersion is the first byte of every encoded entry. It also covers row keys and values.
 const FormatVersion = 1
+
+// MaxCommitTimeUncertainty is the largest uncertainty of a commit time that an entry does not record.
+const MaxCommitTimeUncertainty = time.Second
 
 // ErrChainMismatch reports an entry that does not directly follow a position.
 var ErrChainMismatch = errors.New("entry does not extend the hash chain")

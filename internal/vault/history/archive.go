@@ -71,6 +71,7 @@ type Archive struct {
 	getNeededTime func() time.Time
 	// missingPolicySources is the argument of SetMissingPolicySources.
 	missingPolicySources atomic.Pointer[[]string]
+	clusterClock         atomic.Pointer[ClusterClock]
 
 	mutex  sync.Mutex
 	shards []*Shard

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -27,7 +28,8 @@ const (
 //
 // An entry that arrives before its commit time shows a clock that is ahead. A late one proves nothing, because the
 // vault may lag. But a leader whose clock is behind the last commit time adds 1 ns per entry, which a backlog does
-// not do for long. Either way a mismatch lasts until commit times follow a clock again.
+// not do for long. A late entry also counts if a store's clock or the ClusterClock confirms the delay. In each case a
+// mismatch lasts until commit times follow an undisputed clock again.
 type mismatchDetector struct {
 	mismatches []*vaultpb.ClockMismatch
 	// frozen is the current run of 1 ns steps, and frozenSpan the time over which its entries arrived.
@@ -48,7 +50,7 @@ func (s *receiptSpan) extend(receiptTime int64) time.Duration {
 }
 
 // addFrame takes the commit time before the frame's first entry, and the mismatches of the earlier segments.
-func (d *mismatchDetector) addFrame(frame decodedFrame, previous int64, earlier []*vaultpb.ClockMismatch) {
+func (d *mismatchDetector) addFrame(frame decodedFrame, previous int64, earlier []*vaultpb.ClockMismatch, clusterClock ClusterClock) {
 	var found *vaultpb.ClockMismatch
 	isOpen := findMismatch(earlier, previous) != nil || findMismatch(d.mismatches, previous) != nil
 	for _, entry := range frame.entries {
@@ -61,7 +63,10 @@ func (d *mismatchDetector) addFrame(frame decodedFrame, previous int64, earlier 
 			d.frozenSpan = receiptSpan{first: frame.ReceiptTime, last: frame.ReceiptTime}
 		}
 		isBehind := isFrozen && d.frozenSpan.extend(frame.ReceiptTime) >= minFrozenSpan && delay > maxCommitTimeError
-		isWrong := isBehind || delay < -maxCommitTimeError
+		// Only the part of the delay that a store's clock allows too can be an error of the commit time.
+		possibleError := min(time.Duration(entry.GetCommitTimeUncertainty()), delay)
+		isWrong := isBehind || delay < -maxCommitTimeError || possibleError > logentry.MaxCommitTimeUncertainty ||
+			delay > maxCommitTimeError && clusterClock.explainsDelay(isOpen)
 		if isWrong || isOpen {
 			if found == nil && isBehind {
 				found = proto.CloneOf(d.frozen)

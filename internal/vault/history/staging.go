@@ -126,7 +126,7 @@ func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) er
 	if err := g.store.archive.index.indexFrame(g.descriptor.GetHeader(), frame); err != nil {
 		return err
 	}
-	g.detector.addFrame(frame, g.descriptor.GetLast().GetCommitTime(), g.store.chain.getState().GetClockMismatches())
+	g.detector.addFrame(frame, g.descriptor.GetLast().GetCommitTime(), g.store.chain.getState().GetClockMismatches(), g.store.archive.getClusterClock())
 	g.descriptor.EndOffset, g.descriptor.Last = frame.EndOffset, last
 	for _, entry := range frame.entries {
 		if entry.GetSequence() == 1 {
