@@ -79,7 +79,7 @@ func BenchmarkAdapters(b *testing.B) {
 func startAdapterBenchmark(b *testing.B) *adapterBenchmark {
 	cluster, err := devcluster.UpTemporary(b.Context(), devcluster.Options{
 		GatewaysPerZone: 1, ShardCount: testShardCount, DisableVault: true, ZoneRTT: devcluster.DefaultZoneRTT, Environment: []string{"GOMAXPROCS=2"},
-		ConfigOverrides: map[string]any{"heap_headroom": config.DefaultNode().HeapHeadroom.String()},
+		ConfigOverrides: map[string]any{"heap_headroom": config.DefaultNode().HeapHeadroom.String()}, EnableLeases: true,
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.Destroy()) })

@@ -163,15 +163,13 @@ func (c *testCluster) startNodes(names ...string) {
 	}
 }
 
-// waitForLeases waits until every gateway holds a lease on every shard.
+// waitForLeases waits until every gateway holds a lease on every shard, if leases are enabled.
 func (c *testCluster) waitForLeases() {
 	c.t.Helper()
-	c.waitForLeasesOf(c.listGateways()...)
-}
-
-func (c *testCluster) waitForLeasesOf(gateways ...string) {
-	c.t.Helper()
-	for _, name := range gateways {
+	if !c.hasLeases {
+		return
+	}
+	for _, name := range c.listGateways() {
 		c.waitUntil(func() error { return c.checkLeases(name) })
 	}
 }

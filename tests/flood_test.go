@@ -94,11 +94,12 @@ func (f *flood) sendIssues() *floodCounts {
 }
 
 func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
-	const revocationCount, minRefusalCount = 10, 1000
+	const revocationCount, minRefusalCount, leaseScenario = 10, 1000, "checks and writes, with leases"
 	// Each scenario returns the kinds of request that must be refused. The first must also get answers.
 	for name, start := range map[string]func(*flood) []*floodCounts{
-		"checks": func(f *flood) []*floodCounts { return []*floodCounts{f.sendChecks()} },
-		"writes": func(f *flood) []*floodCounts { return []*floodCounts{f.sendIssues()} },
+		"checks":      func(f *flood) []*floodCounts { return []*floodCounts{f.sendChecks()} },
+		"writes":      func(f *flood) []*floodCounts { return []*floodCounts{f.sendIssues()} },
+		leaseScenario: func(f *flood) []*floodCounts { return []*floodCounts{f.sendChecks(), f.sendIssues()} },
 		"checks, writes and revocations": func(f *flood) []*floodCounts {
 			// A repeated revocation commits an entry like the first one.
 			repeated := f.cluster.commitWrite(client.IssueToken{Account: ledgerAccount})
@@ -107,7 +108,7 @@ func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, devcluster.Options{EnableLeases: true, Environment: []string{"GOMAXPROCS=1"}})
+			c := startCluster(t, devcluster.Options{EnableLeases: name == leaseScenario, Environment: []string{"GOMAXPROCS=1"}})
 			c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 			ctx, stopFlood := context.WithCancel(c.ctx)
 			f := &flood{cluster: c, ctx: ctx}

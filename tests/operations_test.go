@@ -7,13 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault"
 )
 
@@ -95,24 +93,15 @@ func TestDeadStoreIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestGatewayIsReplacedUnderLoad(t *testing.T) {
-	c := startCluster(t, devcluster.Options{EnableLeases: true, GatewaysPerZone: 1})
-	load := c.startSteadyLoad()
-	c.removeNode("gateway-a1")
-	load.waitForProgress()
-	c.addNode("gateway-a1")
-	c.waitForLeasesOf("gateway-a1")
-	// Under load, a gateway that shares a process with a store can be on probation for good on a busy machine.
-	knownbug.AllowFailure(t, func(t assert.TestingT) {
-		deadline := time.Now().Add(maxProbationWait)
-		for _, gateway := range c.listGateways() {
-			for c.checkLeases(gateway) != nil && time.Now().Before(deadline) {
-				time.Sleep(100 * time.Millisecond)
-			}
-			assert.NoError(t, c.checkLeases(gateway))
-		}
+	runOnBothPaths(t, devcluster.Options{GatewaysPerZone: 1}, func(_ *testing.T, c *testCluster) {
+		c.waitForLeases()
+		load := c.startSteadyLoad()
+		c.removeNode("gateway-a1")
+		load.waitForProgress()
+		c.addNode("gateway-a1")
+		c.waitForLeases()
+		load.finish("gateway-a1")
 	})
-	load.finish("gateway-a1")
-	c.waitForLeases()
 }
 
 func TestVaultNodeIsRemovedAndAddedUnderLoad(t *testing.T) {

@@ -22,7 +22,7 @@ const maxResidentBytes = 4 << 30
 // The callers keep several seconds of work outstanding at a node with one CPU, whatever that CPU's speed.
 func TestOverloadRefusesWritesButNoRevocation(t *testing.T) {
 	const callerCount, revocationCount, minRefusalCount = 3000, 10, 1000
-	c := startCluster(t, devcluster.Options{EnableLeases: true, Environment: []string{"GOMAXPROCS=1"}})
+	c := startCluster(t, devcluster.Options{Environment: []string{"GOMAXPROCS=1"}})
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	var tokens []client.WriteResult
 	for range revocationCount {
@@ -75,7 +75,6 @@ func TestOverloadRefusesWritesButNoRevocation(t *testing.T) {
 	stopCallers()
 	callers.Wait()
 	c.waitUntilHealthy()
-	c.waitForLeases()
 	c.commitWrite(client.IssueToken{Account: ledgerAccount})
 }
 

@@ -32,12 +32,14 @@ func requireExercised(t *testing.T, report *verify.Report, names ...string) {
 func TestSeededFaults(t *testing.T) {
 	t.Parallel()
 	for name, arguments := range map[string]string{
-		"processes":      "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
-		"network":        "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
-		"disks":          "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
-		"older majority": "--seed 4 --duration 3s --faults older-majority",
-		"replacements":   "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
-		"membership":     "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
+		"processes":              "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
+		"network":                "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
+		"processes, with leases": "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage --leases",
+		"network, with leases":   "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock --leases",
+		"disks":                  "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
+		"older majority":         "--seed 4 --duration 3s --faults older-majority",
+		"replacements":           "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
+		"membership":             "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
 	} {
 		t.Run(name, func(t *testing.T) { requireVerification(t, arguments) })
 	}
