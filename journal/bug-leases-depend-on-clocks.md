@@ -1,23 +1,40 @@
-# An answer from a lease depends on clocks
+# An answer from a lease depended on clocks
 
-State: **open**. No fix was attempted.
+**Found by** a model's review of the code against the promises, which have no exception for clocks or for the first moment of a partition.
 
-Found by a model's review of the code against the promises, which have no exception for clocks or for the first moment of a partition.
-
-| Case | How it shows | Test |
+| Case | How it showed | Test |
 |---|---|---|
-| The gateway's machine is paused with both clocks, and the caller's clock is slower than `lease.margin` | With the defaults, the leader releases a revocation during a pause of 255 ms. The gateway then answers a caller that is 120 ms slow without it. A caller with a correct clock gets no such answer. | `TestStoppedClocksDoNotExtendALease` |
-| The same pause, with the caller in a sandbox on that machine | Its boot ID differs, so its send time counts, and that has stopped too. | The same |
-| A gateway is cut off | It answers until its lease ends. These answers are current, but a minority is promised to refuse. | `TestIsolatedGatewayRefusesItsFirstCheck`, on processes |
+| The gateway's machine is paused with both clocks, and the caller's clock is slower than `lease.margin` | The leader released a revocation during a pause of 255 ms. The gateway then answered a caller that was 120 ms slow without it. | `TestStoppedClocksDoNotExtendALease` |
+| The same pause, with the caller in a sandbox on that machine | Its boot ID differs, so its send time counted, and that had stopped too. | The same |
+| A gateway is cut off | It answered until its lease ended. These answers are current, but a minority is promised to refuse. | `TestIsolatedGatewayRefusesItsFirstCheck`, on processes |
 
-The first test drives the real `Leader` and `Holder`, because no test can stop a process's monotonic clock.
+The first test drives the real `Leader` and `Holder`, because no test can stop a process's monotonic clock. Both were expected failures before the fix.
 
 ## Cause
 
-`computeLeaseFloor` in `internal/core/freshness/grant.go` accepts a lease that is running by the gateway's clocks and the caller's.
-A caller and a gateway that were frozen together see what they would see without a pause. Only a message from outside, requested after the check arrived, tells the two apart.
+A caller and a gateway that were frozen together see what they would see without a pause. Only a message from outside, requested after the check arrived, tells the two apart, and avoiding that message is the purpose of a lease.
+Timing the lease on the caller's monotonic clock would cover the first case only, so it was not built.
 
-## Planned fix
+## Fix
 
-Turn leases off by default; `gateway.disable_leases` does that today. The barrier path reads no clock, and costs a round trip between zones and more CPU.
-It must first carry the standard load through the loss of a zone.
+Leases are off unless `lease.enabled` is set. That is a new key because `cluster init` wrote every key: a new default for `lease.duration` or `gateway.disable_leases` would have changed no existing cluster.
+It is omitted from generated files while it is false, so the releases can still read them.
+
+The key controls both sides. An upgraded leader grants an old gateway no lease, but still waits for those that the committed roster allows (`TestLeaderWithoutLeasesWaitsForThoseOfItsPredecessor`).
+A recovery still waits for `duration + margin`, since a lost store may have had another setting. The checker now excuses a minority's first second only in a cluster with leases.
+
+## Other clocks on the path of a revocation
+
+| Use | Verdict |
+|---|---|
+| A check reuses a probe that was sent after its arrival | It compares two readings of one monotonic clock, strictly. A stopped clock gives equal readings, and the check waits for a new probe. |
+| Record reads | They take a grant after a quorum round. Raft's lease-based reads are not used. |
+| Admin tokens | They are checked like any token, on each request. The caches hold parsed scopes and verified certificates, and no verdict on a token. |
+| An admin token's write | Its authorization has a deadline between the check and the evaluation. That bounds how late a write that began before the revocation can commit, not an answer. |
+| The agent and the Go client | They cache no answer. |
+| `allow_stale` | Its 2 s depend on clocks, and the caller asks for it. |
+| A forced recovery | Stores that return from a pause ask for a newer topology if their monotonic clock shows the pause. Two lost stores that reach nobody are an assumption of their own. |
+
+## Cost
+
+Every check takes a round trip between zones. A dead gateway no longer stalls writes.
