@@ -67,7 +67,10 @@ func (s gatedSink) Write(chunk []byte) error {
 }
 
 func (s gatedSink) Commit() error {
-	s.machine.gate.commitCount.Add(1)
+	// A voter that lags may need a snapshot too.
+	if s.machine.storeID == s.machine.gate.sinkID {
+		s.machine.gate.commitCount.Add(1)
+	}
 	return s.SnapshotSink.Commit()
 }
 
