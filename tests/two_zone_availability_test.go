@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
@@ -29,8 +30,13 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 			c.startNodes("a1")
 			c.getReplica("a1", ledgerAccount)
 
-			isAnswered := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
-			knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAnswered, "two running zones refuse checks") })
+			if name == "orderly" {
+				c.commitWrite(client.IssueToken{Account: ledgerAccount})
+				require.True(t, c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
+			} else {
+				isAnswered := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
+				knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAnswered, "two running zones refuse checks") })
+			}
 			c.startNodes("c1")
 			c.requireValid(subject.Token)
 		})
@@ -57,8 +63,8 @@ func TestVoterThatMissedTheBootstrapServesWithOnePeer(t *testing.T) {
 	c.startNodes("c1")
 	c.getReplica("c1", ledgerAccount)
 
-	isAnswered := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAnswered, "two running zones refuse checks") })
+	c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	require.True(t, c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
 	c.startNodes("a1")
 	c.requireValid(subject.Token)
 }

@@ -20,9 +20,11 @@ type verification struct {
 	storeID uint64
 	// incarnation is the store's. A report counts only if its sender has seen no higher one.
 	incarnation uint64
-	// isResuming means that the replica was verified in this incarnation. Every voter would know of a later
-	// one, so the report of one suffices.
+	// isResuming means that the replica was verified in this incarnation, or bootstrapped in the store's first. Every
+	// voter would know of a later one, so the report of one suffices.
 	isResuming bool
+	// seal, if set, names the only store that need know of a later incarnation.
+	seal *nodepb.Seal
 	// round counts the completed rounds. A report counts only if it was requested in the current one.
 	round   int
 	replied map[uint64]bool
@@ -53,9 +55,14 @@ func (q *verification) isComplete() bool { return q.round == verificationRoundCo
 
 // canResume reports whether the replica has lost nothing, and may start as it is.
 func (q *verification) canResume() bool {
-	return q.isResuming && (q.round > 0 || slices.ContainsFunc(q.listVoters(), func(storeID uint64) bool {
-		return storeID != q.storeID && q.replied[storeID]
+	return q.isSealConfirmed() || q.isResuming && (q.round > 0 || slices.ContainsFunc(q.listVoters(), func(storeID uint64) bool {
+		return storeID != q.storeID && q.replied[storeID] && (q.seal == nil || storeID == q.seal.WitnessStoreId)
 	}))
+}
+
+// isSealConfirmed reports whether the witness has confirmed that no replica has started from this disk or another copy since the seal.
+func (q *verification) isSealConfirmed() bool {
+	return q.seal.GetNonce() != 0 && q.reports[q.seal.WitnessStoreId].GetSealNonce() == q.seal.Nonce && q.reports[q.storeID].Term == q.seal.Term
 }
 
 // addReport records a reply to a request that was sent while q.round was requestRound.

@@ -52,6 +52,8 @@ type Host struct {
 	cancel    context.CancelCauseFunc
 	started   chan struct{}
 	closeOnce func() error
+	// isOrderlyStop is set once the context of Run has ended.
+	isOrderlyStop atomic.Bool
 	// tasksMutex orders tasks.Add before the Wait that follows the end of ctx.
 	tasksMutex sync.Mutex
 	tasks      sync.WaitGroup
@@ -124,7 +126,7 @@ func Open(options Options) (*Host, error) {
 }
 
 // Run operates the groups until ctx ends or Close is called, and then returns nil, or until the disk
-// or a state machine fails. It closes the host before it returns, and may be called once.
+// or a state machine fails. It closes the host before it returns, and may be called once. Only the end of ctx writes seals.
 func (h *Host) Run(ctx context.Context) error {
 	for _, loop := range []func(){h.runTicker, h.runMaintenance, h.runVerifier, h.runReplicaCreator, h.runFlusher, h.confirmer.runExpiry} {
 		h.startTask(loop)
@@ -133,6 +135,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.Flush()
 	select {
 	case <-ctx.Done():
+		h.isOrderlyStop.Store(true)
 	case <-h.ctx.Done():
 	case <-h.log.Done():
 		h.fail(h.log.Err())
@@ -157,8 +160,12 @@ func (h *Host) shutDown() error {
 	for _, r := range replicas {
 		r.stop()
 	}
+	var errs []error
+	if h.isOrderlyStop.Load() && h.Err() == nil {
+		errs = append(errs, h.sealReplicas(replicas))
+	}
 	h.output.spareTimer.Close()
-	errs := []error{h.log.Close()}
+	errs = append(errs, h.log.Close())
 	h.tasks.Wait()
 	h.confirmer.expireRounds(true)
 	for _, r := range replicas {

@@ -50,6 +50,10 @@ type incarnations struct {
 	known   atomic.Pointer[KnownIncarnations]
 	// inherited is the store's highest incarnation on the disk when this process started.
 	inherited uint64
+	// first is the incarnation that created the store ID, or zero.
+	first uint64
+	// wasSuperseded is RaftHeader.WasSuperseded.
+	wasSuperseded atomic.Bool
 
 	mutex sync.Mutex
 	// stored is the record of incarnationGroup.
@@ -81,6 +85,12 @@ func (h *Host) openIncarnations() error {
 		return err
 	}
 	h.incarnations, i.own, record.OlderCopy = i, h.mark.incarnation.Load(), h.mark.isOlderCopy.Load()
+	// A superseded process may have exited with its next incarnation only in the mark.
+	i.wasSuperseded.Store(record.OlderCopy || i.own != i.inherited && i.own != next)
+	if h.options.IsNewStore {
+		record.FirstIncarnation = i.own
+	}
+	i.first = record.FirstIncarnation
 	if i.own == i.inherited {
 		i.publishLocked()
 		return nil
@@ -161,6 +171,7 @@ func (i *incarnations) supersede(newest uint64) (isOlderCopy, isFatal bool) {
 		return i.inherited < newest && newest < i.own, false
 	}
 	next := newIncarnation(max(newest, i.stored.Incarnations[i.storeID]))
+	i.wasSuperseded.Store(true)
 	i.mark.incarnation.Store(next)
 	if !i.isInUse {
 		i.own = next

@@ -75,6 +75,34 @@ func TestSupersededProcessStopsWhileItsDiskHangs(t *testing.T) {
 	superseded.runResult <- nil
 }
 
+func TestRestartedDuplicateDoesNotSupersedeTheProcessAtTheAddress(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	first := c.stores[2]
+	first.isIsolated.Store(true)
+	volume := first.copyDisk()
+	first.server.Stop()
+	duplicate := &testStore{
+		cluster: c, id: 2, disk: first.disk, durable: first.durable, runtimeDirectory: first.runtimeDirectory,
+		host: first.host, server: first.server, runResult: first.runResult,
+	}
+	// The peers now dial a second host.
+	second := first
+	second.disk, second.durable, second.runtimeDirectory = volume.disk, volume.durable, vfs.NewMem()
+	second.start()
+	second.isIsolated.Store(false)
+	require.ErrorContains(t, <-duplicate.runResult, "newer than this process")
+	c.waitForConvergence(testGroup, 1, 2, 3)
+
+	duplicate.start()
+	defer duplicate.server.Stop()
+	waitUntil(t, "one process stops", func() bool { return duplicate.host.Err() != nil || second.host.Err() != nil })
+	require.NoError(t, duplicate.host.Close())
+	require.NoError(t, second.host.Err())
+	require.ErrorContains(t, <-duplicate.runResult, "stop one of the two processes")
+	c.waitForConvergence(testGroup, 1, 2, 3)
+}
+
 func TestWitnessDoesNotCountWithASupersededProcess(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, nil)

@@ -64,6 +64,9 @@ type Replica struct {
 	// isDiverged is set by markDiverged.
 	isDiverged bool
 
+	// heldSeals has the seal that each peer has last deposited.
+	heldSeals map[uint64]*heldSeal
+
 	// These fields mirror node as of the latest flush, and include what is not yet durable.
 	hardState     raftlog.HardState
 	lastIndex     uint64
@@ -96,6 +99,7 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 		host: h, group: log.ID(), log: log, record: record,
 		logger:              h.logger.With("group", log.ID()),
 		configurationSignal: make(chan struct{}),
+		heldSeals:           map[uint64]*heldSeal{},
 		elector:             elector{responseTicks: map[uint64]int64{}},
 		holds:               logHolds{byFollower: map[uint64]*followerHold{}, readerDeadlines: map[uint64]time.Time{}},
 	}

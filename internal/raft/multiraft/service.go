@@ -47,6 +47,9 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	if err := h.checkRunning(); err != nil {
 		return err
 	}
+	if err := h.requireNoDuplicate(ctx, header); err != nil {
+		return err
+	}
 	return h.recordHeader(header)
 }
 
@@ -184,6 +187,11 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)
+	}
+	for index, group := range request.Groups {
+		if r := s.host.Replica(group); r != nil {
+			reports[index].SealNonce = r.claimSeal(request.Header)
+		}
 	}
 	// The caller's previous incarnation shows it whether it has run from another copy of its disk.
 	callerID, known := request.Header.FromStoreId, maps.Clone(s.host.GetKnownIncarnations().ByStoreID)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -38,8 +40,15 @@ type diskVerifier struct {
 func (v *diskVerifier) startVerification(own *nodepb.ReplicaReport) {
 	r := v.replica
 	v.verification = newVerification(r.host.options.StoreID, own)
-	v.verification.incarnation = r.host.incarnations.getOwn()
-	v.verification.isResuming = r.record.VerifiedEpoch == v.verification.incarnation
+	incarnation := r.host.incarnations.getOwn()
+	v.verification.incarnation, v.verification.seal = incarnation, r.record.Seal
+	v.verification.isResuming = r.isIntactIn(incarnation) || r.record.Seal.GetIncarnation() == incarnation
+}
+
+// isIntactIn reports whether the replica has no seal, and has lost nothing unless the store has had a later incarnation. It
+// requires the replica's mutex.
+func (r *Replica) isIntactIn(incarnation uint64) bool {
+	return r.record.Seal == nil && (r.record.VerifiedEpoch == incarnation || len(r.record.BootstrapVoters) > 0 && r.host.incarnations.first == incarnation)
 }
 
 // getVoteFloor requires the replica's mutex.
@@ -50,9 +59,12 @@ func (r *Replica) getVoteFloor() raftlog.Position {
 // storeVerification starts Raft once the result of the verification is durable. It requires the replica's mutex.
 func (v *diskVerifier) storeVerification() {
 	r := v.replica
-	hardState, floor := v.verification.conclude(r.log.HardState(), r.log.LastPosition())
+	hardState, floor := r.log.HardState(), r.getVoteFloor()
+	if !v.verification.canResume() {
+		hardState, floor = v.verification.conclude(hardState, r.log.LastPosition())
+	}
 	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, floor.Index, floor.Term
-	v.verification = nil
+	v.verification, r.record.Seal = nil, nil
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
 		// A failure of the log stops the host.
@@ -162,7 +174,7 @@ func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
 		}
 	case !q.canResume() && v.continueTailCopy(q):
 	case !r.host.incarnations.use(q.incarnation):
-	case q.canResume():
+	case q.canResume() && q.seal == nil && r.record.VerifiedEpoch == q.incarnation:
 		v.verification = nil
 		r.startRaft()
 	default:
@@ -175,6 +187,9 @@ func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
 func (h *Host) askPeer(p *peer, storeID uint64, requests []reportRequest) {
 	reports, err := h.requestReports(storeID, requests)
 	p.isInspecting.Store(false)
+	if status.Code(err) == codes.AlreadyExists {
+		h.fail(fmt.Errorf("store_id=%016x refuses this process: %w", storeID, err))
+	}
 	if err != nil {
 		h.logger.Debug("replica inspection failed", "peer", formatStoreID(storeID), "error", err)
 		return

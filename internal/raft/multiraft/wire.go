@@ -13,7 +13,10 @@ const protocolVersion = 1
 
 func (h *Host) newHeader(toStoreID uint64) *nodepb.RaftHeader {
 	storeID, known := h.options.StoreID, h.GetKnownIncarnations().ByStoreID
-	return &nodepb.RaftHeader{ProtocolVersion: protocolVersion, FromStoreId: storeID, ToStoreId: toStoreID, Incarnation: known[storeID], KnownIncarnations: known}
+	return &nodepb.RaftHeader{
+		ProtocolVersion: protocolVersion, FromStoreId: storeID, ToStoreId: toStoreID,
+		Incarnation: known[storeID], KnownIncarnations: known, WasSuperseded: h.incarnations.wasSuperseded.Load(),
+	}
 }
 
 // decodeMessage accepts only what one host sends to another. The result shares encoded's memory.

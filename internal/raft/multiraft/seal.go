@@ -1,0 +1,173 @@
+package multiraft
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/raftlog"
+	"github.com/tessaly/registry/internal/transport"
+)
+
+// A seal lets a replica resume after an orderly reboot although another voter is down. The stopped store deposits a nonce with
+// the remaining voter, the witness, and then logs it. No copy of the disk can start that replica without asking the witness: an
+// earlier one is below the high-water mark and asks every voter, and a later one has the seal. So the first incarnation that
+// asks has lost nothing if it has the nonce. There can be only one witness, since each of two would not know of a start with the other.
+//
+// The witness keeps the nonce in memory, so its own disk is no part of the evidence. It forms a quorum with the sealed replica, and
+// therefore logs any configuration change, after which a verification might not ask it.
+
+// sealTimeout bounds the wait for a peer during a stop. A peer that has not answered by then counts as down.
+const sealTimeout = 1500 * time.Millisecond
+
+// heldSeal is the witness's side of a seal.
+type heldSeal struct {
+	nonce              uint64
+	configurationIndex uint64
+	// claimant is the incarnation that has first asked for a report, if isClaimed is set.
+	claimant  uint64
+	isClaimed bool
+}
+
+// canShareSeal reports whether no configuration change is in progress, and none can commit without this store or peerID. It
+// requires the replica's mutex.
+func (r *Replica) canShareSeal(peerID uint64) bool {
+	voters := r.configuration.Voters
+	return !r.configuration.IsJoint() && slices.Contains(voters, peerID) && slices.ContainsFunc(voters, r.isSelf) &&
+		hasMajority(voters, func(storeID uint64) bool { return storeID == peerID || r.isSelf(storeID) }) &&
+		len(r.log.FindConfigurationIndexes(r.applied.Index)) == 0
+}
+
+// getConfigurationIndex grows with each configuration change and snapshot. It requires the replica's mutex.
+func (r *Replica) getConfigurationIndex() uint64 {
+	return max(r.record.AppliedVoters.GetIndex(), r.snapshotReceiver.restoredIndex)
+}
+
+// sealReplicas seals each stopped replica of which a voter is down. The others get no seal, so that they can resume within
+// this boot with any one voter.
+func (h *Host) sealReplicas(replicas []*Replica) error {
+	if err := h.log.WaitDurable(); err != nil {
+		return err
+	}
+	incarnation, nonce := h.incarnations.getOwn(), 1+rand.Uint64N(math.MaxUint64)
+	groupsByPeer, peersByGroup := map[uint64][]uint32{}, map[uint32][]uint64{}
+	for _, r := range replicas {
+		r.mutex.Lock()
+		for _, storeID := range r.configuration.Voters {
+			if !r.isSelf(storeID) && r.isIntactIn(incarnation) && r.canShareSeal(storeID) {
+				groupsByPeer[storeID], peersByGroup[r.group] = append(groupsByPeer[storeID], r.group), append(peersByGroup[r.group], storeID)
+			}
+		}
+		r.mutex.Unlock()
+	}
+	responses := h.depositSeals(groupsByPeer, nonce)
+	// A crash can fall between a frame and its mark. The nonce follows in a later frame, so that a copy of the disk from before
+	// the seal cannot resume on that mark.
+	for _, loggedNonce := range []uint64{0, nonce} {
+		for _, r := range replicas {
+			peerIDs := peersByGroup[r.group]
+			index := slices.IndexFunc(peerIDs, func(storeID uint64) bool { return slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) })
+			if index < 0 || !slices.ContainsFunc(peerIDs, func(storeID uint64) bool { return responses[storeID] == nil }) {
+				continue
+			}
+			if err := r.storeSeal(&nodepb.Seal{WitnessStoreId: peerIDs[index], Incarnation: incarnation, Term: r.log.HardState().Term, Nonce: loggedNonce}); err != nil {
+				return err
+			}
+		}
+		if err := h.log.WaitDurable(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Replica) storeSeal(seal *nodepb.Seal) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.VerifiedEpoch, r.record.Seal = 0, seal
+	metadata, err := r.record.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return r.log.Stage(raftlog.Write{Metadata: metadata}, func(error) {}) // The caller's WaitDurable reports a failure.
+}
+
+// depositSeals returns a response for each peer that could answer a verification.
+func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64) map[uint64]*nodepb.DepositSealResponse {
+	ctx, cancel := context.WithTimeout(context.Background(), sealTimeout)
+	defer cancel()
+	responses := map[uint64]*nodepb.DepositSealResponse{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for storeID, groups := range groupsByPeer {
+		calls.Go(func() {
+			client, err := h.dialPeer(storeID, transport.LaneControl)
+			if err != nil {
+				return
+			}
+			response, err := client.DepositSeal(ctx, &nodepb.DepositSealRequest{Header: h.newHeader(storeID), Groups: groups, Nonce: nonce})
+			if status.Code(err) == codes.Unimplemented {
+				response = new(nodepb.DepositSealResponse)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			responses[storeID] = response
+		})
+	}
+	calls.Wait()
+	return responses
+}
+
+func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRequest) (*nodepb.DepositSealResponse, error) {
+	h := s.host
+	if err := h.checkHeader(ctx, request.GetHeader()); err != nil {
+		return nil, err
+	}
+	if h.isStalled(h.health.Load()) {
+		return nil, status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", h.options.StoreID)
+	}
+	response := new(nodepb.DepositSealResponse)
+	for _, group := range request.Groups {
+		if r := h.Replica(group); r != nil && !h.options.IsStopping() && r.holdSeal(request.Header, request.Nonce) {
+			response.AcceptedGroups = append(response.AcceptedGroups, group)
+		}
+	}
+	return response, nil
+}
+
+// holdSeal reports whether the replica can be the witness. A verification records its incarnation before it calls claimSeal, so
+// either it is seen here, or it claims the seal.
+func (r *Replica) holdSeal(header *nodepb.RaftHeader, nonce uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.node == nil || !r.canShareSeal(header.FromStoreId) || r.host.checkIncarnation(header) != nil {
+		return false
+	}
+	r.heldSeals[header.FromStoreId] = &heldSeal{nonce: nonce, configurationIndex: r.getConfigurationIndex()}
+	return true
+}
+
+// claimSeal returns ReplicaReport.SealNonce. The caller's incarnation must be durable, so that whoever hears of a later
+// configuration change knows it.
+func (r *Replica) claimSeal(header *nodepb.RaftHeader) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	held := r.heldSeals[header.FromStoreId]
+	if held == nil {
+		return 0
+	}
+	if r.node == nil || held.isClaimed && held.claimant != header.Incarnation ||
+		!r.canShareSeal(header.FromStoreId) || held.configurationIndex != r.getConfigurationIndex() {
+		delete(r.heldSeals, header.FromStoreId)
+		return 0
+	}
+	held.claimant, held.isClaimed = header.Incarnation, true
+	return held.nonce
+}

@@ -1,0 +1,187 @@
+package multiraft
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// shutDownInOrder is stop after SIGTERM.
+func (s *testStore) shutDownInOrder() {
+	s.host.isOrderlyStop.Store(true)
+	s.stop()
+}
+
+// sealStore2 stops store 1, and then store 2 with store 3 as its witness.
+func sealStore2(t *testing.T, storeCount int) *testCluster {
+	c := startGroup(t, storeCount, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.stores[1].stop()
+	c.commit(testGroup, "sealed")
+	sealed := c.stores[2].getReplica()
+	c.stores[2].shutDownInOrder()
+	require.NotZero(t, sealed.record.Seal.GetNonce())
+	return c
+}
+
+func TestOrderlyRebootsNeedOnlyTheWitness(t *testing.T) {
+	t.Parallel()
+	c := sealStore2(t, 3)
+	for _, storeID := range []uint64{2, 2, 3, 2} {
+		rebooted := c.stores[storeID]
+		if rebooted.host != nil {
+			rebooted.shutDownInOrder()
+		}
+		rebooted.bootCount++
+		rebooted.start()
+		require.Contains(t, c.waitForConvergence(testGroup, 2, 3), "sealed")
+	}
+	c.stores[1].start()
+	c.waitForConvergence(testGroup, 1, 2, 3)
+}
+
+func TestOrderlyStopAmongRunningVotersLeavesNoSeal(t *testing.T) {
+	t.Parallel()
+	for _, remainingID := range []uint64{1, 3} {
+		c := startGroup(t, 3, nil)
+		c.stores[2].shutDownInOrder()
+		c.stores[4-remainingID].stop()
+		c.stores[2].start()
+		c.waitForConvergence(testGroup, 2, remainingID)
+	}
+}
+
+func TestCopyOfASealedDiskCannotUseTheSealAgain(t *testing.T) {
+	t.Parallel()
+	for firstRebootCount := range 2 {
+		for secondRebootCount := range 2 {
+			t.Run(fmt.Sprintf("reboots=%d,%d", firstRebootCount, secondRebootCount), func(t *testing.T) {
+				t.Parallel()
+				c := sealStore2(t, 3)
+				sealed := c.stores[2]
+				// The second copy has the incarnation that claims the seal.
+				copies := []diskImage{sealed.copyDisk()}
+				sealed.bootCount += firstRebootCount
+				sealed.isIsolated.Store(true)
+				sealed.start()
+				copies = append(copies, sealed.copyDisk())
+				sealed.isIsolated.Store(false)
+				c.stores[1].start()
+				c.waitForConvergence(testGroup, 1, 2, 3)
+				c.stores[3].isIsolated.Store(true)
+				c.commit(testGroup, "revocation")
+				c.stores[1].stop()
+				for _, older := range copies {
+					sealed.restoreDisk(older)
+					sealed.bootCount += secondRebootCount
+					c.stores[3].isIsolated.Store(false)
+					sealed.start()
+					c.requireWaitingForStore1()
+				}
+				c.stores[1].start()
+				require.Contains(t, c.waitForConvergence(testGroup, 1, 2, 3), "revocation")
+			})
+		}
+	}
+}
+
+// Only the witness knows that the sealed disk has run on a second host, so the first host's mark is not enough.
+func TestSealedDiskDoesNotResumeWithoutItsWitness(t *testing.T) {
+	t.Parallel()
+	c := sealStore2(t, 3)
+	moveBack := c.stores[2].moveToAnotherHost()
+	c.commit(testGroup, "revocation")
+	c.stores[3].stop()
+	moveBack()
+	c.stores[2].start()
+	c.stores[1].start()
+	waitUntil(t, "store 1 has resumed", c.stores[1].getReplica().IsVerified)
+	c.stores[2].waitForTicks()
+	require.False(t, c.stores[2].getReplica().IsVerified())
+	c.stores[3].start()
+	require.Contains(t, c.waitForConvergence(testGroup, 1, 2, 3), "revocation")
+}
+
+func TestDiskFromBeforeASealCannotUseIt(t *testing.T) {
+	t.Parallel()
+	c := sealStore2(t, 3)
+	sealed := c.stores[2]
+	older := sealed.copyDisk()
+	sealed.start()
+	c.commit(testGroup, "revocation")
+	sealed.shutDownInOrder()
+	sealed.restoreDisk(older)
+	sealed.bootCount++
+	sealed.start()
+	c.requireWaitingForStore1()
+}
+
+func TestRestartedWitnessSufficesOnlyWithTheMark(t *testing.T) {
+	t.Parallel()
+	for rebootCount := range 2 {
+		c := sealStore2(t, 3)
+		c.stores[3].stop()
+		c.stores[3].start()
+		c.stores[2].bootCount += rebootCount
+		c.stores[2].start()
+		if rebootCount > 0 {
+			c.requireWaitingForStore1()
+			c.stores[1].start()
+		}
+		require.Contains(t, c.waitForConvergence(testGroup, 2, 3), "sealed")
+	}
+}
+
+// After the witness has left the group, another copy of the disk can be verified without it.
+func TestConfigurationChangeVoidsASeal(t *testing.T) {
+	t.Parallel()
+	c := sealStore2(t, 4)
+	c.stores[1].start()
+	c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
+	c.stores[1].stop()
+	c.stores[2].bootCount++
+	c.stores[2].start()
+	c.requireWaitingForStore1()
+}
+
+// missBootstrap lets stores 1 and 3 form the group and commit, before store 2 has created its replica.
+func missBootstrap(t *testing.T) *testCluster {
+	c := newTestCluster(t, 3, func(options *Options) { options.IsNewStore = true })
+	c.configure = nil
+	c.stores[2].stop()
+	for _, storeID := range []uint64{1, 3} {
+		require.NoError(t, c.stores[storeID].host.Bootstrap(testGroup, []uint64{1, 2, 3}))
+	}
+	c.commit(testGroup, "first")
+	return c
+}
+
+func TestFirstIncarnationNeedsOneVoterAfterAMissedBootstrap(t *testing.T) {
+	t.Parallel()
+	c := missBootstrap(t)
+	c.stores[1].stop()
+	c.stores[2].start()
+	require.NoError(t, c.stores[2].host.Bootstrap(testGroup, []uint64{1, 2, 3}))
+	require.Contains(t, c.waitForConvergence(testGroup, 2, 3), "first")
+}
+
+func TestDiskFromBeforeTheBootstrapWaitsForEveryVoter(t *testing.T) {
+	t.Parallel()
+	for rebootCount := range 2 {
+		c := missBootstrap(t)
+		late := c.stores[2]
+		older := late.copyDisk()
+		c.stores[3].isIsolated.Store(true)
+		late.start()
+		require.NoError(t, late.host.Bootstrap(testGroup, []uint64{1, 2, 3}))
+		c.commit(testGroup, "revocation")
+		c.stores[1].stop()
+		late.restoreDisk(older)
+		late.bootCount += rebootCount
+		c.stores[3].isIsolated.Store(false)
+		late.start()
+		require.NoError(t, late.host.Bootstrap(testGroup, []uint64{1, 2, 3}))
+		c.requireWaitingForStore1()
+	}
+}
