@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessaly/registry/internal/config"
@@ -31,6 +32,8 @@ type server struct {
 	exited      chan struct{}
 	// isSuperseded lets the current process exit, because its store has started on another machine.
 	isSuperseded bool
+	// restartsIfSuperseded lets the store restart once, as under a supervisor, after a peer has named a later incarnation.
+	restartsIfSuperseded bool
 	// configFile is set for the second machine of a node.
 	configFile string
 }
@@ -125,6 +128,10 @@ func (r *run) startServers(servers ...*server) {
 			if err == nil {
 				err = node.Run(ctx, configuration, slog.New(r.logger.Handler()))
 			}
+			if ctx.Err() == nil && started.restartsIfSuperseded && !started.isSuperseded && strings.Contains(fmt.Sprint(err), "newer than this process") {
+				started.restartsIfSuperseded = false
+				err = node.Run(ctx, configuration, slog.New(r.logger.Handler()))
+			}
 			if ctx.Err() == nil && !started.isSuperseded {
 				now := r.getTrueTime()
 				r.exits = append(r.exits, &history.Event{
@@ -135,13 +142,15 @@ func (r *run) startServers(servers ...*server) {
 	}
 }
 
-// stop sends SIGTERM, and SIGKILL if the process does not exit.
-func (s *server) stop() {
+func (s *server) stop() { s.stopWithin(gracefulStopTimeout) }
+
+// stopWithin sends SIGTERM, and SIGKILL if the process does not exit.
+func (s *server) stopWithin(timeout time.Duration) {
 	if s.IsRunning() {
 		s.requestStop()
 		select {
 		case <-s.exited:
-		case <-time.After(gracefulStopTimeout):
+		case <-time.After(timeout):
 		}
 	}
 	s.Kill()

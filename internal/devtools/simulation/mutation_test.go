@@ -65,6 +65,22 @@ var mutants = []mutant{
 		replace("raft/multiraft/incarnation.go", "	h.incarnations.record(byStoreID)\n", ""),
 	},
 	{
+		"a seal is confirmed twice", "sealed-disk", checker.Linearizability,
+		replace("raft/multiraft/seal.go", "held.isClaimed && held.claimant != header.Incarnation", "false"),
+	},
+	{
+		"a sealed disk resumes without its witness", "sealed-disk", checker.Linearizability,
+		replace("raft/multiraft/evidence.go", "(q.seal == nil ||", "(true ||"),
+	},
+	{
+		"any incarnation resumes a bootstrap", "missed-bootstrap", checker.Linearizability,
+		replace("raft/multiraft/verification.go", "r.host.incarnations.first == incarnation", "r.record.VerifiedEpoch == 0"),
+	},
+	{
+		"entries of one term are not compared", "divergence", checker.Recovery,
+		replace("raft/multiraft/comparison.go", "different >= 0 &&", "false &&"),
+	},
+	{
 		"a replaced machine registers again", "replaced-machine", checker.Recovery,
 		slices.Concat(
 			replace("cluster/placement/formerstore.go", "self.StoreId == 0 ||", "true ||"),

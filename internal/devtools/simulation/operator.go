@@ -88,6 +88,16 @@ func (r *run) listReplicas() [][]replicaStatus {
 	return groups
 }
 
+// hasProblem reports whether the status of a store has a problem that contains text.
+func (r *run) hasProblem(text string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	return slices.ContainsFunc(filter(r.servers, (*server).isStore), func(store *server) bool {
+		status, _ := tessalyv1.NewClusterServiceClient(r.connections[store]).GetNodeStatus(ctx, new(tessalyv1.GetNodeStatusRequest))
+		return strings.Contains(fmt.Sprint(status.GetProblems()), text)
+	})
+}
+
 // findLeader returns the store that leads the shard in the highest term, or nil.
 func (r *run) findLeader(shard uint32) *server {
 	var leader replicaStatus

@@ -37,6 +37,9 @@ const (
 	trustDuringMoveFault = "trust-during-move"
 )
 
+// exclusiveFaults are injected at most once, and without other faults.
+var exclusiveFaults = []string{trustDiskFault, trustDuringMoveFault, rebootsInOutageFault, missedBootstrapFault, divergenceFault}
+
 // Options configures a run.
 type Options struct {
 	// Directory is an empty one, for the certificates and the other real files.
@@ -71,6 +74,10 @@ type run struct {
 	hasWrongClock         bool
 	// hasLostDisk is set from a rollback or an erasure until the next recovery, and hasErasedDisk only for the latter.
 	hasLostDisk, hasErasedDisk bool
+	// mayNeedOperator is set from a rollback during another store's verification until the end of that phase.
+	mayNeedOperator bool
+	// lateStore, if set, has been killed during the bootstrap.
+	lateStore *server
 }
 
 // Run simulates one cluster, and returns the violated promises. It must be called by the function that sandbox.Run starts.
@@ -95,6 +102,9 @@ func Run(options Options) (*Report, error) {
 	<-stopped
 	if isLive {
 		r.recordWait(history.AwaitRecovery, recoveryBound, r.workload.ReadAllRecords)
+		if len(r.selectReplaceableStores()) == 0 && r.choosesFault(divergenceFault, 10) {
+			r.recordWait(history.AwaitRecovery, recoveryBound, r.requireDivergenceReport)
+		}
 	}
 	return r.checkHistory(), nil
 }
@@ -115,7 +125,7 @@ func (r *run) chooseFaults() error {
 		index := slices.IndexFunc(faults, func(candidate fault) bool { return candidate.name == name })
 		if index >= 0 {
 			r.faults = append(r.faults, faults[index])
-		} else if name != trustDiskFault && name != trustDuringMoveFault {
+		} else if !slices.Contains(exclusiveFaults, name) {
 			return fmt.Errorf("fault=%q is unknown", name)
 		}
 	}
@@ -123,6 +133,11 @@ func (r *run) chooseFaults() error {
 		r.faults = shuffle(faults)[:2+rand.IntN(len(faults)-1)]
 	}
 	return nil
+}
+
+// choosesFault reports whether an exclusive fault is named, or none is and the seed chooses it.
+func (r *run) choosesFault(name string, percent int) bool {
+	return slices.Contains(r.options.Faults, name) || len(r.options.Faults) == 0 && hasChance(percent)
 }
 
 func (r *run) startCluster() error {
@@ -140,7 +155,20 @@ func (r *run) startCluster() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryBound)
 	defer cancel()
-	if err := errors.Join(r.connectOperator(profile), r.runCommand(ctx, "cluster", "bootstrap", "--shards", fmt.Sprint(r.shardCount))); err != nil {
+	if err := r.connectOperator(profile); err != nil {
+		return err
+	}
+	bootstrapped := make(chan error)
+	go func() {
+		bootstrapped <- r.runCommand(ctx, "cluster", "bootstrap", "--shards", fmt.Sprint(r.shardCount))
+	}()
+	var absentNames []string
+	if r.choosesFault(missedBootstrapFault, 10) {
+		r.lateStore = pick(filter(r.servers, (*server).isStore))
+		absentNames = []string{r.lateStore.Name}
+		r.killDuringBootstrap(ctx, r.lateStore)
+	}
+	if err := <-bootstrapped; err != nil {
 		return err
 	}
 	if slices.Contains(r.options.Faults, slowSnapshotFault) {
@@ -151,11 +179,14 @@ func (r *run) startCluster() error {
 	if r.workload, err = workload.New(workload.Options{Target: target, Seed: rand.Uint64(), Prefix: "simulation/", RecorderID: "r"}, r.recorder); err != nil {
 		return err
 	}
-	return r.workload.WaitUntilAnswering(ctx, nil)
+	return r.workload.WaitUntilAnswering(ctx, absentNames)
 }
 
 // runRounds reports whether the cluster has served whenever it had to.
 func (r *run) runRounds() bool {
+	if r.lateStore != nil && !r.returnAfterBootstrap(r.lateStore) {
+		return false
+	}
 	for range roundCount {
 		for range 1 + rand.IntN(2) {
 			r.runSafetyPhase()
@@ -164,10 +195,13 @@ func (r *run) runRounds() bool {
 			return false
 		}
 	}
-	if slices.Contains(r.options.Faults, trustDiskFault) || len(r.options.Faults) == 0 && hasChance(10) {
+	if len(r.selectReplaceableStores()) == 0 && r.choosesFault(rebootsInOutageFault, 20) && !r.rebootDuringOutage() {
+		return false
+	}
+	if r.choosesFault(trustDiskFault, 10) {
 		return r.trustOlderDisk()
 	}
-	if slices.Contains(r.options.Faults, trustDuringMoveFault) || len(r.options.Faults) == 0 && len(r.selectReplaceableStores()) > 0 && hasChance(25) {
+	if len(r.selectReplaceableStores()) > 0 && r.choosesFault(trustDuringMoveFault, 25) {
 		return r.trustDuringMove()
 	}
 	return true
@@ -206,6 +240,9 @@ func (r *run) runSafetyPhase() {
 	end := r.injectFaults(1+rand.IntN(3), scopeSafety, r.servers)
 	time.Sleep(drawDuration(0, pick([]time.Duration{300 * time.Millisecond, 2500 * time.Millisecond})))
 	end()
+	if r.mayNeedOperator {
+		r.trustDisksIfNeeded()
+	}
 	r.runRepairs()
 }
 
@@ -237,9 +274,7 @@ func (r *run) runLivenessPhase() bool {
 	defer r.runRepairs()
 	defer r.injectFaults(1+rand.IntN(2), scopeMinority, minority)()
 	r.injectFaults(rand.IntN(2), scopeMajority, r.selectOthers(minority))()
-	return r.recordWait(history.AwaitAvailability, serviceBound, func(ctx context.Context) error {
-		return r.workload.WaitUntilAnswering(ctx, listNames(minority))
-	})
+	return r.requireServiceWithout(order[0])
 }
 
 // waitForRecovery requires that every gateway serves, and that every zone has all data.

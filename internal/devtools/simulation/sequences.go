@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -93,6 +94,33 @@ func (r *run) claimDiskLoss() bool {
 	return true
 }
 
+// claimRollback is claimDiskLoss that allows a rollback during a verification. No write may be lost then either.
+func (r *run) claimRollback() bool {
+	if r.hasLostDisk {
+		return false
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	r.hasLostDisk, r.mayNeedOperator = true, r.waitUntilVoting(ctx, zones, nil) != nil
+	return true
+}
+
+// trustDisksIfNeeded runs the operator's command only if a voter still waits for entries that the rollback has removed.
+func (r *run) trustDisksIfNeeded() {
+	r.mayNeedOperator = false
+	ctx, cancel := context.WithTimeout(context.Background(), serviceBound)
+	defer cancel()
+	if r.waitUntilVoting(ctx, zones, nil) == nil || !r.hasProblem("lacks entries that another voter has reported") {
+		return
+	}
+	// The interval is empty, so the checkers allow a quarantine but no loss.
+	fault := &history.Fault{Name: trustDiskFault, Loss: &history.Interval{Start: math.MaxInt64, End: r.recorder.Now()}}
+	defer r.recorder.Add(&history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: fault})
+	r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		return pollUntilSuccess(ctx, func() error { return r.trustDisks(ctx, r.servers[0].Listen.GRPCAddress) })
+	})
+}
+
 func (r *run) eraseDisk(target *server) func() {
 	if !r.claimDiskLoss() {
 		return doNothing
@@ -114,7 +142,7 @@ func takeSnapshots(servers []*server) (rollBack func()) {
 }
 
 func (r *run) rollBackDisk(target *server) func() {
-	if !r.claimDiskLoss() {
+	if !r.claimRollback() {
 		return doNothing
 	}
 	rollBack := takeSnapshots([]*server{target})
@@ -124,7 +152,7 @@ func (r *run) rollBackDisk(target *server) func() {
 }
 
 func (r *run) rollBackMajority(target *server) func() {
-	if !r.claimDiskLoss() {
+	if !r.claimRollback() {
 		return doNothing
 	}
 	return r.hideWrites(r.selectStores(target.Zone))
@@ -172,6 +200,12 @@ func (r *run) trustOlderDisk() bool {
 	time.Sleep(outageTime)
 	event.Fault.Loss = &history.Interval{Start: event.Start, End: r.recorder.Now()}
 	isServing := r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		if r.lacksMovedReplica(ctx, older) {
+			// The command cannot re-form that shard, and asks for the absent store. All zones must then serve, without any loss.
+			bringBack()
+			bringBack, event.Fault.Loss = doNothing, nil
+			return r.workload.WaitUntilAnswering(ctx, nil)
+		}
 		if err := pollUntilSuccess(ctx, func() error { return r.trustDisks(ctx, older[0].Listen.GRPCAddress) }); err != nil {
 			return err
 		}
@@ -180,6 +214,19 @@ func (r *run) trustOlderDisk() bool {
 	time.Sleep(drawDuration(time.Second, 3*time.Second))
 	bringBack()
 	return isServing
+}
+
+// lacksMovedReplica reports whether a replica has moved between the older stores since their snapshots, so that two disks of its
+// group were rolled back, and the plan of trust-disk finds no state on the new voter.
+func (r *run) lacksMovedReplica(ctx context.Context, older []*server) bool {
+	if len(older) == 1 {
+		return false
+	}
+	request := &tessalyv1.ForceVerificationRequest{AllStores: true, ValidateOnly: true}
+	plan, err := tessalyv1.NewClusterServiceClient(r.connections[older[0]]).ForceVerification(ctx, request)
+	return slices.ContainsFunc(older, func(store *server) bool {
+		return strings.Contains(fmt.Sprint(plan.GetProblems(), err), store.Name+" has no state")
+	})
 }
 
 // trustDuringMove stops the stores while replicas move, and trusts the disks of those that return. They may lag in their logs

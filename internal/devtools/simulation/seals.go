@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/devtools/verify/history"
+)
+
+// The faults of this file start a store on evidence from one other voter: a seal, or its first incarnation.
+
+const (
+	// rebootsInOutageFault and missedBootstrapFault require service, so each runs without other faults.
+	rebootsInOutageFault = "reboots-in-outage"
+	missedBootstrapFault = "missed-bootstrap"
+)
+
+// shutDown stops the process in order, and then turns the machine off.
+func (s *server) shutDown() {
+	s.stopWithin(recoveryBound)
+	s.CutPower()
+}
+
+func (r *run) rebootInOrder(target *server) func() {
+	// See reboot.
+	if r.hasErasedDisk {
+		return doNothing
+	}
+	return r.takeDown([]*server{target}, (*server).shutDown)
+}
+
+// startOutage makes the stores of one zone unreachable.
+func (r *run) startOutage(stores []*server) (end func()) {
+	if hasChance(30) {
+		return r.isolateServers(stores)
+	}
+	return r.takeDown(stores, (*server).Kill)
+}
+
+// requireServiceWithout reports whether the gateways of the other zones serve within serviceBound.
+func (r *run) requireServiceWithout(zone string) bool {
+	return r.recordWait(history.AwaitAvailability, serviceBound, func(ctx context.Context) error {
+		return r.workload.WaitUntilAnswering(ctx, listNames(r.selectZone(zone)))
+	})
+}
+
+// rebootDuringOutage reports whether two zones serve after each orderly reboot of one of their stores. The cluster must have no
+// spare store, because a move would void a seal.
+func (r *run) rebootDuringOutage() bool {
+	if !r.waitForRecovery() {
+		return false
+	}
+	absent := pick(zones)
+	defer r.startOutage(r.selectStores(absent))()
+	for range 1 + rand.IntN(3) {
+		restart := r.rebootInOrder(r.selectStores(pick(listOtherZones(absent)))[0])
+		pauseBriefly()
+		restart()
+		isVerified := r.recordWait(history.AwaitAvailability, serviceBound, func(ctx context.Context) error { return r.waitUntilVoting(ctx, listOtherZones(absent), nil) })
+		if !isVerified || !r.requireServiceWithout(absent) {
+			return false
+		}
+	}
+	return true
+}
+
+// reuseSeal lets a store seal its disk, start again and commit. It or its witness then returns on a disk from the time of the seal.
+func (r *run) reuseSeal(target *server) func() {
+	if !r.claimDiskLoss() {
+		return doNothing
+	}
+	others := shuffle(listOtherZones(target.Zone))
+	absentZone, witnessZone := others[0], others[1]
+	sealed, witnesses := pick(r.selectStores(target.Zone)), r.selectStores(witnessZone)
+	endOutage := r.startOutage(r.selectStores(absentZone))
+	pauseBriefly()
+	sealed.stopWithin(recoveryBound)
+	older, variant := []*server{sealed}, pick([]string{"unchanged", "unchanged", "first-host", "crash", "witness-restart", "witness-rollback", "drain"})
+	r.logger.Info("stopped a store during an outage", "node", sealed, "variant", variant)
+	if variant == "first-host" {
+		moveBack := combine(sealed.Kill, sealed.Disk.TakeSnapshot(), sealed.Disk.DetachRuntimeDirectory(), endOutage)
+		r.startServers(sealed)
+		return r.hideWritesWith(older, others, moveBack)
+	}
+	if hasChance(60) {
+		sealed.CutPower()
+	}
+	if variant == "witness-rollback" {
+		older = witnesses
+	}
+	// The absent voter may hear of an incarnation that never reaches the witness. It then stops the one that has claimed the seal.
+	sealed.restartsIfSuperseded = true
+	r.afterRepairs = append(r.afterRepairs, func() { r.waitForRecovery() })
+	rollBack := takeSnapshots(older)
+	switch variant {
+	case "crash":
+		// The snapshot and the power loss fall around the witness's reply.
+		r.startServers(sealed)
+		time.Sleep(drawDuration(0, 40*time.Millisecond))
+		rollBack = takeSnapshots(older)
+		if hasChance(50) {
+			time.Sleep(drawDuration(0, 40*time.Millisecond))
+			sealed.CutPower()
+		}
+	case "witness-restart":
+		r.takeDown(witnesses, pick([]func(*server){(*server).Kill, (*server).stop, (*server).CutPower}))()
+	case "drain":
+		r.repairs = append(r.repairs, r.drainStore(nil))
+	}
+	if hasChance(50) {
+		r.startServers(sealed)
+	}
+	endOutage()
+	pauseForWrites()
+	r.startServers(sealed)
+	return r.hideWritesWith(older, shuffle(listOtherZones(older[0].Zone)), rollBack)
+}
+
+// killDuringBootstrap kills the store once another has the topology.
+func (r *run) killDuringBootstrap(ctx context.Context, late *server) {
+	hasTopology := func(other *server) bool {
+		status, _ := tessalyv1.NewClusterServiceClient(r.connections[other]).GetNodeStatus(ctx, new(tessalyv1.GetNodeStatusRequest))
+		return other.isStore() && status.GetTopologyVersion() > 0
+	}
+	for ctx.Err() == nil && !slices.ContainsFunc(r.selectOthers([]*server{late}), hasTopology) {
+		time.Sleep(pollInterval / 5)
+	}
+	r.takeDown([]*server{late}, (*server).Kill)
+}
+
+// returnAfterBootstrap starts the store that has missed the bootstrap, while another zone is down. It reports whether the two zones
+// have served if they had to.
+func (r *run) returnAfterBootstrap(late *server) bool {
+	others := shuffle(listOtherZones(late.Zone))
+	if hasChance(50) {
+		rollBack := takeSnapshots([]*server{late})
+		endOutage := r.startOutage(r.selectStores(others[0]))
+		r.startServers(late)
+		restart := r.hideWritesWith([]*server{late}, others, combine(rollBack, endOutage))
+		time.Sleep(outageTime)
+		restart()
+		return r.waitForRecovery()
+	}
+	defer r.startOutage(r.selectStores(others[0]))()
+	r.startServers(late)
+	// The store's replicas may be moving to a spare one.
+	return len(r.selectStores(late.Zone)) > 1 || r.requireServiceWithout(others[0])
+}
