@@ -1,19 +1,18 @@
 package tests
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // waitUntilNoVoter waits until the leader of ledgerAccount's shard has none of the named stores as a voter.
@@ -82,6 +81,26 @@ func TestReplacedMachineDoesNotEvictItsReplacement(t *testing.T) {
 	}
 }
 
+func TestEmptyReplacedMachineDoesNotEvictAReplacementThatIsDown(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	returning := c.loadNodeConfiguration("c1")
+	returning.DataDirectory = t.TempDir()
+	expected, err := c.GetNodeStatus(c.ctx, "a1")
+	require.NoError(t, errors.Join(err, c.KillNodes("c1")))
+
+	logPath := c.startOnAnotherHost(returning)
+	c.waitUntil(func() error {
+		actual, err := c.GetNodeStatus(c.ctx, "a1")
+		require.NoError(t, err)
+		require.Equal(t, expected.GetTopologyVersion(), actual.GetTopologyVersion())
+		return checkLogMatches(logPath, "does not answer at the address")
+	})
+	c.startNodes("c1")
+	require.NoError(t, c.KillNodes("b1"))
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+}
+
 func TestStoreWithTheOnlyUnarchivedLogIsNotRemoved(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2})
 	c.waitForArchive(c.createAccountWithToken(ledgerAccount).CommitTime)
@@ -103,20 +122,21 @@ func TestStoreWithTheOnlyUnarchivedLogIsNotRemoved(t *testing.T) {
 	requireRefusal("keeps entries of shards=[0]")
 	require.NoError(t, c.KillNodes(drained...))
 	requireRefusal("may have the only entries of shards=[0]")
+	// To the other nodes, a store that has just restarted is unreachable too.
+	output, err := os.Create(filepath.Join(t.TempDir(), "drain.log"))
+	require.NoError(t, err)
+	drain := c.liveRunner.buildCommand("--timeout", "1m", "cluster", "drain-node", drained[0])
+	drain.Stdout, drain.Stderr = output, output
+	require.NoError(t, errors.Join(drain.Start(), output.Close()))
+	c.waitUntil(func() error {
+		require.Error(t, checkLogMatches(output.Name(), "drained"), "the drain has ended")
+		return checkLogMatches(output.Name(), "may have the only entries")
+	})
 
 	c.startNodes(drained...)
 	c.startNodes(c.listVaultNodes()...)
-	c.changeMembership("drain-node", drained[0])
-	removeNode := func() error {
-		output, err := c.liveRunner.buildCommand("--timeout", "1m", "--yes", "cluster", "remove-node", drained[0]).CombinedOutput()
-		return expectTrue(err == nil, "output=%s, expected the removal of a drained store", output)
-	}
-	// Just after the store's restart, its drain can end before the vault has its entries.
-	err := removeNode()
-	if knownbug.AllowFailure(t, func(t assert.TestingT) { assert.NoError(t, err) }) {
-		require.ErrorContains(t, err, "that the vault has not archived")
-		c.waitUntil(removeNode)
-	}
+	require.NoError(t, drain.Wait())
+	c.changeMembership("remove-node", drained[0])
 	c.waitForCompleteHistory(unarchived.CommitTime)
 }
 

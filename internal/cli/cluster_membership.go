@@ -93,6 +93,9 @@ func waitUntilDrained(ctx context.Context, app *application, name string) error 
 		if count := countRemainingGroups(status, name); count > 0 {
 			return fmt.Sprintf("node %s: %d groups remain", name, count)
 		}
+		if findNodeStatus(status, name).GetMayKeepUnarchivedEntries() {
+			return fmt.Sprintf("node %s is unreachable, and may have the only entries that the vault has not archived", name)
+		}
 		return ""
 	})
 	if err != nil {

@@ -135,6 +135,8 @@ func (n *node) openDirectory() (err error) {
 	}
 	if n.config.HasRole(config.RoleStore) {
 		n.self.MaxTokenLifetime = int64(n.config.Store.MaxTokenLifetime.Duration)
+	} else {
+		n.topology.TolerateWriteFailures(func(err error) { n.logger.Error("the topology is kept only in memory", "error", err) })
 	}
 	if member, found := n.topology.NodeByName(n.self.Name); found && member.Zone != n.self.Zone {
 		return fmt.Errorf("zone=%q, expected %q: to change a member's zone, remove it and add it with an empty data directory", n.self.Zone, member.Zone)
@@ -212,7 +214,7 @@ func (n *node) createPlacement() {
 	}
 	if n.store != nil {
 		options.Host, options.CanLead, options.DescribeShards = n.host, n.canLead, n.describeShards
-		options.DescribeBacklogs = n.store.DescribeBacklogs
+		options.DescribeBacklogs, options.DescribeSpace = n.store.DescribeBacklogs, n.store.DescribeSpace
 		options.IsLowOnSpace, options.IsOutOfSpace = n.isLowOnSpace, n.isOutOfSpace
 	}
 	n.placement = placement.NewManager(options)

@@ -90,13 +90,14 @@ func TestBootstrap(t *testing.T) {
 	require.Equal(t, codes.Unimplemented, status.Code(c.setFaults("a1", &nodepb.SetFaultsRequest{})))
 }
 
-func TestBootstrapRejectsDifferentPeerLists(t *testing.T) {
+func TestBootstrapNeedsANodeThatListsEveryPeer(t *testing.T) {
 	c := newTestCluster(t)
 	c.editConfig("c1", func(node *config.Node) { delete(node.Peers, "b1") })
 	for _, name := range []string{"a1", "b1", "c1"} {
 		c.startNode(name)
 	}
-	c.requireFailure(1, `node "c1" has peers=["a1" "c1"]`, "cluster", "bootstrap", "--endpoint", c.loadConfig("a1").Listen.GRPCAddress)
+	c.requireFailure(1, `node "a1" has peers=["a1" "b1" "c1"]`, "cluster", "bootstrap", "--endpoint", c.loadConfig("c1").Listen.GRPCAddress)
+	c.runSuccessfully("cluster", "bootstrap", "--endpoint", c.loadConfig("a1").Listen.GRPCAddress)
 }
 
 func TestClientCertificateIsLimitedAndCanBeDenied(t *testing.T) {
@@ -180,8 +181,9 @@ func TestDiskFromBeforeTheBootstrapCatchesUp(t *testing.T) {
 func TestRebootDuringOutageWaitsForOperator(t *testing.T) {
 	c := startTestCluster(t)
 	expected := c.issueTokens("first")
-	c.stopNode("c1")
+	// The outage begins after b1 has stopped, so b1 has no seal.
 	c.stopNode("b1")
+	c.stopNode("c1")
 	require.NoError(t, os.RemoveAll(c.loadConfig("b1").RuntimeDirectory))
 	c.startNode("b1")
 	c.waitForStatus("b1 to name the store that it waits for", func(s clusterStatus) bool {

@@ -124,6 +124,8 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 		ClusterId: n.credentials.Identity().ClusterID, TopologyVersion: current.GetVersion(), Nodes: make([]*tessalyv1.NodeStatus, len(members)),
 	}
 	var calls sync.WaitGroup
+	var unarchivedDrains []string
+	calls.Go(func() { unarchivedDrains = n.placement.ListUnarchivedDrains(ctx) })
 	for index, member := range members {
 		calls.Go(func() {
 			var err error
@@ -134,6 +136,12 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 		})
 	}
 	calls.Wait()
+	for _, described := range result.Nodes {
+		if !described.Reachable && slices.Contains(unarchivedDrains, described.Name) {
+			described.MayKeepUnarchivedEntries = true
+			described.Problems = append(described.Problems, "it may have the only entries that the vault has not archived")
+		}
+	}
 	if current != nil {
 		groups := n.summarizeGroups(placement.ListGroups(current), result.Nodes)
 		result.Metadata, result.Shards = groups[placement.MetadataGroup], groups[placement.MetadataGroup+1:]

@@ -105,37 +105,50 @@ func (m *Manager) ProbeConfiguredMembers(ctx context.Context) (nodes []*nodepb.N
 	return nodes, decider, err
 }
 
-// selectDecider takes the reports of the members that own lists, in name order. No member may list another node. A node
-// that was added later is absent from the lists of the earlier ones, so the decider is the first store among the nodes that all
-// list. Those must list exactly each other. Any two calls that have a member in common then select the same decider.
+// selectDecider takes the reports of the members that own lists, in name order. No member may list another node. The lists may
+// differ otherwise, so the decider is the first store among the nodes that every member lists, directly or through other
+// members. Any two calls that have a member in common then select the same decider, and the probes spread its decision to all.
 func selectDecider(reports []*nodepb.ProbeResponse, own *nodepb.ProbeResponse) (decider *nodepb.Node, err error) {
-	// A node with a topology reports no configured members.
-	if len(own.ConfiguredMembers) == 0 {
-		return nil, apierror.New(reasonUnavailable, "bootstrap: node %q has received a topology meanwhile", own.Node.GetName())
-	}
-	common := slices.Clone(own.ConfiguredMembers)
+	lists := map[string][]string{}
 	for _, report := range reports {
-		common = slices.DeleteFunc(common, func(name string) bool { return !slices.Contains(report.ConfiguredMembers, name) })
+		name := report.Node.GetName()
+		// A node with a topology reports no configured members.
+		if lists[name] = report.ConfiguredMembers; len(report.ConfiguredMembers) == 0 {
+			return nil, apierror.New(reasonUnavailable, "bootstrap: node %q has received a topology meanwhile", name)
+		}
 	}
-	isConsistent := len(common) > 0
+	listerCounts := map[string]int{}
 	for _, report := range reports {
-		allowed := own.ConfiguredMembers
-		if slices.Contains(common, report.Node.GetName()) {
-			allowed = common
-			if decider == nil || decider.StoreId == 0 && report.Node.GetStoreId() != 0 {
-				decider = report.Node
+		if slices.ContainsFunc(report.ConfiguredMembers, func(name string) bool { return lists[name] == nil }) {
+			return nil, apierror.New(reasonPrecondition, "bootstrap: node %q has peers=%q, expected %q as on node %q, or a part of them: "+
+				"call a node whose [peers] list every node", report.Node.GetName(), report.ConfiguredMembers, own.ConfiguredMembers, own.Node.GetName())
+		}
+		for name := range findListedNodes(lists, report.Node.GetName()) {
+			listerCounts[name]++
+		}
+	}
+	for _, report := range reports {
+		if listerCounts[report.Node.GetName()] == len(reports) && (decider == nil || decider.StoreId == 0 && report.Node.GetStoreId() != 0) {
+			decider = report.Node
+		}
+	}
+	if decider == nil {
+		return nil, apierror.New(reasonPrecondition, "bootstrap: the nodes have peers=%q, expected a node that all of them list", lists)
+	}
+	return decider, nil
+}
+
+// findListedNodes returns the transitive closure of the first node's list.
+func findListedNodes(lists map[string][]string, first string) map[string]bool {
+	listed := map[string]bool{first: true}
+	for queue := []string{first}; len(queue) > 0; queue = queue[1:] {
+		for _, name := range lists[queue[0]] {
+			if !listed[name] {
+				listed[name], queue = true, append(queue, name)
 			}
 		}
-		isConsistent = isConsistent && !slices.ContainsFunc(report.ConfiguredMembers, func(name string) bool { return !slices.Contains(allowed, name) })
 	}
-	if isConsistent {
-		return decider, nil
-	}
-	different := reports[slices.IndexFunc(reports, func(report *nodepb.ProbeResponse) bool {
-		return !slices.Equal(report.ConfiguredMembers, own.ConfiguredMembers)
-	})]
-	return nil, apierror.New(reasonPrecondition, "bootstrap: node %q has peers=%q, expected %q as on node %q",
-		different.Node.GetName(), different.ConfiguredMembers, own.ConfiguredMembers, own.Node.GetName())
+	return listed
 }
 
 func (m *Manager) dialMembership(name string) (nodepb.MembershipServiceClient, error) {

@@ -81,6 +81,7 @@ func updateNode(view *clusterView, next *nodepb.Topology, updated *nodepb.Node) 
 		return newFormerStoreError(updated)
 	case node.StoreId != 0:
 		next.FormerStoreIds = append(next.FormerStoreIds, node.StoreId)
+		recordFormerAddress(next, node, updated)
 	}
 	for _, placed := range ListGroups(next) {
 		replaceStore(placed, node.StoreId, updated.StoreId)

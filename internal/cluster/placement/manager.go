@@ -34,7 +34,7 @@ type Options struct {
 	// moves them.
 	ReplaceStoreAfter time.Duration
 
-	// Host, CanLead, IsLowOnSpace, IsOutOfSpace, DescribeShards and DescribeBacklogs are nil if the node is not a store.
+	// Host, CanLead, IsLowOnSpace, IsOutOfSpace and the Describe functions are nil if the node is not a store.
 	Host *multiraft.Host
 	// CanLead is the hook of the same name in multiraft.Options.
 	CanLead func() bool
@@ -44,6 +44,8 @@ type Options struct {
 	DescribeShards func() map[uint32]ShardState
 	// DescribeBacklogs returns ProbeResponse.Backlogs.
 	DescribeBacklogs func() map[uint32]*nodepb.ArchiveBacklog
+	// DescribeSpace returns ProbeResponse.Space.
+	DescribeSpace func() *nodepb.StoreSpace
 
 	Credentials *pki.Credentials
 	Topology    *topology.Cache
@@ -73,12 +75,17 @@ type Manager struct {
 	lagDetector     lagDetector
 	lagging         atomic.Bool
 	spaceShortage   atomic.Pointer[spaceShortage]
+	// Only moveReplicas uses outages, and only announceTopology uses announcementCount.
+	outages           outageTracker
+	announcementCount int
 	// proposalMutex lets one topology proposal be in flight at a time.
 	proposalMutex sync.Mutex
 }
 
 // NewManager returns a manager that does nothing until Run.
-func NewManager(options Options) *Manager { return &Manager{options: options} }
+func NewManager(options Options) *Manager {
+	return &Manager{options: options, outages: outageTracker{}}
+}
 
 // RegisterServices adds MembershipService to the node listener's server.
 func (m *Manager) RegisterServices(server grpc.ServiceRegistrar) {
@@ -121,6 +128,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		tasks.Go(func() { m.repeatStep(ctx, "reconfigure groups", m.reconfigureGroups) })
 		tasks.Go(func() { m.repeatStep(ctx, "remove moved replicas", m.removeMovedReplicas) })
 		tasks.Go(func() { m.repeatStep(ctx, "move replicas", m.moveReplicas) })
+		tasks.Go(func() { m.repeatStep(ctx, "announce topology", m.announceTopology) })
 	}
 	<-ctx.Done()
 	return nil

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -176,15 +177,22 @@ func (m *Manager) moveReplicas(ctx context.Context, _ *clusterView) error {
 	m.proposalMutex.Lock()
 	defer m.proposalMutex.Unlock()
 	replica, term := m.findMetadataLeader()
-	if replica == nil {
+	view := m.buildView()
+	if m.outages.observe(view, m.options.Clock.Monotonic()); replica == nil {
 		return nil
 	}
-	view := m.buildView()
 	if next := finishRecoveries(view); next != nil {
 		return m.proposeTopology(ctx, replica, term, next)
 	}
+	needed := planMoves(view, m.options.ReplaceStoreAfter)
+	if len(needed) == 0 {
+		return nil
+	}
+	view.spaces = m.collectSpaces(ctx, view)
 	moves := planMoves(view, m.options.ReplaceStoreAfter)
-	if len(moves) == 0 {
+	if target := needed[0].to; len(moves) == 0 && view.stores[target.StoreId].hasTopology {
+		return fmt.Errorf("a replica of group=%d would take node %q below store.minimum_free_space", needed[0].group, target.Name)
+	} else if len(moves) == 0 {
 		return nil
 	}
 	for _, planned := range moves {

@@ -28,6 +28,25 @@ type movePlanner struct {
 	capacity int
 }
 
+// outageTracker holds the monotonic time since which each store has failed without becoming stable again.
+type outageTracker map[uint64]time.Duration
+
+// observe sets storeView.unstableFor, so that a store is replaced although it answers some probes between its crashes.
+func (o outageTracker) observe(view *clusterView, now time.Duration) {
+	for storeID, store := range view.stores {
+		startTime, isTracked := o[storeID]
+		switch {
+		case store.stable || !store.hasReport && store.unreachableFor == 0:
+			delete(o, storeID)
+		case isTracked:
+			store.unstableFor = now - startTime
+			view.stores[storeID] = store
+		case store.unreachableFor > 0:
+			o[storeID] = now - store.unreachableFor
+		}
+	}
+}
+
 // planMoves returns the moves to start now: first off stores that are draining or have been unreachable
 // for replaceAfter, then toward even replica counts. It moves only groups that have a leader.
 func planMoves(view *clusterView, replaceAfter time.Duration) []move {
@@ -73,11 +92,11 @@ func (p *movePlanner) planEvacuations() {
 		}
 		for _, storeID := range placed.StoreIds {
 			store := p.view.stores[storeID]
-			isDead := p.replaceAfter > 0 && store.unreachableFor >= p.replaceAfter
+			isDead := p.replaceAfter > 0 && store.unreachableFor > 0 && max(store.unreachableFor, store.unstableFor) >= p.replaceAfter
 			if !isDead && !store.node.GetDraining() {
 				continue
 			}
-			if target := p.selectTarget(placed, storeID); target != nil {
+			if target := p.selectTarget(uint32(group), storeID); target != nil {
 				p.addMove(move{uint32(group), store.node, target})
 				break
 			}
@@ -97,7 +116,7 @@ func (p *movePlanner) planBalancing() {
 			continue
 		}
 		for _, storeID := range placed.StoreIds {
-			if target := p.selectTarget(placed, storeID); target != nil && p.replicaCounts[storeID]-p.replicaCounts[target.StoreId] >= 2 {
+			if target := p.selectTarget(group, storeID); target != nil && p.replicaCounts[storeID]-p.replicaCounts[target.StoreId] >= 2 {
 				p.addMove(move{group, p.view.stores[storeID].node, target})
 				break
 			}
@@ -105,9 +124,9 @@ func (p *movePlanner) planBalancing() {
 	}
 }
 
-func (p *movePlanner) selectTarget(placed *nodepb.GroupPlacement, sourceID uint64) *nodepb.Node {
-	return selectStore(p.view.topology, subtractIDs(placed.StoreIds, []uint64{sourceID}), p.replicaCounts, func(node *nodepb.Node) bool {
-		return node.StoreId != sourceID && p.canReceive(node.StoreId) && !p.view.stores[node.StoreId].lowOnSpace
+func (p *movePlanner) selectTarget(group uint32, sourceID uint64) *nodepb.Node {
+	return selectStore(p.view.topology, subtractIDs(p.view.groups[group].StoreIds, []uint64{sourceID}), p.replicaCounts, func(node *nodepb.Node) bool {
+		return node.StoreId != sourceID && p.canReceive(node.StoreId) && p.hasSpaceFor(node.StoreId, group)
 	})
 }
 

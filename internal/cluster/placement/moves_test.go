@@ -63,3 +63,42 @@ func TestLeavingLeaderChoosesNoLaggingSuccessor(t *testing.T) {
 	excludeUnfitSuccessors(view, status.Followers)
 	require.Equal(t, &reconfiguration{voters: placed}, planReconfiguration(status, placed))
 }
+
+func TestReplicasMoveOnlyToAStoreWithSpaceForThem(t *testing.T) {
+	current := buildTopology(t, 4, 1, 1, 1)
+	current.Nodes = buildNodes(2, 1, 1)
+	findNode(current, "a1").Draining = true
+	view := buildSettledView(current, nil)
+	view.spaces = map[uint64]*nodepb.StoreSpace{201: {ReplicaBytes: map[uint32]int64{1: 60, 2: 60, 3: 30, 4: 30}}, 102: {SpareBytes: 100}}
+	listMovedGroups := func() (groups []uint32) {
+		for _, planned := range planMoves(view, testReplaceAfter) {
+			groups = append(groups, planned.group)
+		}
+		return groups
+	}
+	require.Equal(t, []uint32{MetadataGroup, 1, 3}, listMovedGroups())
+
+	spaces := view.spaces
+	view = buildSettledView(applyMoves(current, planMoves(view, testReplaceAfter)), nil)
+	target := view.stores[102]
+	target.unsettledGroups = []uint32{1, 3}
+	view.stores[102], view.spaces = target, spaces
+	require.Empty(t, listMovedGroups(), "the running moves need the space")
+}
+
+func TestStoreThatAnswersBetweenCrashesIsReplaced(t *testing.T) {
+	current, outages := buildTopology(t, 2, 2, 1, 1), outageTracker{}
+	planAt := func(now time.Duration, crashing storeView) []move {
+		view := buildSettledView(current, nil)
+		crashing.node = view.stores[101].node
+		view.stores[101] = crashing
+		outages.observe(view, now)
+		return planMoves(view, testReplaceAfter)
+	}
+	down, restarted, stable := storeView{unreachableFor: time.Second}, storeView{hasReport: true}, storeView{hasReport: true, stable: true}
+	require.Empty(t, planAt(time.Second, down))
+	require.Empty(t, planAt(2*time.Second, restarted))
+	require.NotEmpty(t, planAt(testReplaceAfter, down))
+	require.Empty(t, planAt(testReplaceAfter+time.Minute, stable))
+	require.Empty(t, planAt(testReplaceAfter+2*time.Minute, down))
+}

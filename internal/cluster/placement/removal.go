@@ -19,32 +19,54 @@ func removesStore(current *nodepb.Topology, change *nodepb.TopologyChange) bool 
 	return findNode(current, name).GetStoreId() != 0
 }
 
-// collectBacklogs returns clusterView.backlogs.
-func (m *Manager) collectBacklogs(ctx context.Context) map[uint64]map[uint32]*nodepb.ArchiveBacklog {
+// probeStores sends request to the included stores. The report of one that has not answered is nil.
+func (m *Manager) probeStores(ctx context.Context, request *nodepb.ProbeRequest, include func(storeID uint64) bool) []*nodepb.ProbeResponse {
 	ctx, cancel := context.WithTimeout(ctx, backlogProbeTimeout)
 	defer cancel()
 	current := m.options.Topology.Get()
+	request.TopologyVersion = current.GetVersion()
 	reports := make([]*nodepb.ProbeResponse, len(current.GetNodes()))
 	var probes sync.WaitGroup
 	for index, node := range current.GetNodes() {
-		if node.StoreId == 0 {
+		if node.StoreId == 0 || !include(node.StoreId) {
 			continue
 		}
 		probes.Go(func() {
 			if client, err := m.dialMembership(node.Name); err == nil {
 				// Any failure makes the store count as down.
-				reports[index], _ = client.Probe(ctx, &nodepb.ProbeRequest{TopologyVersion: current.Version, DescribeBacklogs: true})
+				reports[index], _ = client.Probe(ctx, request)
 			}
 		})
 	}
 	probes.Wait()
+	return reports
+}
+
+// collectBacklogs returns clusterView.backlogs.
+func (m *Manager) collectBacklogs(ctx context.Context) map[uint64]map[uint32]*nodepb.ArchiveBacklog {
 	backlogs := map[uint64]map[uint32]*nodepb.ArchiveBacklog{}
-	for _, report := range reports {
+	for _, report := range m.probeStores(ctx, &nodepb.ProbeRequest{DescribeBacklogs: true}, func(uint64) bool { return true }) {
 		if report.GetDescribesBacklogs() {
 			backlogs[report.Node.GetStoreId()] = report.Backlogs
 		}
 	}
 	return backlogs
+}
+
+// ListUnarchivedDrains returns the names of the draining stores whose removal would be refused for the vault's sake.
+func (m *Manager) ListUnarchivedDrains(ctx context.Context) (names []string) {
+	if !slices.ContainsFunc(m.options.Topology.Get().GetNodes(), (*nodepb.Node).GetDraining) {
+		return nil
+	}
+	backlogs := m.collectBacklogs(ctx)
+	view := m.buildView()
+	view.backlogs = backlogs
+	for _, node := range view.topology.Nodes {
+		if node.Draining && requireArchivedLog(view, node) != nil {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // requireArchivedLog refuses to remove a store that keeps entries for the vault, which reads only from members. A store that

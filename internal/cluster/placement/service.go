@@ -44,6 +44,9 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 			response.UnsettledGroups = append(response.UnsettledGroups, uint32(group))
 		}
 	}
+	if request.DescribeSpace && options.Host != nil {
+		response.Space = options.DescribeSpace()
+	}
 	if request.DescribeBacklogs && options.Host != nil {
 		response.Backlogs, response.DescribesBacklogs = options.DescribeBacklogs(), true
 	}

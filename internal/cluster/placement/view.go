@@ -27,6 +27,8 @@ type clusterView struct {
 	leaders map[uint32]*nodepb.LedGroup
 	// backlogs holds ProbeResponse.Backlogs of each store that has answered. It is set only to evaluate a store's removal.
 	backlogs map[uint64]map[uint32]*nodepb.ArchiveBacklog
+	// spaces holds ProbeResponse.Space by store ID. It is set only to plan moves.
+	spaces map[uint64]*nodepb.StoreSpace
 }
 
 type storeView struct {
@@ -40,6 +42,8 @@ type storeView struct {
 	lowOnSpace     bool
 	outOfSpace     bool
 	diskStalled    bool
+	// unstableFor is the time since the first failed probe after the store was last stable. It is set only to plan moves.
+	unstableFor time.Duration
 	// leaderCount excludes the metadata group.
 	leaderCount int
 	// hasTopology means that the store has reported with the view's topology version, to which unsettledGroups refers.

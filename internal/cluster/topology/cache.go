@@ -15,6 +15,8 @@ import (
 type Cache struct {
 	// path is empty for a cache that is not persisted.
 	path string
+	// reportWriteFailure is set by TolerateWriteFailures.
+	reportWriteFailure func(error)
 	// updateMutex serializes Update.
 	updateMutex sync.Mutex
 	current     atomic.Pointer[snapshot]
@@ -68,6 +70,10 @@ func OpenCache(path string) (*Cache, error) {
 	cache.updateContradictions("", stored.GetContradictions())
 	return cache, nil
 }
+
+// TolerateWriteFailures makes an update take effect even if its file cannot be written. Only a node without a store may call it,
+// before any update: on a store the file is the metadata group's state.
+func (c *Cache) TolerateWriteFailures(report func(error)) { c.reportWriteFailure = report }
 
 // Get returns the current topology, or nil if the node has not seen one.
 func (c *Cache) Get() *nodepb.Topology { return c.current.Load().topology }
@@ -150,7 +156,9 @@ func (c *Cache) updateLocked(topology *nodepb.Topology) error {
 			topology.ClusterId, topology.ShardCount, old.ClusterId, old.ShardCount)
 	}
 	if c.path != "" {
-		if err := writeFile(c.path, topology); err != nil {
+		if err := writeFile(c.path, topology); err != nil && c.reportWriteFailure != nil {
+			c.reportWriteFailure(err)
+		} else if err != nil {
 			return err
 		}
 	}
