@@ -11,6 +11,9 @@ that line. Where one has already started too low, the higher copies [merge](bug-
 
 **Test.** `TestRebuildFromACopyThatMissedTwoEpochsStartsAboveThem`, `TestEpochStartsAboveEpochsThatItsSourceHasMissed`.
 
+Commit times had the same fault. While they are ahead of the clocks they advance by 1 ns, so an epoch that started 1 ns after its source was below a copy with lost entries. That failed `TestAcceptanceDoesNotDependOnTheOperatorsClock` once.
+Such an epoch now starts a second later (`TestEpochStartsAfterLostEntriesThatWereAheadOfTheClocks`).
+
 **Still open:** an unknown epoch whose clocks were ahead is above the new one. Its copy merges, but cannot follow the cluster (`TestCopyWithAnAbandonedEpochAheadOfTheClocksArchivesAgain`, expected to fail).
 
 **Cost.** Revisions after a recovery have 13 digits. The 46 bits of a gateway's index allow recoveries until 2054. A lost history is assumed to average under 65,536 entries/s on a shard; the standard load has 500.

@@ -6,12 +6,11 @@
 
 **Cause.** One disk could be the only place that knew of a recovery.
 
-**Fix.** The decider offers the topology to the other reachable nodes first, and stores it once one has it, or after 0.5 s. After one crash the recovery has either started, as `recovery status` shows, or never will. Discarding it at
+**Fix.** The decider offers the topology to the other reachable nodes first, and stores it only once one has it. Every node refuses a plan that is over 5 s old, so a paused one does not start it later. After one crash the recovery has either started, as `recovery status` shows, or never will. Discarding it at
 the restart instead is unsafe, since others may have relied on that store's retired replicas.
 
 The simulation had relied on the old order to let absent voters commit after the plan. It now cuts the decider off between its plan and the installation.
 
-**Test.** `TestRecoveryIsNeverKnownToOneCrashedNodeAlone`.
+**Test.** `TestRecoveryIsNeverKnownToOneCrashedNodeAlone`, `TestIsolatedDeciderStoresNoRecoveryAlone`, `TestNodeThatWasPausedStoresNoOutdatedRecovery`.
 
-**Cost.** One round trip. A decider that is cut off just after its plan still stores the topology alone (`TestIsolatedDeciderStoresNoRecoveryAlone`, expected to fail).
-Failing instead would only move the case to a recipient that stores it and is cut off before its reply.
+**Cost.** One round trip. A recipient is still alone with the recovery if no other got the offer, and it is cut off before its reply. The command then reports an unknown outcome. No exchange of messages avoids that, since its last one can be lost.

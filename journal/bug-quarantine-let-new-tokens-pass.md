@@ -8,8 +8,9 @@
 
 **Fix.** A token is valid in a quarantine only if its account is new too. Refusing the issuance instead would keep operators from handing out replacements before they accept.
 
-**Still open:** if the account's creation was lost and is repeated too, the shard sees a new account with a new token. Telling them apart needs a stamp of the first attempt in the request.
+If the account's creation was lost and is repeated too, the shard sees a new account with a new token. So on a new account it refuses an ID unless that is known to be newer than the recovery: the gateway generated it, or the Go client did, whose request ID has the time.
+The client removes that time if its caller supplied the token, which may then be of any age. Quarantining such a token instead needs a bit that the gateway's index does not have, and that earlier gateways would ignore.
 
-**Test.** `TestQuarantineRefusesARepeatedIssuanceOnARepeatedAccount`, whose last assertion is expected to fail. The checker exempts only such accounts.
+**Test.** `TestQuarantineRefusesARepeatedIssuanceOnARepeatedAccount` and `TestQuarantineRefusesATokenIDThatMayPredateIt`. The checker exempts no token.
 
-**Cost.** New tokens of older accounts are unavailable until the quarantine ends.
+**Cost.** New tokens of older accounts are unavailable until the quarantine ends, and so is an issuance with a caller's ID on a new account. Each request with such an ID reads one more row.

@@ -7,7 +7,7 @@
 **Cause.** The rotation stayed undecided only while a former voter was unconfirmed. A rebuild knows no former voters, and vault copies were not considered.
 
 **Fix.** A rotation that the quarantine prevents is always `UNAVAILABLE`. Counting pending copies would miss a former store that returns after a rebuild.
-The merge still applies the revocation without the replacement.
+A copy's merge still applies the revocation without the replacement.
 
 **Test.** `TestRotationStaysUndecidedWhileAnAbsentStoreMayHaveLoggedIt`. The rebuild test in `tests/recovery_test.go` expected the rejection, and now expects the unknown outcome.
 

@@ -9,6 +9,6 @@
 **Fix.** A copy or an abandoned replica also sends the ID of each lost token that a lost revocation of a name or prefix covered. The shard refuses to issue it, or revokes it if it has been issued again.
 Other lost issuances can still be repeated. Sending them only for revocations that the shard lacks would miss those that the operator has repeated.
 
-**Test.** `TestRepeatedIssuanceDoesNotEscapeALostRevocationOfItsName`. The checker exempts only [accounts that were created again](bug-quarantine-let-new-tokens-pass.md).
+**Test.** `TestRepeatedIssuanceDoesNotEscapeALostRevocationOfItsName`.
 
-**Cost.** A scan of the tokens under each lost revocation, and one row for each lost token until it expires. An abandoned replica no longer knows a token that was deleted.
+**Cost.** A scan of the tokens under each lost revocation, and one row for each lost token until it expires. An abandoned replica has only the marker of a deleted token, so it scans its markers once, and reports every deleted token of those names.

@@ -8,9 +8,9 @@
 
 **Fix.** Every copy [compares all its revocations](bug-returned-machine-kept-its-revocations.md) in every epoch, and every acceptance waits for that.
 
-**Still open:** a token that is issued while its account's revocation is lost becomes `REVOKED` with the merge, but `ACCOUNT_DELETED` once the account is deleted. It is invalid either way. Raising the revocation's sequence would
+A token that was issued while its account's revocation was lost became `REVOKED` with the merge, but `ACCOUNT_DELETED` once the account was deleted. The merge now revokes such tokens by ID. Raising the revocation's sequence would
 also cover a later account of that name, which a restore may bring back.
 
-**Test.** `TestSecondAcceptanceIncludesTheRevocationsThatTheFirstRecoveryLost`. `TestTokenThatIsNewerThanALostAccountRevocationStaysRevoked` is expected to fail.
+**Test.** `TestSecondAcceptanceIncludesTheRevocationsThatTheFirstRecoveryLost` and `TestTokenThatIsNewerThanALostAccountRevocationStaysRevoked`.
 
 **Cost.** That of the merge.

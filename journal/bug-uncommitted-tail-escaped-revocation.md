@@ -14,4 +14,6 @@ Creation times in the tail no longer lower it, and the scan for lost issuances s
 
 **Cost.** One field in the recovery row. A token that the lost history issued after the revocation is revoked too, if the tail has it or a restore recreates it with a sequence of the tail.
 
-**Not covered,** by reading: a tail that itself revokes the name, at the same or a later sequence, and then creates the account again. The shard then does not lack the revocation, and that account is spared.
+**Sequences alone were not enough.** A review found three more cases. A tail that itself revoked the name and created the account again hid the lost revocation. One that an earlier rollback had lost was extended over later tokens of the tail.
+And one from rolled-back stores spared older tokens with higher sequences. The revocation of a name or prefix now holds its commit time, 9 bytes. The shard lacks it if either number is higher than its own, and extends it only if it is later than the
+source's committed entries. Rows of earlier releases are still ordered by sequence. `revocation_order_test.go` has each case.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 )
 
@@ -42,4 +43,11 @@ func TestLaterEpochIsNewerWhateverItsSequences(t *testing.T) {
 	require.True(t, isNewer)
 	_, err = (&ArchivedState{Position: abandoned}).isNewerThan(3, &survivingLog{committed: current, last: current})
 	require.ErrorContains(t, err, "upgrade that copy")
+}
+
+func TestEpochStartsAfterLostEntriesThatWereAheadOfTheClocks(t *testing.T) {
+	const lostEntryCount = 1_000_000
+	now, commitTime := clock.Interval{Earliest: sequenceOrigin, Latest: sequenceOrigin}, sequenceOrigin+int64(time.Hour)
+	require.Greater(t, computeStartTime(now, commitTime), commitTime+lostEntryCount)
+	require.Equal(t, now.Earliest, computeStartTime(now, now.Earliest-1))
 }
