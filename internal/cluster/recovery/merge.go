@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -33,11 +36,16 @@ func (m *Manager) mergeAbandonedReplicas(ctx context.Context) {
 		// An older replica must not confirm that the store has no further writes before a newer one has been heard.
 		isBlocked := m.findUnsavedShards()
 		replicas, err := m.options.Store.ListUnmergedReplicas()
+		reportedErr := err
 		for _, replica := range replicas {
 			mergeErr := m.mergeReplica(ctx, replica, !isBlocked[replica.Shard])
 			isBlocked[replica.Shard], err = isBlocked[replica.Shard] || mergeErr != nil, errors.Join(err, mergeErr)
+			// A rolling upgrade reaches the leader only after this store is healthy.
+			if status.Code(mergeErr) != codes.Unimplemented {
+				reportedErr = errors.Join(reportedErr, mergeErr)
+			}
 		}
-		m.lastMerge.Store(&mergeResult{savedReplicaCount: savedReplicaCount, err: err})
+		m.lastMerge.Store(&mergeResult{savedReplicaCount: savedReplicaCount, err: reportedErr})
 		if m.logNewError(ctx, &loggedError, err); err != nil {
 			wakeup.Sleep(ctx, mergeRetryDelay)
 		}
