@@ -136,7 +136,11 @@ func runTimeline(ctx context.Context, app *application, flags *timelineFlags) er
 	return app.printResult(result, func(output io.Writer) { printTimeline(output, result, flags.prefix) })
 }
 
-// queryNewestCopy asks every copy, and returns the answer of the one that has archived the most.
+// maxCompleteCopyLag is how far a copy may be behind one that is being refilled, and still be preferred.
+const maxCompleteCopyLag = 10 * time.Second
+
+// queryNewestCopy asks every copy, and returns the answer of the one that has archived the most. It prefers a copy
+// whose gaps are all permanent, because one that is being refilled has the newest writes before it has the earlier ones.
 func queryNewestCopy[Answer interface{ GetArchivedThrough() *timestamppb.Timestamp }](ctx context.Context, app *application, copyName string,
 	query func(context.Context, vaultv1.AuditServiceClient) (Answer, error),
 ) (newest copyResult[Answer], err error) {
@@ -147,11 +151,27 @@ func queryNewestCopy[Answer interface{ GetArchivedThrough() *timestamppb.Timesta
 	defer vault.Close()
 	ctx, cancel := context.WithTimeout(ctx, app.timeout)
 	defer cancel()
-	for index, result := range callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (Answer, error) {
-		return query(ctx, vaultv1.NewAuditServiceClient(connection))
+	type rankedAnswer struct {
+		answer     Answer
+		isComplete bool
+	}
+	isNewestComplete := false
+	for index, result := range callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (rankedAnswer, error) {
+		status, err := vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, new(vaultv1.GetStatusRequest))
+		if err != nil {
+			return rankedAnswer{}, err
+		}
+		answer, err := query(ctx, vaultv1.NewAuditServiceClient(connection))
+		// A gap without an end is lag, which the answer reports.
+		return rankedAnswer{answer, !slices.ContainsFunc(status.GetGaps(), func(gap *vaultv1.Gap) bool { return !gap.GetPermanent() && gap.GetEnd() != nil })}, err
 	}) {
-		if index == 0 || result.err == nil && (newest.err != nil || result.value.GetArchivedThrough().AsTime().After(newest.value.GetArchivedThrough().AsTime())) {
-			newest = result
+		isBetter := result.value.isComplete
+		lead := result.value.answer.GetArchivedThrough().AsTime().Sub(newest.value.GetArchivedThrough().AsTime())
+		if result.value.isComplete == isNewestComplete || lead.Abs() > maxCompleteCopyLag {
+			isBetter = lead > 0
+		}
+		if index == 0 || result.err == nil && (newest.err != nil || isBetter) {
+			newest, isNewestComplete = copyResult[Answer]{result.copyName, result.value.answer, result.err}, result.value.isComplete
 		}
 	}
 	return newest, newest.err

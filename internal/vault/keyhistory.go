@@ -66,7 +66,7 @@ func readKeyHistory(ctx context.Context, shard *history.Shard, request *vaultv1.
 	response := &vaultv1.KeyHistory{Account: request.GetKey(), ArchivedThrough: convertTime(shard.GetHead().GetCommitTime()), HasGap: len(shard.ListGaps()) > 0}
 	var keys [][]byte
 	if tokenID != nil {
-		marker, err := findMarker(ctx, shard, *tokenID)
+		marker, err := shard.FindMarker(ctx, *tokenID)
 		if err != nil {
 			return nil, err
 		}
@@ -88,19 +88,6 @@ func readKeyHistory(ctx context.Context, shard *history.Shard, request *vaultv1.
 		response.Events = append(response.Events, event)
 	}
 	return response, nil
-}
-
-// findMarker returns the newest marker of an ID, even if the sweep has removed it, or an empty one.
-func findMarker(ctx context.Context, shard *history.Shard, id token.ID) (*logentry.TokenMarkerRow, error) {
-	marker := new(logentry.TokenMarkerRow)
-	for version, err := range shard.ScanKeyHistory(ctx, logentry.IDKey(logentry.KindTokenMarker, id)) {
-		if err != nil {
-			return nil, err
-		} else if !version.Deleted {
-			return marker, marker.UnmarshalVT(version.Value)
-		}
-	}
-	return marker, nil
 }
 
 // listAccountKeys returns the keys of an account's row and of every revocation that can name it.

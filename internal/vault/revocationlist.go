@@ -115,8 +115,13 @@ func listRevocations(ctx context.Context, shard *history.Shard, request *vaultv1
 func (l *revocationLister) hasGap() bool {
 	start, end := l.request.GetStartTime().AsTime(), l.request.GetEndTime().AsTime()
 	floor := l.shard.GetState().GetExtents()[0].GetAfter()
+	// Entries without a base do not tell a record's creation from its update.
+	gaps := l.shard.ListGaps()
+	for _, extent := range l.shard.ListUnbasedExtents() {
+		gaps = append(gaps, history.Gap{After: extent.GetAfter(), Last: extent.GetLast()})
+	}
 	return floor.GetSequence() > 0 && convertTime(floor.GetCommitTime()).AsTime().After(start) ||
-		slices.ContainsFunc(l.shard.ListGaps(), func(gap history.Gap) bool {
+		slices.ContainsFunc(gaps, func(gap history.Gap) bool {
 			return !convertTime(gap.Last.GetCommitTime()).AsTime().Before(start) && convertTime(gap.After.GetCommitTime()).AsTime().Before(end)
 		})
 }
@@ -205,7 +210,7 @@ func (l *revocationLister) addRevokedID(ctx context.Context, revocation *history
 	if err != nil {
 		return err
 	}
-	marker, err := findMarker(ctx, l.shard, key.TokenID)
+	marker, err := l.shard.FindMarker(ctx, key.TokenID)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type stepApplier struct {
 	name    string
 	live    *logentry.AccountRow
 	written *logentry.FencedWriteRow
+	// blockedUIDs are those of the current name that the vault knows to have had a blocked token.
+	blockedUIDs []uint64
 	// scheduledUID is the last deleted UID whose sweep this batch has scheduled.
 	scheduledUID uint64
 }
@@ -80,7 +82,7 @@ func isAfterCursor(step *nodepb.RestoreStep, job *logentry.RestoreJobRow) bool {
 func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
 	a.name = steps[0].GetAccount()
 	a.live, a.written = a.getAccountRow(a.name), a.getFencedWrite(a.fence, a.name)
-	a.scheduledUID = 0
+	a.scheduledUID, a.blockedUIDs = 0, steps[0].GetBlockedUids()
 	wasSkipped := a.job.GetCursorAccountSkipped() && a.job.GetCursorAccount() == a.name
 	a.job.CursorAccount, a.job.CursorStep = a.name, encodeStepPosition(steps[len(steps)-1])
 	if a.job.CursorAccountSkipped = wasSkipped || a.skipIfReplaced(steps[0].GetTargetUid()); a.job.GetCursorAccountSkipped() {
@@ -193,7 +195,8 @@ func (a *stepApplier) resolveAccess(row *logentry.AccountRow) AccountAccess {
 
 // ownsBlockedToken reports whether the job blocks a token of one UID of the current name.
 func (a *stepApplier) ownsBlockedToken(uid uint64) bool {
-	return slices.ContainsFunc(a.blockedIDs, func(id token.ID) bool { return id.Slot() == token.SlotOf(a.name) && a.isIssuedTo(id, uid) })
+	return slices.Contains(a.blockedUIDs, uid) ||
+		slices.ContainsFunc(a.blockedIDs, func(id token.ID) bool { return id.Slot() == token.SlotOf(a.name) && a.isIssuedTo(id, uid) })
 }
 
 // isIssuedTo reports whether the shard has a record of the token's issuance to one UID of the current name.

@@ -107,7 +107,7 @@ func (a *auditor) removeDamage(state *vaultpb.ShardState) {
 }
 
 // confirmUnreadable fails unless each unreadable object among damages is still so after the object store has accepted
-// a synced write. A volume that fails as a whole, or for a moment, has lost nothing.
+// and read back a synced write. A volume that fails as a whole, or for a moment, has lost nothing.
 func (v *verifier) confirmUnreadable(ctx context.Context, damages []Damage) error {
 	damages = slices.DeleteFunc(slices.Clone(damages), func(damage Damage) bool { return !errors.Is(damage.Err, objectstore.ErrUnreadable) })
 	if len(damages) == 0 {
@@ -115,6 +115,10 @@ func (v *verifier) confirmUnreadable(ctx context.Context, damages []Damage) erro
 	}
 	if err := v.chain.commitState(ctx, func(*vaultpb.ShardState) error { return nil }); err != nil {
 		return err
+	}
+	_, written := v.chain.getCommitted()
+	if _, err := v.options.readManifest(ctx, v.number, written); err != nil {
+		return fmt.Errorf("the object store cannot read back a new manifest; check it, and verify again: %w", err)
 	}
 	for _, damage := range damages {
 		if _, err := readObject(ctx, v.options.Store, objectstore.Object{Name: damage.Object}, math.MaxInt64); !isDamage(err) {

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // RowHistory is the result of ScanKeyHistory for one row.
@@ -53,4 +54,17 @@ func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) it
 			return emit(row)
 		})
 	})
+}
+
+// FindMarker returns the newest marker of an ID, even if the sweep has removed it, or an empty one.
+func (r *Reader) FindMarker(ctx context.Context, id token.ID) (*logentry.TokenMarkerRow, error) {
+	marker := new(logentry.TokenMarkerRow)
+	for version, err := range r.ScanKeyHistory(ctx, logentry.IDKey(logentry.KindTokenMarker, id)) {
+		if err != nil {
+			return nil, err
+		} else if !version.Deleted {
+			return marker, marker.UnmarshalVT(version.Value)
+		}
+	}
+	return marker, nil
 }

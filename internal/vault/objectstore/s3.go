@@ -19,7 +19,13 @@ const (
 	holdTag = "tessaly-legal-hold"
 	// codeHoldNeverSet is the error code of GetObjectLegalHold for an object that has never had a hold.
 	codeHoldNeverSet = "NoSuchObjectLockConfiguration"
+	// codeUnreadable is MinIO's error code for an object that it has too few intact parts of.
+	codeUnreadable = "SlowDownRead"
+	// maxEmptyBodies consecutive responses without a byte make an object unreadable.
+	maxEmptyBodies = 3
 )
+
+var errShortBody = errors.New("the response ended before its declared length")
 
 // S3 stores objects in a bucket under COMPLIANCE Object Lock, which binds every principal, root included.
 //
@@ -68,28 +74,47 @@ func (s *S3) ReadAt(ctx context.Context, object Object, buffer []byte, offset in
 	if err != nil || len(buffer) == 0 {
 		return err
 	}
-	options := minio.GetObjectOptions{VersionID: object.Version}
-	if err = options.SetRange(offset, offset+int64(len(buffer))-1); err == nil {
-		err = s.readRange(ctx, object.Name, options, buffer)
-	}
-	if err != nil {
+	if err := s.readRange(ctx, object, buffer, offset); err != nil {
 		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), s.mapVersionError(ctx, object, err))
 	}
 	return nil
 }
 
-// readRange takes truncation from the declared length. A body that ends early is a failed connection, not damage.
-func (s *S3) readRange(ctx context.Context, name string, options minio.GetObjectOptions, buffer []byte) error {
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
+// readRange continues a body that ends early. A failed connection ends one anywhere, but a server that verifies its own
+// checksums ends every one at the damaged block.
+func (s *S3) readRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	for emptyBodyCount := 0; ; {
+		count, err := s.readBody(ctx, object, buffer, offset)
+		if buffer, offset, emptyBodyCount = buffer[count:], offset+int64(count), emptyBodyCount+1; count > 0 {
+			emptyBodyCount = 0
+		}
+		switch isShort := errors.Is(err, errShortBody); {
+		case isShort && emptyBodyCount == maxEmptyBodies, minio.ToErrorResponse(err).Code == codeUnreadable:
+			return fmt.Errorf("%w: offset=%d: %w", ErrUnreadable, offset, err)
+		case !isShort:
+			return err
+		}
+	}
+}
+
+// readBody makes one request, and takes truncation from the declared length.
+func (s *S3) readBody(ctx context.Context, object Object, buffer []byte, offset int64) (count int, err error) {
+	options := minio.GetObjectOptions{VersionID: object.Version}
+	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
+		return 0, err
+	}
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer body.Close()
 	if info.Size >= 0 && info.Size < int64(len(buffer)) {
-		return ErrTruncated
+		return 0, ErrTruncated
 	}
-	_, err = io.ReadFull(body, buffer)
-	return err
+	if count, err = io.ReadFull(body, buffer); errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errShortBody
+	}
+	return count, err
 }
 
 // Stat implements Store.

@@ -26,7 +26,8 @@ type accountChanges struct {
 	// writers counts the writes to account and token rows. A write to a document also writes its owner's row.
 	writers []history.Writer
 	// target is the account row at the target time, or nil if the name had none.
-	target *logentry.AccountRow
+	target      *logentry.AccountRow
+	blockedUIDs []uint64
 }
 
 // scanAccounts yields the selected accounts with changes, from the name start on.
@@ -44,7 +45,7 @@ func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*
 		}
 		for change, err := range c.scan(ctx, c.names.Intersect(registry.NameRange{Start: start})) {
 			if err == nil && (account == nil || account.name != string(change.key.Name)) {
-				err, account = emitAccount(), &accountChanges{name: string(change.key.Name)}
+				err, account = emitAccount(), &accountChanges{name: string(change.key.Name), blockedUIDs: c.blockedUIDs[string(change.key.Name)]}
 			}
 			if err != nil {
 				return err

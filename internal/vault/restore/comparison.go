@@ -45,6 +45,8 @@ type comparison struct {
 	// principal, unless empty, selects the accounts that it has written.
 	principal      string
 	targetSequence uint64
+	// blockedUIDs has, by name, the account of each blocked token that the shard has issued.
+	blockedUIDs map[string][]uint64
 	// liveSequence is the position of the later state: a job's fence, or the present for a plan.
 	liveSequence uint64
 	// watermark is the newest archived one. The live cluster would skip the tokens that it has passed.
@@ -78,7 +80,19 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 		return nil, err
 	}
 	c.watermark = token.Expiry(watermark.GetExpiry())
-	return c, nil
+	return c, c.findBlockedAccounts(ctx, specification.GetBlockedPrincipals())
+}
+
+func (c *comparison) findBlockedAccounts(ctx context.Context, blockedPrincipals []string) error {
+	c.blockedUIDs = map[string][]uint64{}
+	for _, id := range registry.ListBlockedTokenIDs(blockedPrincipals) {
+		marker, err := c.shard.FindMarker(ctx, id)
+		if err != nil {
+			return fmt.Errorf("find the account of blocked token_id=%s: %w", id, err)
+		}
+		c.blockedUIDs[marker.GetAccount()] = append(c.blockedUIDs[marker.GetAccount()], marker.GetAccountUid())
+	}
+	return nil
 }
 
 // waitForHead waits, for at most archiveTimeout, until the shard's newest archived position is sufficient.

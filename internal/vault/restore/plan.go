@@ -95,19 +95,9 @@ type planner struct {
 	*comparison
 	request *vaultv1.PlanRestoreRequest
 	plan    *vaultv1.RestorePlan
-	// blockedUIDs holds the account of each blocked token that the shard has issued.
-	blockedUIDs []uint64
 }
 
 func (p *planner) planChanges(ctx context.Context) error {
-	for _, id := range registry.ListBlockedTokenIDs(p.request.GetSpecification().GetBlockedPrincipals()) {
-		var marker logentry.TokenMarkerRow
-		if err := p.readRow(ctx, logentry.IDKey(logentry.KindTokenMarker, id), p.getLastSequence(), &marker); err != nil {
-			return err
-		} else if marker.GetAccount() != "" {
-			p.blockedUIDs = append(p.blockedUIDs, marker.GetAccountUid())
-		}
-	}
 	for account, err := range p.scanAccounts(ctx, "") {
 		if err == nil {
 			err = p.planAccount(ctx, account)
@@ -121,7 +111,7 @@ func (p *planner) planChanges(ctx context.Context) error {
 
 // restrictBlockedAccount changes the target of a blocked token's account to what the live cluster will make of it.
 func (p *planner) restrictBlockedAccount(account *accountChanges) error {
-	for _, uid := range p.blockedUIDs {
+	for _, uid := range account.blockedUIDs {
 		if uid != account.target.GetUid() {
 			continue
 		}
@@ -141,7 +131,7 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 	}
 	hasSteps, grantsAccess := false, false
 	err := p.emitSteps(ctx, account, func(s step) error {
-		if restoration := s.message.GetRestoreToken(); restoration != nil && !s.isLiveToken && slices.Contains(p.blockedUIDs, restoration.GetAccountUid()) {
+		if restoration := s.message.GetRestoreToken(); restoration != nil && !s.isLiveToken && slices.Contains(account.blockedUIDs, restoration.GetAccountUid()) {
 			return nil
 		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()

@@ -74,7 +74,7 @@ func (c *comparison) emitSteps(ctx context.Context, account *accountChanges, emi
 }
 
 func (a *accountChanges) newMessage() *nodepb.RestoreStep {
-	return &nodepb.RestoreStep{Account: a.name, TargetUid: a.target.GetUid()}
+	return &nodepb.RestoreStep{Account: a.name, TargetUid: a.target.GetUid(), BlockedUids: a.blockedUIDs}
 }
 
 // isRestorableToken includes the tokens of a UID that was already deleted at the target time.
