@@ -9,10 +9,10 @@ import (
 )
 
 // policyInheritance gives a starting node's shards the retention and legal holds that operators set while those shards
-// did not exist or belonged to another node. Nothing expires until it has ended.
+// did not exist, belonged to another node or were in a backup. Nothing expires until it has ended.
 //
-// It asks the nodes of this copy at every start. It asks those of other copies only once in a chain's life, so copies
-// can still be given different policies, and one stolen node key cannot change that of a running copy.
+// It takes another copy's policy only if that has changed since this node's last manifest. So copies can still be given
+// different policies, and one stolen node key cannot change that of a running copy.
 type policyInheritance struct {
 	server *Server
 	// pending are the nodes whose policy is not merged yet.
@@ -21,9 +21,6 @@ type policyInheritance struct {
 
 func newPolicyInheritance(s *Server) *policyInheritance {
 	p := &policyInheritance{server: s, pending: slices.Clone(s.config.Nodes)}
-	if s.archive.GetPolicy().GetPolicyInherited() {
-		p.dropOtherCopies()
-	}
 	p.publishPending()
 	return p
 }
@@ -35,7 +32,7 @@ func (p *policyInheritance) run(ctx context.Context) {
 			continue
 		}
 		p.mergePending(ctx)
-		if p.publishPending(); len(p.pending) == 0 && archive.InheritPolicy(ctx, &vaultpb.GetPolicyResponse{PolicyInherited: true}) == nil {
+		if p.publishPending(); len(p.pending) == 0 && archive.CompletePolicyInheritance(ctx) == nil {
 			return
 		}
 	}
@@ -50,11 +47,7 @@ func (p *policyInheritance) mergePending(ctx context.Context) {
 		if err != nil {
 			return false
 		}
-		inherited := &vaultpb.GetPolicyResponse{LegalHolds: policy.GetLegalHolds()}
-		if !p.isOfOtherCopy(member) || policy.GetRetention() > policy.GetConfiguredRetention() {
-			inherited.Retention = policy.GetRetention()
-		}
-		if err := p.server.archive.InheritPolicy(ctx, inherited); err != nil {
+		if err := p.server.archive.InheritPolicy(ctx, p.selectInheritedPolicy(member, policy)); err != nil {
 			p.server.logger.Warn("policy was not inherited", "source", member.Name, "error", err)
 			return false
 		}
@@ -64,6 +57,18 @@ func (p *policyInheritance) mergePending(ctx context.Context) {
 	if hasCompleteSource {
 		p.dropOtherCopies()
 	}
+}
+
+// selectInheritedPolicy returns the part of a node's policy that this node takes, which may be nil.
+func (p *policyInheritance) selectInheritedPolicy(member Member, policy *vaultpb.GetPolicyResponse) *vaultpb.GetPolicyResponse {
+	if p.isOfOtherCopy(member) && !p.server.archive.MayLackPolicyChange(policy.GetPolicyChangeTime()) {
+		return nil
+	}
+	inherited := &vaultpb.GetPolicyResponse{LegalHolds: policy.GetLegalHolds(), PolicyChangeTime: policy.GetPolicyChangeTime()}
+	if !p.isOfOtherCopy(member) || policy.GetRetention() > policy.GetConfiguredRetention() {
+		inherited.Retention = policy.GetRetention()
+	}
+	return inherited
 }
 
 func (p *policyInheritance) readPolicy(ctx context.Context, member Member) (*vaultpb.GetPolicyResponse, error) {

@@ -116,7 +116,7 @@ func (r *recoveryService) SendShard(ctx context.Context, request *vaultv1.SendSh
 		if index < 0 {
 			return nil, status.Errorf(codes.NotFound, "store=%q is neither configured nor a member", request.GetStore())
 		}
-		row, err := offerShard(ctx, shard, stores[index], request.GetEpoch())
+		row, err := r.offerShard(ctx, shard, stores[index], request.GetEpoch())
 		s.logger.Warn("offered a shard to a recovery", "operator", s.getOperator(ctx), "request", request.String(), "source", row.GetSource(), "error", err)
 		if err != nil {
 			return nil, fmt.Errorf("send shard=%d to store=%s: %w", request.GetShard(), request.GetStore(), err)
@@ -128,7 +128,7 @@ func (r *recoveryService) SendShard(ctx context.Context, request *vaultv1.SendSh
 }
 
 // offerShard offers the shard's newest state, and sends its rows if the store asks for them.
-func offerShard(ctx context.Context, shard *history.Shard, store *ingest.Store, epoch uint64) (row *logentry.RecoveryRow, err error) {
+func (r *recoveryService) offerShard(ctx context.Context, shard *history.Shard, store *ingest.Store, epoch uint64) (row *logentry.RecoveryRow, err error) {
 	offer := &nodepb.ImportOffer{Shard: shard.GetNumber(), Epoch: epoch, ShardCount: shard.GetState().GetShardCount(), Head: shard.GetHead()}
 	if sequence := findNewestInterval(shard).LastSequence; sequence > 0 {
 		if offer.Position, err = shard.ReadPosition(ctx, sequence); err != nil {
@@ -152,7 +152,8 @@ func offerShard(ctx context.Context, shard *history.Shard, store *ingest.Store, 
 	if err != nil || response.GetRecovery() != nil {
 		return response.GetRecovery(), err
 	}
-	if err := ignoreError(sendRows(shard.ReadRowsInKeyOrder(ctx, offer.GetPosition().GetSequence()), stream), io.EOF); err != nil {
+	rows := shard.ReadRowsInKeyOrder(ctx, offer.GetPosition().GetSequence(), r.server.ingester.ListPeerReaders(shard.GetNumber())...)
+	if err := ignoreError(sendRows(rows, stream), io.EOF); err != nil {
 		return nil, err
 	}
 	if response, err = stream.Recv(); response.GetRecovery() == nil {

@@ -26,6 +26,8 @@ type manifestChain struct {
 	guard *retention.Guard
 	// isReplaying is set, before the shard is published, while the index may lack a segment that the state claims.
 	isReplaying bool
+	// policyUnknownSince is the ShardState.policy_unknown_since of the next manifest.
+	policyUnknownSince atomic.Int64
 
 	// commitMutex serializes manifests. uncertain is a manifest whose Create did not succeed; it may be
 	// stored, so its number can hold nothing else.
@@ -60,6 +62,7 @@ func (c *manifestChain) commit(ctx context.Context, descriptor *vaultpb.Segment,
 	now, jumped := c.guard.Observe()
 	state.ClockUnconfirmed = state.GetClockUnconfirmed() || jumped
 	state.UnmeasuredClockAdvance = int64(c.guard.GetUnmeasuredAdvance())
+	state.PolicyUnknownSince = c.policyUnknownSince.Load()
 	manifest, err := signManifest(c.options.Keys, &vaultpb.Manifest{
 		Copy: c.options.Copy, Shard: c.number, Number: c.nextNumber,
 		PreviousNumber: c.newest.GetNumber(), PreviousHash: c.newest.computeHash(),

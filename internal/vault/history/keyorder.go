@@ -12,8 +12,8 @@ import (
 // ReadRowsInKeyOrder is ReadAllRows in the order of the row keys, which a store needs to build its tables. It scans
 // the account index once for each restorable kind, and holds the revocations by name and the deleted accounts of one
 // shard in memory, because the index orders those by key length. It adds the rows of the request IDs that a caller may
-// still repeat.
-func (s *Shard) ReadRowsInKeyOrder(ctx context.Context, sequence uint64) RowBatches {
+// still repeat, and takes those of a damaged segment from fallbacks.
+func (s *Shard) ReadRowsInKeyOrder(ctx context.Context, sequence uint64, fallbacks ...EntryReader) RowBatches {
 	return s.loadRows(ctx, NewScan(func(emit func(*Version) error) error {
 		for kind := range logentry.Kind(math.MaxUint8) {
 			var err error
@@ -21,7 +21,7 @@ func (s *Shard) ReadRowsInKeyOrder(ctx context.Context, sequence uint64) RowBatc
 			case kind.IsRestorable():
 				err = s.scanRestorableKind(ctx, kind, sequence, emit)
 			case kind == logentry.KindRequest:
-				err = s.scanRecentRequests(ctx, sequence, emit)
+				err = s.scanRecentRequests(ctx, sequence, fallbacks, emit)
 			case IsIndexed(kind):
 				err = s.scanOtherKind(ctx, kind, sequence, emit)
 			}

@@ -27,7 +27,7 @@ func (s *Shard) ExtendRetention(ctx context.Context, duration time.Duration) err
 		if current := time.Duration(state.GetRetention()); duration < current || duration > retention.Maximum {
 			return fmt.Errorf("%w: retention=%s, expected %s to %s: retention can only grow", ErrInvalidPolicy, duration, current, retention.Maximum)
 		}
-		state.Retention = int64(duration)
+		state.Retention, state.PolicyChangeTime = int64(duration), s.options.Clock.Now().UnixNano()
 		return nil
 	})
 }
@@ -35,6 +35,7 @@ func (s *Shard) ExtendRetention(ctx context.Context, duration time.Duration) err
 // AddLegalHold suspends expiry until the hold with this name is released.
 func (s *Shard) AddLegalHold(ctx context.Context, name string) error {
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.PolicyChangeTime = s.options.Clock.Now().UnixNano()
 		if !slices.Contains(state.GetLegalHolds(), name) {
 			state.LegalHolds = append(state.LegalHolds, name)
 		}

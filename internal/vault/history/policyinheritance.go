@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -17,7 +18,8 @@ func (a *Archive) GetPolicy() *vaultpb.GetPolicyResponse {
 	policy := &vaultpb.GetPolicyResponse{PolicyInherited: len(shards) > 0}
 	for _, shard := range shards {
 		state := shard.GetState()
-		policy.Retention, policy.PolicyInherited = max(policy.GetRetention(), state.GetRetention()), policy.GetPolicyInherited() && state.GetPolicyInherited()
+		policy.Retention, policy.PolicyChangeTime = max(policy.GetRetention(), state.GetRetention()), max(policy.GetPolicyChangeTime(), state.GetPolicyChangeTime())
+		policy.PolicyInherited = policy.GetPolicyInherited() && state.GetPolicyInherited() && shard.chain.policyUnknownSince.Load() == 0
 		for _, name := range state.GetLegalHolds() {
 			if !slices.Contains(policy.GetLegalHolds(), name) {
 				policy.LegalHolds = append(policy.LegalHolds, name)
@@ -48,9 +50,26 @@ func (a *Archive) InheritPolicy(ctx context.Context, policy *vaultpb.GetPolicyRe
 	return nil
 }
 
+// MayLackPolicyChange reports whether a shard is new, or its chain was not being written at changeTime, which is from another
+// node's clock. Objects from a backup look as if the node had been down since then.
+func (a *Archive) MayLackPolicyChange(changeTime int64) bool {
+	return slices.ContainsFunc(a.ListShards(), func(shard *Shard) bool {
+		return !shard.GetState().GetPolicyInherited() || changeTime+int64(clock.MaxSkew) >= shard.chain.policyUnknownSince.Load()
+	})
+}
+
+// CompletePolicyInheritance records that the shards have the policy of the other nodes.
+func (a *Archive) CompletePolicyInheritance(ctx context.Context) error {
+	for _, shard := range a.ListShards() {
+		shard.chain.policyUnknownSince.Store(0)
+	}
+	return a.InheritPolicy(ctx, &vaultpb.GetPolicyResponse{PolicyInherited: true})
+}
+
 // mergePolicy omits the holds that were released here, because policy may have been read before that release.
 func (s *Shard) mergePolicy(state *vaultpb.ShardState, policy *vaultpb.GetPolicyResponse) {
 	state.Retention, state.PolicyInherited = max(state.GetRetention(), policy.GetRetention()), state.GetPolicyInherited() || policy.GetPolicyInherited()
+	state.PolicyChangeTime = max(state.GetPolicyChangeTime(), policy.GetPolicyChangeTime())
 	for _, name := range policy.GetLegalHolds() {
 		if _, isReleased := s.releasedHolds.Load(name); !isReleased && !slices.Contains(state.GetLegalHolds(), name) {
 			state.LegalHolds = append(state.LegalHolds, name)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,7 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 		return nil, fmt.Errorf("open shard: %w", err)
 	}
 	shard := a.newShard(number, time.Unix(0, tail.newest.GetCreateTime()), tail.newest, tail.getLastNumber()+1)
+	shard.chain.policyUnknownSince.Store(cmp.Or(tail.newest.GetState().GetPolicyUnknownSince(), tail.newest.GetCreateTime()))
 	if err = shard.replayManifests(ctx); err == nil {
 		err = shard.recoverStaging(ctx)
 	}

@@ -3,6 +3,8 @@ package history
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -16,6 +18,9 @@ const (
 	requestRowOverhead    = 64
 )
 
+// EntryReader returns another copy's encoded entries with the sequences in [first, last], or fewer of them.
+type EntryReader func(ctx context.Context, first, last uint64) ([][]byte, error)
+
 type requestRow struct{ key, value []byte }
 
 func (r requestRow) getSize() int { return len(r.key) + len(r.value) + requestRowOverhead }
@@ -24,13 +29,10 @@ func (r requestRow) getSize() int { return len(r.key) + len(r.value) + requestRo
 // registry.RequestRetention of the last one, since no ID expires during an outage. The index has none, so it reads those
 // entries. It reads only the extent of sequence, because an earlier one can end in writes that a recovery lost, whose
 // repeat must take effect.
-func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, emit func(*Version) error) error {
-	rows, err := r.readRecentRequests(ctx, sequence)
-	if err != nil && ctx.Err() == nil {
-		// The rest of the state may be intact, and a recovery must not wait for these rows.
-		r.logger.Warn("could not read all recent request IDs, so a repeated write may take effect again", "error", err)
-	} else if err != nil {
-		return err
+func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, fallbacks []EntryReader, emit func(*Version) error) error {
+	rows, err := r.readRecentRequests(ctx, sequence, fallbacks)
+	if err != nil {
+		return fmt.Errorf("read recent request IDs: %w", err)
 	}
 	slices.SortFunc(rows, func(left, right requestRow) int { return bytes.Compare(left.key, right.key) })
 	for _, row := range slices.CompactFunc(rows, func(left, right requestRow) bool { return bytes.Equal(left.key, right.key) }) {
@@ -41,8 +43,8 @@ func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, emit f
 	return nil
 }
 
-// readRecentRequests returns the rows in commit order. With an error, it returns those that it has read.
-func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64) ([]requestRow, error) {
+// readRecentRequests returns the rows in commit order.
+func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallbacks []EntryReader) ([]requestRow, error) {
 	extent := findExtent(r.GetState(), sequence)
 	if extent == nil {
 		return nil, nil
@@ -59,14 +61,20 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64) ([]req
 	var rows []requestRow
 	for byteCount := 0; after < sequence; {
 		entries, err := r.ReadEntries(ctx, after+1)
+		if isDamage(err) || errors.Is(err, ErrNotCovered) {
+			entries, err = r.replaceLostEntries(ctx, after+1, fallbacks)
+		}
 		if err != nil {
-			return rows, err
+			return nil, err
 		}
 		entries = entries[:min(uint64(len(entries)), sequence-after)]
 		for _, encoded := range entries {
+			if encoded == nil {
+				continue
+			}
 			entry, err := logentry.Decode(encoded)
 			if err != nil {
-				return rows, err
+				return nil, err
 			}
 			for _, mutation := range entry.GetMutations() {
 				if mutation.GetType() == logentry.MutationType_MUTATION_TYPE_PUT && logentry.KindOf(mutation.GetKey()) == logentry.KindRequest {
@@ -80,4 +88,27 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64) ([]req
 		}
 	}
 	return rows, nil
+}
+
+// replaceLostEntries returns the rest of a lost frame, from the first of fallbacks whose entries have the indexed commit times.
+// If none has them, each entry is nil: the state is intact, and refusing it would lose every write since this frame.
+func (r *Reader) replaceLostEntries(ctx context.Context, first uint64, fallbacks []EntryReader) ([][]byte, error) {
+	frame, err := r.findFrame(first)
+	if err != nil {
+		return nil, err
+	}
+	commitTimes := frame.commitTimes[first-frame.firstSequence:]
+	last := first + uint64(len(commitTimes)) - 1
+	for _, readEntries := range fallbacks {
+		if entries, err := readEntries(ctx, first, last); err == nil && slices.EqualFunc(entries, commitTimes, hasCommitTime) {
+			return entries, nil
+		}
+	}
+	r.logger.Error("no reachable copy can read these entries, so a repeat of their requests may take effect again", "first_sequence", first, "last_sequence", last)
+	return make([][]byte, len(commitTimes)), ctx.Err()
+}
+
+func hasCommitTime(encoded []byte, commitTime int64) bool {
+	entry, err := logentry.Decode(encoded)
+	return err == nil && entry.GetCommitTime() == commitTime
 }
