@@ -20,8 +20,8 @@ by number too: with equal numbers the old chain's state was grafted on the new o
   signed as checked. Reads skip an unchecked one in favor of an earlier base, which costs nothing in this layout, and expiry ignores it. A
   background task compares it with the entries, and signs or rebuilds it. Discarding all of them instead would have doubled the storage for 14 days.
 
-**Still open.** If the history before a wrong image has expired, nothing in that copy contradicts it. That takes a comparison of state digests
-between copies. Until then, such a copy must be refilled.
+**Left open.** If the history before a wrong image has expired, nothing in that copy contradicts it. That takes a comparison of state digests
+between copies, which [was added later](bug-wrong-image-without-earlier-history.md).
 
 **Tests.** `TestRestoreFromAShardThatReturnedWithAnotherChain` (processes), and the tests in `history/chainidentity_test.go`.
 

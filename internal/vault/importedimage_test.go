@@ -1,7 +1,9 @@
 package vault_test
 
 import (
+	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"testing"
 
@@ -9,9 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/keyring"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
@@ -19,6 +24,13 @@ import (
 // openFirstShard stops a node and opens its history of shard 0.
 func (h *harness) openFirstShard(name string) *history.Shard {
 	h.stops[name]()
+	archive := h.openArchive(name)
+	h.Cleanup(func() { require.NoError(h, archive.Close()) })
+	return archive.ListShards()[0]
+}
+
+// openArchive opens the archive of a node that does not run.
+func (h *harness) openArchive(name string) *history.Archive {
 	node := h.configs[name]
 	keys, err := keyring.Load(node.KeysFile)
 	require.NoError(h, err)
@@ -27,27 +39,58 @@ func (h *harness) openFirstShard(name string) *history.Shard {
 		Keys: keys, FS: vfs.Default, Directory: node.DataDirectory, Clock: h.clock, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(h, err)
-	h.Cleanup(func() { require.NoError(h, archive.Close()) })
-	return archive.ListShards()[0]
+	return archive
+}
+
+var plantedKey = logentry.NameKey(logentry.KindAccount, "planted")
+
+// addStore must precede the start of every vault node.
+func (h *harness) addStore(name string) {
+	listener := listen(h)
+	h.cluster.Addresses[name] = listener.Addr().String()
+	h.cluster.Serve(h, h.certificates.IssueCredentials(h, pki.Identity{Role: pki.RoleNode, Name: name}), listener)
+}
+
+// requireArchivedStates stops a node, and compares each restorable state of shard 0 with the log.
+func (h *harness) requireArchivedStates(name string) {
+	shard := h.openFirstShard(name)
+	require.NotEmpty(h, shard.ListIntervals())
+	for _, interval := range shard.ListIntervals() {
+		for sequence := interval.FirstSequence; sequence <= interval.LastSequence; sequence++ {
+			h.cluster.UseLog(0, func(log *historytest.Log) {
+				require.True(h, maps.Equal(log.ComputeState(sequence), historytest.ReadState(h, shard, sequence)), "sequence=%d", sequence)
+			})
+		}
+	}
 }
 
 func TestOneStoreCannotPlantARowThroughTheImageAfterAGap(t *testing.T) {
-	h := prepareHarness(t, testShardCount, "a1")
-	h.write(10)
-	h.cluster.Truncate(0)
-	value, err := (&logentry.AccountRow{Uid: 1, CreatedSequence: 1}).MarshalVT()
-	require.NoError(t, err)
-	planted := &logentry.Row{Key: logentry.NameKey(logentry.KindAccount, "planted"), Value: value}
-	h.cluster.ForgeImageRows("a", planted)
-	h.start("a1")
-	h.waitUntilArchived("a1", gap{0, entriesMissing, 1, 10, true})
-
-	shard, isPlanted := h.openFirstShard("a1"), false
-	if shard.IsRestorable(10) {
-		_, isPlanted, err = shard.GetVersion(t.Context(), planted.GetKey(), 10)
-		require.NoError(t, err)
+	for _, forger := range []string{"a", "b"} {
+		for _, interveningEntryCount := range []int{0, 20} {
+			t.Run(fmt.Sprintf("forger=%s,intervening_entry_count=%d", forger, interveningEntryCount), func(t *testing.T) {
+				h := prepareHarness(t, testShardCount, "a1")
+				h.addStore("c")
+				h.write(40)
+				h.cluster.Truncate(0)
+				h.cluster.ForgeImageRows(forger, &logentry.Row{Key: plantedKey, Value: []byte{1}})
+				h.cluster.SetAfterImage(func(log *historytest.Log) {
+					for range interveningEntryCount {
+						log.Add(historytest.GenerateEntry(h.random, h.clock.Now().UnixNano()))
+					}
+				})
+				h.cluster.SetCut(func(store, _ string) bool { return store == "c" })
+				h.start("a1")
+				h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+					assert.Contains(t, fmt.Sprint(status.GetAlarms()), "different rows")
+				})
+				h.cluster.SetCut(nil)
+				h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+					assert.NotEmpty(t, status.GetShards()[0].GetRestorableIntervals())
+				})
+				h.requireArchivedStates("a1")
+			})
+		}
 	}
-	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.False(expected, isPlanted) })
 }
 
 func TestEmptyCopyArchivesTheNewestEpochFirst(t *testing.T) {

@@ -150,12 +150,15 @@ func TestGapStaysTemporaryWhileAnotherCopyMayHaveIt(t *testing.T) {
 }
 
 func TestStoreThatHasTheEntriesOfAGapIsNotAllowedToTruncateThem(t *testing.T) {
-	h := newHarness(t, "a1")
+	h := prepareHarness(t, testShardCount, "a1")
+	h.addStore("c")
+	h.start("a1")
 	h.write(10)
 	h.waitUntilArchived("a1")
 	h.stops["a1"]()
 	h.write(20)
 	h.cluster.TruncateStore("a", 0)
+	h.cluster.TruncateStore("c", 0)
 	h.cluster.SetCut(func(store, _ string) bool { return store == "b" })
 	h.start("a1")
 	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 30, false})
@@ -235,13 +238,16 @@ func TestForkStopsIngestUntilAnOperatorOpensAnEpoch(t *testing.T) {
 }
 
 func TestForkInsideAGapRaisesAnAlarmUntilAnOperatorOpensAnEpoch(t *testing.T) {
-	h := newHarness(t, "a1")
+	h := prepareHarness(t, testShardCount, "a1")
+	h.addStore("c")
+	h.start("a1")
 	h.write(10)
 	h.waitUntilArchived("a1")
 	h.stops["a1"]()
 	h.rewind(0, 5)
 	h.write(25)
 	h.cluster.TruncateStore("a", 0)
+	h.cluster.TruncateStore("c", 0)
 	h.cluster.SetCut(func(store, _ string) bool { return store == "b" })
 	h.start("a1")
 	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 30, false})

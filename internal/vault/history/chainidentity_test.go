@@ -2,15 +2,11 @@ package history_test
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/devtools/knownbug"
-	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
 
@@ -115,15 +111,4 @@ func TestWrongImageOfAnEarlierReleaseIsNeverReadAndIsRebuilt(t *testing.T) {
 		f.requireState(65)
 		f.requireIntact()
 	}
-}
-
-func TestWrongImageWhoseEarlierHistoryIsGoneIsNotRead(t *testing.T) {
-	f := newFixture(t, 1)
-	f.write(40)
-	require.NoError(t, f.shard.WriteUncheckedImage(t.Context(), yieldOnce(f.log.ComputeRows(20))))
-	f.reopen("/data/index", f.listFiles("segments")[0])
-	require.NoError(t, f.shard.CheckImages(t.Context()))
-	knownbug.ExpectFailure(t, func(expected assert.TestingT) {
-		assert.True(expected, !f.shard.IsRestorable(40) || maps.Equal(f.log.ComputeState(40), historytest.ReadState(t, f.shard, 40)))
-	})
 }

@@ -29,12 +29,7 @@ func (s *Shard) CheckImages(ctx context.Context) error {
 			s.logger.Error("rebuilding a wrong image", "sequence", image.GetPosition().GetSequence(), "commit_time", formatTime(image.GetPosition().GetCommitTime()))
 			err = s.rebuildImage(ctx, image)
 		} else if err == nil {
-			err = s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
-				for _, each := range state.GetImages() {
-					each.Checked = each.GetChecked() || each.GetId() == image.GetId()
-				}
-				return nil
-			})
+			err = s.ConfirmImage(ctx, image)
 		}
 		if err != nil {
 			return fmt.Errorf("check image: shard=%d sequence=%d: %w", s.number, image.GetPosition().GetSequence(), err)

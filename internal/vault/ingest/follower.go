@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
@@ -33,6 +31,9 @@ type follower struct {
 	// nextPermanentRetry and lastGapCount belong to the repair task.
 	nextPermanentRetry time.Duration
 	lastGapCount       int
+	// differingStores maps two stores' sorted names to the monotonic time before which no image is taken from them.
+	differingStores sync.Map
+	baseCheck       baseCheckState
 	// verifyTime belongs to the verification task.
 	verifyTime time.Duration
 
@@ -195,29 +196,16 @@ func (f *follower) takeImage(ctx context.Context) error {
 }
 
 func (f *follower) takeStoreImage(ctx context.Context) error {
-	replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber())
-	err := errNoReplica
-	var forkErr error
-	for _, replica := range replicas {
-		err = pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
-			return replica.Store.feed.ReadImage(ctx, &nodepb.SnapshotRequest{Shard: f.shard.GetNumber()})
-		}, f.shard.AddHeadImage)
-		if err == nil {
-			f.options.Logger.Warn("took an image from a store", "shard", f.shard.GetNumber(), "store", replica.Store.Name, "head", f.shard.GetHead().GetSequence())
-			f.needsImage.Store(false)
-			f.recordAdvance(replica.Store.Name)
-			return nil
-		}
-		if err = fmt.Errorf("take image: store=%s: %w", replica.Store.Name, err); !isSourceFailure(err) {
-			break
-		} else if errors.Is(err, history.ErrFork) {
-			forkErr = err
-		}
+	names, err := f.pullStoreImage(ctx, f.shard.AddHeadImage)
+	if errors.Is(err, history.ErrFork) {
+		return errors.Join(err, f.shard.SetHeadForked(ctx, true))
+	} else if err != nil {
+		return err
 	}
-	if forkErr != nil {
-		return errors.Join(forkErr, f.shard.SetHeadForked(ctx, true))
-	}
-	return err
+	f.options.Logger.Warn("took an image from a store", "shard", f.shard.GetNumber(), "stores", names, "head", f.shard.GetHead().GetSequence())
+	f.needsImage.Store(false)
+	f.recordAdvance(names[0])
+	return nil
 }
 
 func (f *follower) recordAdvance(source string) {

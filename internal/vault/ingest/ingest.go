@@ -108,6 +108,9 @@ func (g *Ingester) Run(ctx context.Context) {
 	tasks.Go(func() {
 		g.repeat(ctx, pollPeriod, func() { g.visitFollowers(ctx, "read epoch", (*follower).readArchivedEpoch) })
 	})
+	tasks.Go(func() {
+		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "check base image", (*follower).checkBaseImage) })
+	})
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
 	}

@@ -77,9 +77,27 @@ func (p *PeerServer) PullEntries(request *nodepb.PullEntriesRequest, stream grpc
 
 // ReadImage implements vaultpb.PeerServiceServer.
 func (p *PeerServer) ReadImage(request *vaultpb.ReadImageRequest, stream grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
+	shard, position, err := p.selectState(stream.Context(), request)
+	if err == nil {
+		err = sendImage(shard, position, stream)
+	}
+	return convertReadError(err)
+}
+
+// ComputeStateDigest implements vaultpb.PeerServiceServer.
+func (p *PeerServer) ComputeStateDigest(ctx context.Context, request *vaultpb.ReadImageRequest) (*vaultpb.StateDigest, error) {
+	shard, position, err := p.selectState(ctx, request)
+	if err != nil {
+		return nil, convertReadError(err)
+	}
+	digest, err := shard.ComputeStateDigest(ctx, position.GetSequence())
+	return &vaultpb.StateDigest{Position: position, Digest: digest[:]}, convertReadError(err)
+}
+
+func (p *PeerServer) selectState(ctx context.Context, request *vaultpb.ReadImageRequest) (*history.Shard, *logentry.Position, error) {
 	shard, err := p.Archive.GetShard(request.GetShard())
 	if err != nil {
-		return convertReadError(err)
+		return nil, nil, err
 	}
 	first, last := request.GetFirstSequence(), request.GetLastSequence()
 	if before := request.GetSequenceBeforeEpoch(); before != 0 {
@@ -91,21 +109,18 @@ func (p *PeerServer) ReadImage(request *vaultpb.ReadImageRequest, stream grpc.Se
 	}
 	for _, sequence := range candidates {
 		if sequence <= last && shard.IsRestorable(sequence) {
-			return convertReadError(sendImage(shard, sequence, stream))
+			position, err := shard.ReadPosition(ctx, sequence)
+			return shard, position, err
 		}
 	}
-	return convertReadError(history.ErrNotCovered)
+	return nil, nil, history.ErrNotCovered
 }
 
-func sendImage(shard *history.Shard, sequence uint64, stream grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
-	position, err := shard.ReadPosition(stream.Context(), sequence)
-	if err != nil {
-		return err
-	}
+func sendImage(shard *history.Shard, position *logentry.Position, stream grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
 	if err := stream.Send(&nodepb.SnapshotChunk{Position: position}); err != nil {
 		return err
 	}
-	for rows, err := range shard.ReadAllRows(stream.Context(), sequence) {
+	for rows, err := range shard.ReadAllRows(stream.Context(), position.GetSequence()) {
 		if err == nil {
 			err = stream.Send(&nodepb.SnapshotChunk{Rows: rows})
 		}

@@ -75,6 +75,9 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 	if c.targetSequence, err = shard.ResolveTime(ctx, target.UnixNano()); err != nil {
 		return nil, err
 	}
+	if err := shard.CheckDispute(c.targetSequence); err != nil {
+		return nil, newPreconditionError("%w", err)
+	}
 	var watermark logentry.WatermarkRow
 	if err := c.readRow(ctx, logentry.SingletonKey(logentry.KindWatermark), c.getLastSequence(), &watermark); err != nil {
 		return nil, err

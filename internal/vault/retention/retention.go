@@ -52,7 +52,11 @@ func FindOldestNeededImage(state *vaultpb.ShardState, now time.Time) *vaultpb.Im
 	var needed *vaultpb.Image
 	windowStart := now.UnixNano() - state.GetRetention()
 	for _, image := range state.GetImages() {
-		if !NeedsCheck(image) && max(image.GetCreateTime(), image.GetPosition().GetCommitTime()) <= windowStart {
+		// The later images may have been built on it, and its expiry would end the doubt about them.
+		if NeedsCheck(image) {
+			break
+		}
+		if max(image.GetCreateTime(), image.GetPosition().GetCommitTime()) <= windowStart {
 			needed = image
 		}
 	}

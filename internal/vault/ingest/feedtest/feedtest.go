@@ -2,10 +2,12 @@
 package feedtest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -42,6 +44,7 @@ type Cluster struct {
 	truncated    map[replica]uint64
 	isCut        func(store, copyName string) bool
 	forgedRows   map[string][]*logentry.Row
+	afterImage   func(*historytest.Log)
 	acknowledged map[acknowledgement]uint64
 	// reportedShardCounts overrides what a store describes, by its name.
 	reportedShardCounts map[string]uint32
@@ -106,6 +109,13 @@ func (c *Cluster) ForgeImageRows(store string, rows ...*logentry.Row) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.forgedRows = map[string][]*logentry.Row{store: rows}
+}
+
+// SetAfterImage makes each store pass the shard's log to use once it has read an image.
+func (c *Cluster) SetAfterImage(use func(*historytest.Log)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.afterImage = use
 }
 
 // SetCut makes a store fail the calls of a vault copy while isCut says so. Nil heals.
@@ -206,6 +216,10 @@ func (s *store) ReadImage(request *nodepb.SnapshotRequest, stream grpc.ServerStr
 		position = s.cluster.logs[request.GetShard()].GetHead()
 		rows = s.cluster.logs[request.GetShard()].ComputeRows(position.GetSequence())
 		rows = append(rows, s.cluster.forgedRows[s.credentials.Identity().Name]...)
+		slices.SortFunc(rows, func(left, right *logentry.Row) int { return bytes.Compare(left.GetKey(), right.GetKey()) })
+		if s.cluster.afterImage != nil {
+			s.cluster.afterImage(s.cluster.logs[request.GetShard()])
+		}
 		return nil
 	})
 	if err == nil {
