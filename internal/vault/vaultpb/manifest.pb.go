@@ -407,8 +407,12 @@ type ShardState struct {
 	PolicyChangeTime int64 `protobuf:"varint,22,opt,name=policy_change_time,json=policyChangeTime,proto3" json:"policy_change_time,omitempty"`
 	// Set from a start until the other copies have been asked for the policy changes after this time.
 	PolicyUnknownSince int64 `protobuf:"varint,23,opt,name=policy_unknown_since,json=policyUnknownSince,proto3" json:"policy_unknown_since,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The part of retention, in nanoseconds, that an operator's command has set.
+	ExtendedRetention int64 `protobuf:"varint,24,opt,name=extended_retention,json=extendedRetention,proto3" json:"extended_retention,omitempty"`
+	// The end of a gap that may hold whole epochs which another copy has. Zero if none.
+	SkippedEpochsEnd uint64 `protobuf:"varint,25,opt,name=skipped_epochs_end,json=skippedEpochsEnd,proto3" json:"skipped_epochs_end,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -598,6 +602,20 @@ func (x *ShardState) GetPolicyChangeTime() int64 {
 func (x *ShardState) GetPolicyUnknownSince() int64 {
 	if x != nil {
 		return x.PolicyUnknownSince
+	}
+	return 0
+}
+
+func (x *ShardState) GetExtendedRetention() int64 {
+	if x != nil {
+		return x.ExtendedRetention
+	}
+	return 0
+}
+
+func (x *ShardState) GetSkippedEpochsEnd() uint64 {
+	if x != nil {
+		return x.SkippedEpochsEnd
 	}
 	return 0
 }
@@ -1086,7 +1104,8 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x19\n" +
 	"\bimage_id\x18\a \x01(\x06R\aimageId\x12\x1f\n" +
 	"\vname_suffix\x18\b \x01(\tR\n" +
-	"nameSuffix\"\xb3\t\n" +
+	"nameSuffix\"\x90\n" +
+	"\n" +
 	"\n" +
 	"ShardState\x12\x1d\n" +
 	"\n" +
@@ -1117,7 +1136,9 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\x10policy_inherited\x18\x14 \x01(\bR\x0fpolicyInherited\x128\n" +
 	"\x18unmeasured_clock_advance\x18\x15 \x01(\x03R\x16unmeasuredClockAdvance\x12,\n" +
 	"\x12policy_change_time\x18\x16 \x01(\x03R\x10policyChangeTime\x120\n" +
-	"\x14policy_unknown_since\x18\x17 \x01(\x03R\x12policyUnknownSince\"\x95\x01\n" +
+	"\x14policy_unknown_since\x18\x17 \x01(\x03R\x12policyUnknownSince\x12-\n" +
+	"\x12extended_retention\x18\x18 \x01(\x03R\x11extendedRetention\x12,\n" +
+	"\x12skipped_epochs_end\x18\x19 \x01(\x04R\x10skippedEpochsEnd\"\x95\x01\n" +
 	"\rClockMismatch\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x1d\n" +

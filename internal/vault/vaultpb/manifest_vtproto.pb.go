@@ -366,6 +366,20 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedEpochsEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedEpochsEnd))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ExtendedRetention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtendedRetention))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.PolicyUnknownSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyUnknownSince))
 		i--
@@ -1254,6 +1268,12 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.PolicyUnknownSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PolicyUnknownSince))
+	}
+	if m.ExtendedRetention != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtendedRetention))
+	}
+	if m.SkippedEpochsEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedEpochsEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2887,6 +2907,44 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PolicyUnknownSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedRetention", wireType)
+			}
+			m.ExtendedRetention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtendedRetention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedEpochsEnd", wireType)
+			}
+			m.SkippedEpochsEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedEpochsEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5297,6 +5355,44 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PolicyUnknownSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedRetention", wireType)
+			}
+			m.ExtendedRetention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtendedRetention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedEpochsEnd", wireType)
+			}
+			m.SkippedEpochsEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedEpochsEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -121,9 +121,10 @@ type GetPolicyResponse struct {
 	// The retention in the node's configuration, which binds no other copy.
 	ConfiguredRetention int64 `protobuf:"varint,4,opt,name=configured_retention,json=configuredRetention,proto3" json:"configured_retention,omitempty"`
 	// The latest ShardState.policy_change_time of the node's shards.
-	PolicyChangeTime int64 `protobuf:"varint,5,opt,name=policy_change_time,json=policyChangeTime,proto3" json:"policy_change_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	PolicyChangeTime  int64 `protobuf:"varint,5,opt,name=policy_change_time,json=policyChangeTime,proto3" json:"policy_change_time,omitempty"`
+	ExtendedRetention int64 `protobuf:"varint,6,opt,name=extended_retention,json=extendedRetention,proto3" json:"extended_retention,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetPolicyResponse) Reset() {
@@ -187,6 +188,13 @@ func (x *GetPolicyResponse) GetConfiguredRetention() int64 {
 func (x *GetPolicyResponse) GetPolicyChangeTime() int64 {
 	if x != nil {
 		return x.PolicyChangeTime
+	}
+	return 0
+}
+
+func (x *GetPolicyResponse) GetExtendedRetention() int64 {
+	if x != nil {
+		return x.ExtendedRetention
 	}
 	return 0
 }
@@ -356,8 +364,11 @@ type ReadImageRequest struct {
 	// If set, it replaces the range: the source sends its first state above this sequence, provided that an operator
 	// has opened an epoch there or later.
 	SequenceBeforeEpoch uint64 `protobuf:"varint,4,opt,name=sequence_before_epoch,json=sequenceBeforeEpoch,proto3" json:"sequence_before_epoch,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, the source sends the first state of its newest epoch, provided that it has at least two epochs from first_sequence on,
+	// and that sequence has not expired.
+	NewestEpoch   bool `protobuf:"varint,5,opt,name=newest_epoch,json=newestEpoch,proto3" json:"newest_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadImageRequest) Reset() {
@@ -418,6 +429,13 @@ func (x *ReadImageRequest) GetSequenceBeforeEpoch() uint64 {
 	return 0
 }
 
+func (x *ReadImageRequest) GetNewestEpoch() bool {
+	if x != nil {
+		return x.NewestEpoch
+	}
+	return false
+}
+
 var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
@@ -426,14 +444,15 @@ const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\vStateDigest\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x12\n" +
-	"\x10GetPolicyRequest\"\xde\x01\n" +
+	"\x10GetPolicyRequest\"\x8d\x02\n" +
 	"\x11GetPolicyResponse\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vlegal_holds\x18\x02 \x03(\tR\n" +
 	"legalHolds\x12)\n" +
 	"\x10policy_inherited\x18\x03 \x01(\bR\x0fpolicyInherited\x121\n" +
 	"\x14configured_retention\x18\x04 \x01(\x03R\x13configuredRetention\x12,\n" +
-	"\x12policy_change_time\x18\x05 \x01(\x03R\x10policyChangeTime\"\xbf\x01\n" +
+	"\x12policy_change_time\x18\x05 \x01(\x03R\x10policyChangeTime\x12-\n" +
+	"\x12extended_retention\x18\x06 \x01(\x03R\x11extendedRetention\"\xbf\x01\n" +
 	"\x13CompareHeadsRequest\x12O\n" +
 	"\x05heads\x18\x01 \x03(\v29.tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntryR\x05heads\x1aW\n" +
 	"\n" +
@@ -450,12 +469,13 @@ const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"p\n" +
 	"\x12ShardClockMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12D\n" +
-	"\bmismatch\x18\x02 \x01(\v2(.tessaly.vault.internal.v1.ClockMismatchR\bmismatch\"\xa8\x01\n" +
+	"\bmismatch\x18\x02 \x01(\v2(.tessaly.vault.internal.v1.ClockMismatchR\bmismatch\"\xcb\x01\n" +
 	"\x10ReadImageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x122\n" +
-	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch2\x80\x04\n" +
+	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch\x12!\n" +
+	"\fnewest_epoch\x18\x05 \x01(\bR\vnewestEpoch2\x80\x04\n" +
 	"\vPeerService\x12o\n" +
 	"\fCompareHeads\x12..tessaly.vault.internal.v1.CompareHeadsRequest\x1a/.tessaly.vault.internal.v1.CompareHeadsResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12Z\n" +

@@ -146,6 +146,11 @@ func (m *GetPolicyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtendedRetention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtendedRetention))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PolicyChangeTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyChangeTime))
 		i--
@@ -423,6 +428,16 @@ func (m *ReadImageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestEpoch {
+		i--
+		if m.NewestEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SequenceBeforeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SequenceBeforeEpoch))
 		i--
@@ -503,6 +518,9 @@ func (m *GetPolicyResponse) SizeVT() (n int) {
 	}
 	if m.PolicyChangeTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PolicyChangeTime))
+	}
+	if m.ExtendedRetention != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtendedRetention))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -613,6 +631,9 @@ func (m *ReadImageRequest) SizeVT() (n int) {
 	}
 	if m.SequenceBeforeEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SequenceBeforeEpoch))
+	}
+	if m.NewestEpoch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -932,6 +953,25 @@ func (m *GetPolicyResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PolicyChangeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedRetention", wireType)
+			}
+			m.ExtendedRetention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtendedRetention |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1627,6 +1667,26 @@ func (m *ReadImageRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewestEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1964,6 +2024,25 @@ func (m *GetPolicyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PolicyChangeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedRetention", wireType)
+			}
+			m.ExtendedRetention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtendedRetention |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2659,6 +2738,26 @@ func (m *ReadImageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewestEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
