@@ -18,7 +18,11 @@ const (
 // a wait, so that the backlog stays with the caller. The poller's runners never wait: they limit themselves.
 func (g *Gateway) paceChecks(ctx context.Context, messageWork time.Duration, checkCount int) {
 	g.metrics.checkRate.countMessage(checkCount)
+	g.paceWork(ctx, messageWork+time.Duration(checkCount)*workPerToken)
+}
+
+func (g *Gateway) paceWork(ctx context.Context, work time.Duration) {
 	if pacer := g.admission.checks; pacer.IsPacing() && !grpcserver.IsOnRunner(ctx) {
-		pacer.Wait(messageWork + time.Duration(checkCount)*workPerToken)
+		pacer.Wait(work)
 	}
 }

@@ -115,8 +115,9 @@ type checkStream struct {
 	call    *grpcserver.Call
 	end     context.CancelCauseFunc
 	charge  *connlimit.Charge
-	// request belongs to receiveBatch, which reuses its lists.
+	// request and backlog belong to receiveBatch, which reuses the lists.
 	request tessalyv1.CheckStreamRequest
+	backlog checkBacklog
 
 	sendMutex sync.Mutex
 	isClosed  bool
@@ -196,9 +197,16 @@ func (s *checkStream) receiveBatch(ctx context.Context) error {
 	if err := validateCheckBatch(request); err != nil {
 		return err
 	}
-	s.gateway.paceChecks(ctx, workPerMessage, len(request.GetTokens()))
+	isAdmitted := s.backlog.admitMessage(s.call, s.gateway.options.Clock.Monotonic(), len(request.GetTokens()), s.gateway.admission.checks.IsPacing())
+	if isAdmitted {
+		s.gateway.paceChecks(ctx, workPerMessage, len(request.GetTokens()))
+	} else {
+		// A refusal reads no token.
+		s.gateway.metrics.checkRate.countMessage(len(request.GetTokens()))
+		s.gateway.paceWork(ctx, workPerMessage)
+	}
 	request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
-	err = s.serveBatch(ctx, request)
+	err = s.serveBatch(ctx, request, isAdmitted)
 	*request = tessalyv1.CheckStreamRequest{
 		Tokens: truncateForReuse(request.GetTokens()), Scopes: truncateForReuse(request.GetScopes()), Audiences: truncateForReuse(request.GetAudiences()),
 	}
@@ -240,11 +248,14 @@ func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requireme
 
 // serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
 // checks. If that must wait for a grant, it continues in a posted task, so later batches share it.
-// It then takes the lists out of request, which the caller may reuse.
-func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest) error {
+// It then takes the lists out of request, which the caller may reuse. Unless isAdmitted, every check is unavailable.
+func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, isAdmitted bool) error {
 	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
 	if err := s.acquireSlots(ctx, batch.slotCount); err != nil {
 		return err
+	}
+	if !isAdmitted {
+		return s.startChecks(batch, nil, errNotFresh)
 	}
 	sendTime := request.GetSendTimeUnixNanos()
 	attempt := tokenAttemptPool.Get().(*tokenAttempt)
@@ -291,7 +302,9 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 	buffers.responses = slices.Grow(buffers.responses[:0], len(tokens))[:len(tokens)]
 	message.CheckIds, message.Results = message.GetCheckIds()[:0], message.GetResults()[:0]
 	buffers.check.begin(s.gateway, access, batch.arrival, request.GetSendTimeUnixNanos())
-	buffers.prefetcher.begin(s.gateway.getShards(), tokens)
+	if accessErr == nil {
+		buffers.prefetcher.begin(s.gateway.getShards(), tokens)
+	}
 	for position, tokenString := range tokens {
 		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]
 		requirement := getRequirement(request, position)

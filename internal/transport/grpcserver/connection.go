@@ -35,6 +35,7 @@ const (
 var (
 	keepalivePing = [8]byte{1}
 	drainPing     = [8]byte{2}
+	markPing      = [8]byte{3}
 )
 
 type connectionState int
@@ -76,6 +77,8 @@ type connection struct {
 	// streams holds each call until its handler has returned.
 	streams      map[uint32]*stream
 	lastStreamID uint32
+	// awaitsMarkPing is true until the client has answered markPing.
+	awaitsMarkPing bool
 	// sendWindow is the connection's window, and streamSendWindow that of a new stream.
 	sendWindow, streamSendWindow int64
 	output                       output

@@ -237,6 +237,8 @@ func (c *connection) handlePing(frame *http2.PingFrame) {
 	defer c.mutex.Unlock()
 	if !frame.IsAck() {
 		c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
+	} else if frame.Data == markPing && c.awaitsMarkPing {
+		c.locateInputMarks()
 	} else if frame.Data == drainPing && c.state == stateDrainAnnounced {
 		c.state = stateDraining
 		c.output.addGoAway(c.lastStreamID, http2.ErrCodeNo)

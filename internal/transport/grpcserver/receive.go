@@ -88,6 +88,7 @@ func (s *stream) takeMessage() (receiveBuffer, error) {
 			return receiveBuffer{}, err
 		case available >= size:
 			taken := s.received.take(size)
+			s.mark.unreadBytes = max(s.mark.unreadBytes-size, 0)
 			s.extendWindow(0)
 			s.updateInputCharge()
 			return taken, nil

@@ -40,6 +40,7 @@ type stream struct {
 	// The connection's mutex guards the remaining fields.
 	received      receiveBuffer
 	receiveWindow int
+	mark          inputMark
 	// chargedInputBytes is the part of charge that is for received.
 	chargedInputBytes int
 	// maxUnreadBytes is zero unless LimitUnreadBytes has set it.

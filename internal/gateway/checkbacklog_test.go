@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/core/freshness"
+)
+
+// queuedStream is a stream whose caller sends a message every sendInterval, whatever the answers.
+type queuedStream struct {
+	backlog                               checkBacklog
+	sendInterval, now, sendTime, markTime time.Duration
+	maxServedDelay                        time.Duration
+	servedCount, refusedCount             int
+}
+
+func (s *queuedStream) AdvanceInputMark() bool {
+	if s.sendTime < s.markTime {
+		return false
+	}
+	s.markTime = s.now
+	return true
+}
+
+func (s *queuedStream) serveFor(duration time.Duration, isOverloaded bool) {
+	const serviceTime, refusalTime = 10 * time.Millisecond, time.Millisecond
+	for endTime := s.now + duration; s.now < endTime; s.sendTime += s.sendInterval {
+		if s.now = max(s.now, s.sendTime); s.backlog.admitMessage(s, s.now, 100, isOverloaded) {
+			s.now, s.servedCount, s.maxServedDelay = s.now+serviceTime, s.servedCount+1, max(s.maxServedDelay, s.now-s.sendTime)
+		} else {
+			s.now, s.refusedCount = s.now+refusalTime, s.refusedCount+1
+		}
+	}
+}
+
+func TestOverloadedStreamHasItsExcessRefusedAndTheRestServedInTime(t *testing.T) {
+	stream := &queuedStream{sendInterval: 5 * time.Millisecond}
+	stream.serveFor(time.Minute, true)
+	require.Less(t, stream.maxServedDelay, freshness.QueryTimeout)
+	require.Greater(t, stream.servedCount, 5000, "the capacity is 6000")
+
+	stream.sendInterval = 20 * time.Millisecond
+	stream.serveFor(3*time.Second, true)
+	stream.refusedCount = 0
+	stream.serveFor(time.Minute, true)
+	require.Zero(t, stream.refusedCount)
+}
+
+func TestBacklogIsServedAfterAPauseOrWithoutAnOverload(t *testing.T) {
+	paused := &queuedStream{sendInterval: 100 * time.Millisecond}
+	paused.serveFor(time.Second, true)
+	paused.now += 5 * time.Second
+	paused.serveFor(5*time.Second, true)
+	require.Zero(t, paused.refusedCount)
+
+	pipelined := &queuedStream{sendInterval: time.Millisecond}
+	pipelined.serveFor(time.Minute, false)
+	require.Zero(t, pipelined.refusedCount)
+}
