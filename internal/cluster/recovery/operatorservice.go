@@ -72,11 +72,11 @@ func (s *operatorService) GetRecovery(ctx context.Context, _ *tessalyv1.GetRecov
 func (m *Manager) waitForPeersTopology(ctx context.Context) (*nodepb.Topology, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*peerTimeout)
 	defer cancel()
-	answers, _ := m.inspectNodes(ctx, listNames(m.options.Topology.Get().Nodes))
+	answers, _ := m.inspectNodes(ctx, listNames(m.options.Topology.Get().GetNodes()))
 	for {
 		current := m.options.Topology.Get()
 		if !slices.ContainsFunc(answers, func(answer *nodepb.InspectGroupsResponse) bool { return answer.TopologyVersion > current.Version }) {
-			return current, nil
+			return current, m.checkOfferOutcome(answers)
 		}
 		if !waitForNextStep(ctx) {
 			return nil, apierror.New(reasonUnavailable, "topology_version=%d is older than that of a peer", current.Version)

@@ -26,6 +26,10 @@ func TestIsolatedDeciderStoresNoRecoveryAlone(t *testing.T) {
 	_, err := (&peerService{manager: m}).ReplaceTopology(t.Context(), &nodepb.ReplaceTopologyRequest{Topology: next, Recipients: []string{"b1", "c1"}})
 	require.ErrorContains(t, err, "none of nodes [b1 c1] has confirmed")
 	require.Nil(t, m.options.Topology.Get())
+	// Only the replies may have been lost.
+	_, err = m.waitForPeersTopology(t.Context())
+	require.ErrorContains(t, err, "may have started")
+	require.NoError(t, m.checkOfferOutcome(inventory{{Node: &nodepb.Node{Name: "b1"}}}))
 }
 
 func TestNodeThatWasPausedStoresNoOutdatedRecovery(t *testing.T) {

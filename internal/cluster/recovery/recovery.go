@@ -74,6 +74,8 @@ type Manager struct {
 	// savedReplicaCount counts the replicas that this process has saved as abandoned.
 	savedReplicaCount atomic.Uint64
 	lastMerge         atomic.Pointer[mergeResult]
+	// unconfirmedOffer is the last request for which offerTopology has heard from no recipient, or nil.
+	unconfirmedOffer atomic.Pointer[nodepb.ReplaceTopologyRequest]
 }
 
 // NewManager returns a manager that changes no replica until Run.

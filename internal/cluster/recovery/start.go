@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -161,23 +163,20 @@ func (m *Manager) inspectMembers(ctx context.Context, a *assessment, shardCount 
 // findLostGroups selects the groups that lack a quorum, and the shards whose history a witness contradicts.
 func (a *assessment) findLostGroups(withoutVault bool, isContradicted func(shard uint32) bool) error {
 	a.plan.MetadataLost = a.answers.isLost(placement.MetadataGroup, a.topology.Metadata, withoutVault)
-	needsVault := slices.ContainsFunc(a.answers, (*nodepb.InspectGroupsResponse).GetExpectsVault)
+	needsVault := !withoutVault && slices.ContainsFunc(a.answers, (*nodepb.InspectGroupsResponse).GetExpectsVault)
 	for shard, placed := range a.topology.Shards {
 		group := store.GetGroup(uint32(shard))
 		if !a.answers.isLost(group, placed, withoutVault) && !isContradicted(uint32(shard)) {
 			continue
 		}
 		survivor := a.answers.findSurvivor(group).GetNode()
-		if survivor == nil && withoutVault {
-			return apierror.New(reasonPrecondition, "shard=%d has no surviving replica, so it needs the vault", shard)
-		}
-		a.lostGroups[group], needsVault = placement.LostGroup{SurvivorID: survivor.GetStoreId()}, needsVault || survivor == nil
+		a.lostGroups[group] = placement.LostGroup{SurvivorID: survivor.GetStoreId(), AwaitsVault: needsVault || survivor == nil}
+		a.plan.AwaitsVault = a.plan.AwaitsVault || a.lostGroups[group].AwaitsVault
 		a.plan.Shards = append(a.plan.Shards, &tessalyv1.LostShard{Shard: uint32(shard), Survivor: survivor.GetName()})
 	}
-	a.plan.AwaitsVault = needsVault && !withoutVault && len(a.plan.Shards) > 0
-	for group, lost := range a.lostGroups {
-		lost.AwaitsVault = a.plan.AwaitsVault
-		a.lostGroups[group] = lost
+	hasSurvivor := func(lost *tessalyv1.LostShard) bool { return lost.Survivor != "" }
+	if withoutVault && len(a.plan.Shards) > 0 && !slices.ContainsFunc(a.plan.Shards, hasSurvivor) {
+		return apierror.New(reasonPrecondition, "shard=%d has no surviving replica, so it needs the vault", a.plan.Shards[0].Shard)
 	}
 	return nil
 }
@@ -238,5 +237,18 @@ func (m *Manager) offerTopology(ctx context.Context, request *nodepb.ReplaceTopo
 	if calls.Wait(); len(errs) == 0 || slices.Contains(errs, nil) {
 		return nil
 	}
+	m.unconfirmedOffer.Store(proto.CloneOf(request))
 	return fmt.Errorf("none of nodes %v has confirmed epoch=%d: %w", request.Recipients, request.Topology.GetVersion(), errs[0])
+}
+
+// checkOfferOutcome fails if the recipients of an offer may have stored it without this node, and none of them has answered since.
+func (m *Manager) checkOfferOutcome(answers inventory) error {
+	offer := m.unconfirmedOffer.Load()
+	isRecipient := func(answer *nodepb.InspectGroupsResponse) bool {
+		return slices.Contains(offer.GetRecipients(), answer.Node.GetName())
+	}
+	if epoch := offer.GetTopology().GetVersion(); m.options.Topology.Get().GetVersion() < epoch && !slices.ContainsFunc(answers, isRecipient) {
+		return apierror.New(reasonUnavailable, "nodes %v are unreachable, and may have started epoch=%d", offer.Recipients, epoch)
+	}
+	return nil
 }
