@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -213,7 +214,27 @@ func (r *run) trustOlderDisk() bool {
 	})
 	time.Sleep(drawDuration(time.Second, 3*time.Second))
 	bringBack()
-	return isServing
+	return isServing && r.waitForMerge()
+}
+
+// waitForMerge reports whether the returned stores have sent their revocations, and records that for the checkers.
+func (r *run) waitForMerge() bool {
+	event := &history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: "merge", IsMerge: true}}
+	isMerged := r.waitForRecovery() && r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		return pollUntilSuccess(ctx, func() error {
+			for _, store := range filter(r.servers, (*server).isStore) {
+				status, err := tessalyv1.NewClusterServiceClient(r.connections[store]).GetNodeStatus(ctx, new(tessalyv1.GetNodeStatusRequest))
+				if err != nil || strings.Contains(strings.Join(status.Problems, "; "), "abandoned replica") {
+					return errors.Join(err, fmt.Errorf("node=%s has problems=%q", store, status.GetProblems()))
+				}
+			}
+			return nil
+		})
+	})
+	if isMerged {
+		r.recorder.Add(event)
+	}
+	return isMerged
 }
 
 // lacksMovedReplica reports whether a replica has moved between the older stores since their snapshots, so that two disks of its
@@ -278,14 +299,18 @@ func (r *run) trustDuringMove() bool {
 			}
 		}()
 	case 2, 3, 4:
-		// That store is cut off between its plan and the installation, so only it knows of the epoch, and the others still commit in
+		// That store and one recipient are cut off between the plan and the installation, so only they know of the epoch, and the others still commit in
 		// the earlier one. Its calls to itself are slow, which leaves time for the cut.
 		const latency = 100 * time.Millisecond
+		isolated := []*server{returning[0], returning[len(returning)-1]}
+		if gateways := r.selectOthers(stores); len(gateways) > 0 {
+			isolated[1] = pick(gateways)
+		}
 		ownLink := returning[0].GetLink(returning[0].Machine)
 		ownLink.Latency += latency
 		time.AfterFunc(latency*3/2, func() {
 			ownLink.Latency -= latency
-			defer cutLinks(listLinksBetween(returning[:1], r.selectOthers(returning[:1])))()
+			defer cutLinks(listLinksBetween(isolated, r.selectOthers(isolated)))()
 			restart()
 			time.Sleep(drawDuration(2*time.Second, 4*time.Second))
 		})
