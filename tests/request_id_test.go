@@ -124,20 +124,62 @@ func TestRepeatOfAPartlyRefusedBatchKeepsItsOrder(t *testing.T) {
 
 func TestConcurrentRequestsWithOneIDAreNotBothExecuted(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 2})
-	names, duplicateCount := c.createAccountOnEveryShard(), 0
+	names, writers := c.createAccountOnEveryShard(), []*client.Client{c.openGatewayClient("a1"), c.openGatewayClient("b1")}
 	for round := range 20 {
 		var writes sync.WaitGroup
 		errs := make([]error, len(names))
 		for index, name := range names {
 			writes.Go(func() {
-				_, errs[index] = c.operator.Write(c.ctx, client.IssueToken{Account: name}, client.WithRequestID(fmt.Sprint("round-", round)))
+				_, errs[index] = writers[index*round%2].Write(c.ctx, client.IssueToken{Account: name}, client.WithRequestID(fmt.Sprint("round-", round)))
 			})
 		}
-		if writes.Wait(); errors.Join(errs...) == nil {
-			duplicateCount++
-		}
+		writes.Wait()
+		require.Contains(t, errs, nil)
+		require.ErrorContains(t, errors.Join(errs...), "a different request")
 	}
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Zero(t, duplicateCount) })
+}
+
+func TestRequestIDIsNotReusedWhileItsStoreIsSilent(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2}))
+	names, writer := c.createAccountOnEveryShard(), c.openGatewayClient("a1")
+	c.pinLeader(names[0], "c1")
+	c.pinLeader(names[1], "a1")
+	_, err := writer.Write(c.ctx, client.IssueToken{Account: names[0]}, client.WithRequestID("used"))
+	require.NoError(t, err)
+	require.NoError(t, c.PauseNode("c1"))
+	defer func() { require.NoError(t, c.ResumeNode("c1")) }()
+	_, err = writer.Write(c.ctx, client.IssueToken{Account: names[1]}, client.WithRequestID("used"))
+	require.ErrorContains(t, err, "a different request")
+}
+
+func TestRefusedRequestLeavesItsIDFree(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2}))
+	names, writer := c.createAccountOnEveryShard(), c.openWriter("app/", client.IssueToken{})
+	_, err := writer.Write(c.ctx, client.UpdateAccount{Name: names[0], Scopes: &[]string{"tessaly:read"}}, client.WithRequestID("refused"))
+	require.ErrorContains(t, err, "operator certificate")
+	if client.OutcomeOf(err) == client.OutcomeRejected {
+		_, err = writer.Write(c.ctx, client.IssueToken{Account: names[1]}, client.WithRequestID("refused"))
+		require.NoError(t, err)
+	}
+}
+
+func TestRepeatIsRecognizedAfterSomeOfItsRefusedSecretsAreImported(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{}))
+	writer := c.openWriter("payments/", client.IssueToken{})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	c.requireImport(client.ImportImported, describeImport(ledgerAccount, "before"))
+	batch := []client.Operation{client.CreateAccount{Name: "payments/other"}}
+	for _, secret := range []string{"before", "between", "never"} {
+		batch = append(batch, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)})
+	}
+	first, err := writer.WriteBatch(c.ctx, batch, client.WithRequestID("batch"))
+	require.ErrorContains(t, err, "operations[2]")
+	c.requireImport(client.ImportImported, describeImport(ledgerAccount, "between"))
+
+	repeated, _ := writer.WriteBatch(c.ctx, batch, client.WithRequestID("batch"))
+	require.Equal(t, first[:2], repeated[:2])
+	require.ErrorContains(t, repeated[2].Err, "is not revoked")
+	require.ErrorContains(t, repeated[3].Err, "without a prefix")
 }
 
 func TestRepeatIsRecognizedAfterItsRefusedSecretIsImported(t *testing.T) {

@@ -1,12 +1,14 @@
 package tests
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
@@ -86,9 +88,62 @@ func TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows(t *testing.T) {
 }
 
 func TestRevocationByTheDigestOfANativeTokenTakesEffectOrFails(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 1})
-	secret := c.createAccountWithToken(ledgerAccount).Token
-	_, err := c.operator.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)})
-	isValid := c.checkUntilAnswered(c.operator, secret).Valid
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, err == nil && isValid) })
+	c := startCluster(t, devcluster.Options{})
+	secrets := c.issueTokenOnEach(c.createAccountOnEveryShard())
+	revoker := c.openWriter("other/", client.IssueToken{})
+	_, err := callUntilAnswered(c, func() (client.WriteResult, error) {
+		return revoker.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secrets[0])})
+	})
+	require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
+	for _, secret := range secrets {
+		c.requireValid(secret)
+		require.NotZero(t, c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)}).AccountUID)
+		c.requireInvalid(secret, client.InvalidRevoked)
+	}
+}
+
+func TestRevocationByDigestIsUnknownUntilEveryShardIsSearched(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2, GatewaysPerZone: 1}))
+	names := c.createAccountOnEveryShard()
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	require.NoError(t, c.CutBothWays("gateway-a1", "c1"))
+	var secret string
+	for hasReachableDigest := false; !hasReachableDigest; {
+		secret = c.commitWrite(client.IssueToken{Account: names[1]}).Token
+		id, _ := token.IdentifySecret(secret)
+		hasReachableDigest = id.Digest().Slot().Shard(2) == 0
+	}
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1"))
+	revoke := func() (*tessalyv1.WriteResult, error) {
+		return service.RevokeToken(c.ctx, &tessalyv1.RevokeTokenRequest{RequestId: "revoke", ImportedSha256: client.ComputeSHA256(secret)})
+	}
+	_, err := revoke()
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
+	require.NoError(t, c.Heal())
+	_, err = callUntilAnswered(c, revoke)
+	require.NoError(t, err)
+	c.requireInvalid(secret, client.InvalidRevoked)
+}
+
+// Each first attempt has a little more time than the last, so that some end between the tombstone and the request's own entry.
+func TestRepeatedRevocationOfASecretReturnsItsFirstCommitTime(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1, GatewaysPerZone: 1}))
+	require.NoError(t, c.SetNetworkDelay("gateway-a1", 10*time.Millisecond))
+	stream, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")).WriteStream(c.ctx)
+	require.NoError(t, err)
+	for timeoutMillis, committedCount := uint32(10), 0; committedCount < 5; timeoutMillis += timeoutMillis / 10 {
+		requestID := fmt.Sprint("secret-", timeoutMillis)
+		id, _ := token.IdentifySecret(requestID)
+		revocation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{RequestId: requestID, TokenId: id.String()}}}
+		require.NoError(t, stream.Send(&tessalyv1.WriteStreamRequest{Calls: []*tessalyv1.WriteCall{{Operation: revocation, TimeoutMillis: timeoutMillis}}}))
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		if first := response.GetReplies()[0].GetResult(); first.GetError() == nil {
+			repeated, err := c.operator.Write(c.ctx, client.RevokeToken{TokenID: id.String()}, client.WithRequestID(requestID))
+			require.NoError(t, err)
+			require.Equal(t, first.GetCommitTime().AsTime(), repeated.CommitTime)
+			committedCount++
+		}
+	}
 }

@@ -88,7 +88,11 @@ func (app *application) resolveTokenID(ctx context.Context, argument string) (st
 
 // revokeSecrets revokes each digest, and fails unless a token has one of them.
 func revokeSecrets(ctx context.Context, registryClient *client.Client, digests []string, options ...client.WriteOption) (client.WriteResult, error) {
-	revocations := convertAll(digests, func(digest string) client.Operation { return client.RevokeImportedToken{SHA256: digest} })
+	revocations := convertAll(digests, func(text string) client.Operation {
+		// The secret is not a native token, so its digest ID spares the search of every shard for one.
+		digest, _ := token.ParseSHA256(text) // It is a result of client.ComputeSHA256.
+		return client.RevokeToken{TokenID: digest.ID().String()}
+	})
 	results, err := registryClient.WriteBatch(ctx, revocations, options...)
 	var revoked client.WriteResult
 	for _, result := range results {

@@ -68,6 +68,7 @@ func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
 		AuthorizationDeadline:  p.authorization.computeDeadline(),
 		RequestId:              p.write.requestID,
 		Fingerprint:            p.write.fingerprint,
+		UnresolvedSecrets:      s.unresolvedSecrets,
 		Operations:             p.operations,
 		ArrivalTime:            s.arrival.computeTime(p.shard.number),
 		ArrivalTopologyVersion: s.arrival.computeTopologyVersion(),

@@ -73,10 +73,11 @@ type Gateway struct {
 	revocations revocationLimiter
 	prober      prober
 
-	metrics      *metrics
-	health       *healthPublisher
-	writeWorkers workerPool
-	accessCache  accessCache
+	metrics        *metrics
+	health         *healthPublisher
+	writeWorkers   workerPool
+	accessCache    accessCache
+	digestSearcher digestSearcher
 	// draining is closed by DrainWriteStreams.
 	draining chan struct{}
 }

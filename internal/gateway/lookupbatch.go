@@ -13,8 +13,8 @@ import (
 // lookupBatch is one call of FindRequestID. Admission bounds its size.
 type lookupBatch struct {
 	request nodepb.FindRequestIDRequest
-	// isReused is set before finished is closed, and is empty if the store has not answered.
-	isReused []bool
+	// response is set before finished is closed, and is nil if the store has not answered.
+	response *nodepb.FindRequestIDResponse
 	finished chan struct{}
 }
 
@@ -32,38 +32,63 @@ type queuedLookup struct {
 	index int
 }
 
-// waitForResult returns false if the store fails or ctx ends.
-func (q queuedLookup) waitForResult(ctx context.Context) (isReused bool) {
+// waitForResult adds the answer to result. It returns false if the store fails or ctx ends.
+func (q queuedLookup) waitForResult(ctx context.Context, result *lookupResult) (isAnswered bool) {
 	select {
 	case <-q.batch.finished:
 	case <-ctx.Done():
 	}
 	select {
 	case <-q.batch.finished:
-		return q.index < len(q.batch.isReused) && q.batch.isReused[q.index]
 	default:
 		return false
 	}
+	response := q.batch.response
+	isSet := func(flags []bool) bool { return q.index < len(flags) && flags[q.index] }
+	if isSet(response.GetReused()) && len(result.unresolvedSecrets) == 0 {
+		result.isReused, result.unresolvedSecrets = true, response.GetUnresolvedSecrets()[uint32(q.index)]
+	}
+	result.isContended = result.isContended || isSet(response.GetContended())
+	return response != nil
 }
 
-// queueLookup has the session's store search at least the given shards, which are in ascending order. It does not wait.
+// queueLookup has the session's store search at least the given shards. It does not wait.
 func (s *session) queueLookup(lookup *nodepb.RequestLookup, shards []uint32) queuedLookup {
-	queue := &s.lookups
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if queue.next == nil {
-		queue.next = &lookupBatch{finished: make(chan struct{})}
-	}
-	request := &queue.next.request
+	s.lookups.mutex.Lock()
+	defer s.lookups.mutex.Unlock()
+	batch := s.openLookupBatch()
+	request := &batch.request
 	if !slices.Equal(request.Shards, shards) {
 		request.Shards = slices.Compact(slices.Sorted(slices.Values(append(request.Shards, shards...))))
 	}
 	request.Lookups = append(request.Lookups, lookup)
+	return queuedLookup{batch: batch, index: len(request.Lookups) - 1}
+}
+
+// queueRelease ends the reservation that lookup has asked for. It does not wait.
+func (s *session) queueRelease(lookup *nodepb.RequestLookup) {
+	s.lookups.mutex.Lock()
+	defer s.lookups.mutex.Unlock()
+	request := &s.openLookupBatch().request
+	if index := slices.Index(request.Lookups, lookup); index >= 0 {
+		// The look-up has timed out unsent, and the store would take the release first.
+		request.Lookups[index] = new(nodepb.RequestLookup)
+	} else {
+		request.Releases = append(request.Releases, lookup)
+	}
+}
+
+// openLookupBatch returns the batch that is sent next. It requires s.lookups.mutex.
+func (s *session) openLookupBatch() *lookupBatch {
+	queue := &s.lookups
+	if queue.next == nil {
+		queue.next = &lookupBatch{finished: make(chan struct{})}
+	}
 	if !queue.isSending {
 		queue.isSending = true
 		go s.sendLookups()
 	}
-	return queuedLookup{batch: queue.next, index: len(request.Lookups) - 1}
+	return queue.next
 }
 
 // takeBatch returns nil if there is none, after which the caller must stop sending.
@@ -77,14 +102,14 @@ func (q *lookupQueue) takeBatch() (batch *lookupBatch) {
 func (s *session) sendLookups() {
 	for batch := s.lookups.takeBatch(); batch != nil; batch = s.lookups.takeBatch() {
 		startTime := time.Now()
-		batch.isReused = s.callFindRequestID(&batch.request)
+		batch.response = s.callFindRequestID(&batch.request)
 		close(batch.finished)
 		time.Sleep(lookupInterval - time.Since(startTime))
 	}
 }
 
 // callFindRequestID returns nil if the call fails, or once the store has become silent.
-func (s *session) callFindRequestID(request *nodepb.FindRequestIDRequest) []bool {
+func (s *session) callFindRequestID(request *nodepb.FindRequestIDRequest) *nodepb.FindRequestIDResponse {
 	client, err := s.dial(transport.LaneRequest)
 	if err != nil || !s.mayAnswerLookups() {
 		return nil
@@ -97,7 +122,7 @@ func (s *session) callFindRequestID(request *nodepb.FindRequestIDRequest) []bool
 		}
 	}).Stop()
 	response, _ := client.FindRequestID(ctx, request) // A write does not depend on the stores of other shards.
-	return response.GetReused()
+	return response
 }
 
 func (s *session) mayAnswerLookups() bool { return s.isResponsive() || s.findLocalStore() != nil }

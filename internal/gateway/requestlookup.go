@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -19,24 +23,71 @@ const (
 	requestLookupTimeout = time.Second
 	// lookupInterval is the shortest time between two calls with look-ups to one store.
 	lookupInterval = 2 * time.Millisecond
+	// A request whose ID another has reserved tries again after a random delay, whose bound doubles between these.
+	minReservationDelay = 4 * time.Millisecond
+	maxReservationDelay = 4 * time.Second
 )
+
+// requestIDReservation is what an attempt has asked the stores to reserve. The zero value is none.
+type requestIDReservation struct {
+	lookup *nodepb.RequestLookup
+	stores []*session
+}
+
+// release does not wait.
+func (r *requestIDReservation) release() {
+	for _, store := range r.stores {
+		store.queueRelease(r.lookup)
+	}
+	*r = requestIDReservation{}
+}
+
+// mayHaveRequestRow is false if the results show that no shard has stored anything for this attempt.
+func mayHaveRequestRow(results []*tessalyv1.WriteResult) bool {
+	return slices.ContainsFunc(results, func(result *tessalyv1.WriteResult) bool {
+		switch result.GetError().GetReason() {
+		case tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+			tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED:
+			return false
+		default:
+			return true
+		}
+	})
+}
 
 // checkRequestID rejects a request whose ID another request has used on any shard. A shard knows only the requests that
 // it has evaluated. See journal/bug-request-id-reused-across-shards.md.
 func (c *writeCall) checkRequestID() error {
-	if !c.needsLookup {
+	if reserved := c.idReservation.lookup; !c.needsLookup || reserved != nil && reserved.GetFingerprint() == c.fingerprint {
 		return nil
 	} else if !c.mayWait {
 		return errMustWait
 	}
-	c.needsLookup = false
 	if c.operations[0].GetRevokePrefix() != nil && !requestid.IsGenerated(c.requestID) {
-		return c.lookUpAtEveryLeader()
+		if err := c.lookUpAtEveryLeader(); err != nil {
+			return err
+		}
 	}
-	if c.findOtherFingerprint(c.fingerprint) {
-		return registry.NewRequestIDReusedError(c.requestID)
+	return c.reserveRequestID()
+}
+
+// reserveRequestID succeeds if no store that answers has the ID for another request, so of two requests that reach a common
+// store at most one proceeds. A reservation alone rejects nothing, since its request may still be refused.
+func (c *writeCall) reserveRequestID() error {
+	lookup := c.buildLookup(c.fingerprint)
+	lookup.Reserve = true
+	c.idReservation.release()
+	for delay := minReservationDelay; ; delay *= 2 {
+		found := c.lookUpRequestID(lookup)
+		if c.idReservation = (requestIDReservation{lookup, found.stores}); !found.isReused && !found.isContended {
+			return nil
+		}
+		if c.idReservation.release(); found.isReused {
+			return registry.NewRequestIDReusedError(c.requestID)
+		} else if delay > maxReservationDelay || !wakeup.Sleep(c.ctx, rand.N(delay)) {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "request_id=%q is in use by a different request, whose outcome is not known yet", c.requestID)
+		}
 	}
-	return nil
 }
 
 func (c *writeCall) buildLookup(fingerprint uint64) *nodepb.RequestLookup {
@@ -44,25 +95,65 @@ func (c *writeCall) buildLookup(fingerprint uint64) *nodepb.RequestLookup {
 }
 
 // findOtherFingerprint reports whether a shard has the request ID with another fingerprint.
-// It disregards a store that fails, so that a write depends only on its own shards.
 func (c *writeCall) findOtherFingerprint(fingerprint uint64) bool {
-	var stores []*session
-	shardsByStore := make(map[*session][]uint32)
-	for _, target := range c.gateway.getShards() {
-		for _, replica := range c.gateway.listNewestReplicas(target) {
-			if shardsByStore[replica] == nil {
-				stores = append(stores, replica)
-			}
-			shardsByStore[replica] = append(shardsByStore[replica], target.number)
+	return c.lookUpRequestID(c.buildLookup(fingerprint)).isReused
+}
+
+// lookupResult combines the stores' answers to one look-up.
+type lookupResult struct {
+	isReused, isContended bool
+	// unresolvedSecrets is that of the row which has set isReused.
+	unresolvedSecrets []byte
+	// stores has an element for each time that a store was asked.
+	stores []*session
+}
+
+// lookUpRequestID asks every responsive store, and then the other replicas of the shards of those that have not answered. It
+// disregards the remaining failures, so that a write depends only on its own shards.
+func (c *writeCall) lookUpRequestID(lookup *nodepb.RequestLookup) (result lookupResult) {
+	shards, shardsByStore := c.gateway.getShards(), make(map[uint64][]uint32)
+	for storeID, store := range c.gateway.getSessions() {
+		if store.mayAnswerLookups() {
+			shardsByStore[storeID] = nil
 		}
 	}
+	for _, target := range shards {
+		for _, replica := range c.gateway.listNewestReplicas(target) {
+			shardsByStore[replica.storeID] = append(shardsByStore[replica.storeID], target.number)
+		}
+	}
+	failedStores, remaining := c.askStores(lookup, shardsByStore, &result), make(map[uint64][]uint32)
+	for _, storeID := range failedStores {
+		for _, number := range shardsByStore[storeID] {
+			for _, replica := range c.gateway.listReplicas(shards[number]) {
+				if !slices.Contains(failedStores, replica.storeID) {
+					remaining[replica.storeID] = append(remaining[replica.storeID], number)
+				}
+			}
+		}
+	}
+	if len(remaining) > 0 {
+		c.askStores(lookup, remaining, &result)
+	}
+	return result
+}
+
+// askStores adds the answers to result, and returns the IDs of the stores that gave none.
+func (c *writeCall) askStores(lookup *nodepb.RequestLookup, shardsByStore map[uint64][]uint32, result *lookupResult) (failedStores []uint64) {
 	ctx, cancel := context.WithTimeout(c.ctx, requestLookupTimeout)
 	defer cancel()
-	lookup, queued := c.buildLookup(fingerprint), make([]queuedLookup, len(stores))
-	for index, store := range stores {
-		queued[index] = store.queueLookup(lookup, shardsByStore[store])
+	queued := make(map[uint64]queuedLookup, len(shardsByStore))
+	for storeID, store := range c.gateway.getSessions() {
+		if shards, isAsked := shardsByStore[storeID]; isAsked {
+			queued[storeID], result.stores = store.queueLookup(lookup, shards), append(result.stores, store)
+		}
 	}
-	return slices.ContainsFunc(queued, func(pending queuedLookup) bool { return pending.waitForResult(ctx) })
+	for storeID, pending := range queued {
+		if !pending.waitForResult(ctx, result) {
+			failedStores = append(failedStores, storeID)
+		}
+	}
+	return failedStores
 }
 
 // listNewestReplicas returns the shard's leader or, without a responsive one, every responsive replica.

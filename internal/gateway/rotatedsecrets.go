@@ -3,7 +3,6 @@ package gateway
 import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/index"
 )
@@ -49,12 +48,6 @@ func (g *Gateway) mayBeImported(id token.ID) bool {
 	return record.Facts.MayBeImported()
 }
 
-func (c *writeCall) revokeID(id token.ID) error {
-	revocation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{TokenId: id.String()}}}
-	_, err := selectOnlyResult(c.sendIdempotent(c.ctx, []*tessalyv1.Operation{revocation}, []registry.Prepared{{Slot: id.Slot()}}))
-	return err
-}
-
 // checkRotatedSecret asks the token's shard whether it is imported, which an index that is loading or behind cannot tell.
 // A tombstone says nothing about a native token: anyone can derive the digest from its public ID.
 func (c *writeCall) checkRotatedSecret(id token.ID, hasTombstone bool) error {
@@ -62,7 +55,8 @@ func (c *writeCall) checkRotatedSecret(id token.ID, hasTombstone bool) error {
 	case !times.GetImported():
 		return ignoreTokenRejection(err)
 	case hasTombstone:
-		return c.revokeID(id)
+		_, err := selectOnlyResult(c.revokeIDs(id))
+		return err
 	default:
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the secret of token_id=%s predates a recovery whose loss no operator has accepted", id)
 	}

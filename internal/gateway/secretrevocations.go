@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math/big"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,9 +20,16 @@ type secretRevocation struct {
 	digestID token.ID
 	// index is that of the operation in its request.
 	index int
+	// mayBeNative is false if the caller has sent a digest ID, which it derives from a secret that it has seen.
+	mayBeNative bool
+	// isWritten is set with hasTombstone if this call has committed the tombstone.
+	hasTombstone, isWritten bool
+	// nativeUID and nativeErr are the result of revokeNativeTokens.
+	nativeUID uint64
+	nativeErr error
 }
 
-func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []secretRevocation) {
+func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []*secretRevocation) {
 	for index, operation := range operations {
 		request := operation.GetRevokeToken()
 		if request == nil {
@@ -27,7 +37,7 @@ func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []sec
 		}
 		// PrepareOperation reports an error.
 		if digestID, err := registry.SelectTokenID(request.GetTokenId(), request.GetImportedSha256()); err == nil && digestID.IsDigestID() {
-			revocations = append(revocations, secretRevocation{request, digestID, index})
+			revocations = append(revocations, &secretRevocation{request: request, digestID: digestID, index: index, mayBeNative: request.GetImportedSha256() != ""})
 		}
 	}
 	return revocations
@@ -35,7 +45,7 @@ func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []sec
 
 // resolveSecrets rewrites each revocation to name the imported token's ID, if the secret has an alias, and otherwise
 // its digest ID. It returns the latter. A stale alias may be one that a recovery lost, so each needs a proof.
-func (g *Gateway) resolveSecrets(ctx context.Context, revocations []secretRevocation) (unresolved []secretRevocation, err error) {
+func (g *Gateway) resolveSecrets(ctx context.Context, revocations []*secretRevocation) (unresolved []*secretRevocation, err error) {
 	digests := make([]token.Digest, len(revocations))
 	for position, revocation := range revocations {
 		digests[position] = revocation.digestID.Digest()
@@ -46,31 +56,49 @@ func (g *Gateway) resolveSecrets(ctx context.Context, revocations []secretRevoca
 		if !alias.Exists || alias.HasTombstone {
 			id, unresolved = revocation.digestID, append(unresolved, revocation)
 		}
-		revocation.request.TokenId, revocation.request.ImportedSha256 = id.String(), ""
+		revocation.request.TokenId, revocation.request.ImportedSha256, revocation.hasTombstone = id.String(), "", alias.HasTombstone
 	}
 	return unresolved, err
 }
 
-// matchEarlierResolution undoes resolveSecrets if an earlier attempt of the batch was refused its tombstones, and the secrets have
+// matchEarlierResolution undoes resolveSecrets where an earlier attempt of the batch was refused a tombstone, and the secret has
 // been imported since. The shards recognize the repeat only in that form. An operator is refused none.
-func (c *writeCall) matchEarlierResolution(revocations []secretRevocation) {
-	if len(c.operations) == 1 || !c.hasSuppliedID || c.principal.GetOperator() || !c.findOtherFingerprint(registry.ComputeFingerprint(c.operations)) {
+func (c *writeCall) matchEarlierResolution() {
+	if len(c.operations) == 1 || !c.hasSuppliedID || c.principal.GetOperator() {
 		return
 	}
-	resolvedIDs := make([]string, len(revocations))
-	for position, revocation := range revocations {
-		resolvedIDs[position], revocation.request.TokenId = revocation.request.TokenId, revocation.digestID.String()
+	earlier := c.lookUpRequestID(c.buildLookup(registry.ComputeFingerprint(c.operations)))
+	if !earlier.isReused {
+		return
+	}
+	resolvedIDs, unresolved := make([]string, len(c.secrets)), new(big.Int).SetBytes(earlier.unresolvedSecrets)
+	for position, revocation := range c.secrets {
+		// A row of an earlier release lists none.
+		if resolvedIDs[position] = revocation.request.GetTokenId(); unresolved.Sign() == 0 || unresolved.Bit(revocation.index) == 1 {
+			revocation.request.TokenId = revocation.digestID.String()
+		}
 	}
 	if c.findOtherFingerprint(registry.ComputeFingerprint(c.operations)) {
-		for position, revocation := range revocations {
+		for position, revocation := range c.secrets {
 			revocation.request.TokenId = resolvedIDs[position]
 		}
 	}
 }
 
+// encodeUnresolvedSecrets returns nodepb.WriteRequest.unresolved_secrets.
+func encodeUnresolvedSecrets(revocations []*secretRevocation) []byte {
+	var unresolved big.Int
+	for _, revocation := range revocations {
+		if revocation.request.GetTokenId() == revocation.digestID.String() {
+			unresolved.SetBit(&unresolved, revocation.index, 1)
+		}
+	}
+	return unresolved.Bytes()
+}
+
 // validateBeforeTombstones runs every check that can reject the request as a whole, because the tombstones of its
 // unresolved secrets commit before the rest of it.
-func (c *writeCall) validateBeforeTombstones(unresolved []secretRevocation) error {
+func (c *writeCall) validateBeforeTombstones(unresolved []*secretRevocation) error {
 	// The fingerprint may change once more, and needs the operations unprepared.
 	copies := proto.CloneOf(&tessalyv1.BatchWriteRequest{Operations: c.operations}).GetOperations()
 	prepared, err := c.prepareOperations(copies, c.gateway.readWriteTime())
@@ -97,43 +125,109 @@ func (c *writeCall) validateBeforeTombstones(unresolved []secretRevocation) erro
 // settleSecrets writes the tombstone of each secret or, if the shard has its alias, rewrites the revocation to name the
 // imported token. Either fact is permanent, so every attempt of a request then sends the same operations. A tombstone that
 // is refused stays in the request, and is refused there again.
-func (c *writeCall) settleSecrets(revocations []secretRevocation) error {
-	operations, prepared := make([]*tessalyv1.Operation, len(revocations)), make([]registry.Prepared, len(revocations))
-	for position, revocation := range revocations {
-		tombstone := &tessalyv1.RevokeTokenRequest{TokenId: revocation.digestID.String()}
-		operations[position], prepared[position].Slot = &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: tombstone}}, revocation.digestID.Slot()
+func (c *writeCall) settleSecrets(unresolved []*secretRevocation) error {
+	var revocations, imported []*secretRevocation
+	var digestIDs []token.ID
+	for _, revocation := range unresolved {
+		if !revocation.hasTombstone {
+			revocations, digestIDs = append(revocations, revocation), append(digestIDs, revocation.digestID)
+		}
 	}
-	results, err := c.sendIdempotent(c.ctx, operations, prepared)
-	var imported []secretRevocation
-	c.tombstoneResults = make(map[int]*tessalyv1.WriteResult)
+	results, err := c.revokeIDs(digestIDs...)
 	for position, result := range results {
-		switch result.GetError().GetReason() {
+		switch revocation := revocations[position]; result.GetError().GetReason() {
 		case tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED:
-			c.tombstoneResults[revocations[position].index] = result
+			revocation.hasTombstone, revocation.isWritten = true, true
 		case tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
 			return apierror.FromProto(result.GetError())
 		case tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED:
 			err = apierror.FromProto(result.GetError())
 		case tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS:
-			imported = append(imported, revocations[position])
+			imported = append(imported, revocation)
 		default:
 		}
 	}
-	if err == nil {
-		_, err = c.gateway.resolveSecrets(c.ctx, imported)
+	if err != nil || len(imported) == 0 {
+		return err
+	}
+	if _, err = c.gateway.resolveSecrets(c.ctx, imported); err == nil {
+		c.matchEarlierResolution()
 	}
 	return err
 }
 
-// reportTombstones keeps a request from being reported as rejected where its tombstones have committed.
-func (c *writeCall) reportTombstones(results []*tessalyv1.WriteResult, err error) error {
-	if err != nil && len(c.tombstoneResults) > 0 {
-		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "only the revocations of secrets have taken effect; repeat the request: %v", err)
+// revokeIDs revokes IDs ahead of the request, and returns one result for each.
+func (c *writeCall) revokeIDs(ids ...token.ID) ([]*tessalyv1.WriteResult, error) {
+	operations, prepared := make([]*tessalyv1.Operation, len(ids)), make([]registry.Prepared, len(ids))
+	for position, id := range ids {
+		revocation := &tessalyv1.RevokeTokenRequest{TokenId: id.String()}
+		operations[position], prepared[position].Slot = &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: revocation}}, id.Slot()
 	}
-	for index, committed := range c.tombstoneResults {
-		if results[index].GetError() != nil {
-			results[index] = committed
+	return c.sendIdempotent(c.ctx, operations, prepared)
+}
+
+// revokeNativeTokens revokes every token whose digest has a tombstone of this request, which the check of a native token
+// does not read. A failure affects only the operations that it concerns.
+func (c *writeCall) revokeNativeTokens() {
+	var revocations []*secretRevocation
+	var digests []token.Digest
+	for _, revocation := range c.secrets {
+		if revocation.hasTombstone && revocation.mayBeNative {
+			revocations, digests = append(revocations, revocation), append(digests, revocation.digestID.Digest())
 		}
 	}
-	return err
+	if len(digests) == 0 {
+		return
+	}
+	matches, searchErr := c.gateway.digestSearcher.findTokens(c.ctx, &c.gateway.router, digests)
+	var ids []token.ID
+	firstPositions := make(map[token.Digest]int)
+	for _, digest := range digests {
+		if _, isRepeated := firstPositions[digest]; !isRepeated {
+			firstPositions[digest], ids = len(ids), append(ids, matches[digest]...)
+		}
+	}
+	results, err := c.revokeIDs(ids...)
+	if err != nil {
+		results = buildFailedResults(err, len(ids))
+	}
+	for position, revocation := range revocations {
+		digest := digests[position]
+		revocation.nativeErr = searchErr
+		for _, result := range results[firstPositions[digest]:][:len(matches[digest])] {
+			revocation.nativeUID = max(revocation.nativeUID, result.GetAccountUid())
+			revocation.nativeErr = cmp.Or(revocation.nativeErr, apierror.FromProto(result.GetError()))
+		}
+	}
+}
+
+// reportSecrets accounts for what has happened ahead of the request. It reports no commit that the request's own row lacks,
+// because a repeat would then return another result.
+func (c *writeCall) reportSecrets(results []*tessalyv1.WriteResult, err error) error {
+	if err != nil {
+		if slices.ContainsFunc(c.secrets, (*secretRevocation).hasEffect) {
+			return newIncompleteRevocationError(err)
+		}
+		return err
+	}
+	for _, revocation := range c.secrets {
+		switch failure := cmp.Or(apierror.FromProto(results[revocation.index].GetError()), revocation.nativeErr); {
+		case failure == nil:
+			results[revocation.index].AccountUid = cmp.Or(results[revocation.index].GetAccountUid(), revocation.nativeUID)
+		case revocation.hasEffect():
+			results[revocation.index] = &tessalyv1.WriteResult{Error: apierror.ToProto(newIncompleteRevocationError(failure))}
+		default:
+			results[revocation.index] = &tessalyv1.WriteResult{Error: apierror.ToProto(failure)}
+		}
+	}
+	return nil
+}
+
+// hasEffect reports whether this call may have revoked anything ahead of the request.
+func (r *secretRevocation) hasEffect() bool {
+	return r.isWritten || r.nativeUID != 0 || r.nativeErr != nil && apierror.ReasonOf(r.nativeErr) == tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+}
+
+func newIncompleteRevocationError(cause error) error {
+	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the revocation of a secret has taken effect at least in part; repeat the request: %v", cause)
 }

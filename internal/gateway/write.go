@@ -75,12 +75,12 @@ type writeCall struct {
 	// isCharged is set once the revocations have been charged, except for unchargedCount of them.
 	isCharged      bool
 	unchargedCount uint32
-	// needsLookup is set while the request ID may be in use on a shard that the request does not reach.
+	// needsLookup is set if the request ID may be in use on a shard that the request does not reach.
 	needsLookup bool
 	// hasSuppliedID is false if the gateway generated the request ID.
 	hasSuppliedID bool
-	// tombstoneResults holds the tombstones that have committed ahead of the request, by the index of their operation.
-	tombstoneResults map[int]*tessalyv1.WriteResult
+	idReservation requestIDReservation
+	secrets       []*secretRevocation
 }
 
 var writeSteps = [...]func(*writeCall) error{
@@ -117,7 +117,10 @@ func (c *writeCall) finish(results []*tessalyv1.WriteResult, err error) {
 	if c.reserved != nil {
 		c.reserved.release()
 	}
-	c.done(results, c.reportTombstones(results, err))
+	if !mayHaveRequestRow(results) {
+		c.idReservation.release()
+	}
+	c.done(results, c.reportSecrets(results, err))
 }
 
 func (c *writeCall) classifyRequest() (err error) {
@@ -157,12 +160,13 @@ func (c *writeCall) resolveReferences() error {
 	if !c.mayWait && len(revocations)+len(rotations) > 0 {
 		return errMustWait
 	}
+	c.secrets = revocations
 	unresolved, err := g.resolveSecrets(c.ctx, revocations)
 	if err != nil {
 		return err
 	}
 	if len(unresolved) < len(revocations) {
-		c.matchEarlierResolution(revocations)
+		c.matchEarlierResolution()
 	}
 	if len(unresolved) > 0 {
 		if err := c.validateBeforeTombstones(unresolved); err != nil {
@@ -171,8 +175,9 @@ func (c *writeCall) resolveReferences() error {
 		if err := c.settleSecrets(unresolved); err != nil {
 			return err
 		}
+		c.revokeNativeTokens()
 	}
-	c.fingerprint = registry.ComputeFingerprint(c.operations)
+	c.fingerprint, c.unresolvedSecrets = registry.ComputeFingerprint(c.operations), encodeUnresolvedSecrets(revocations)
 	return g.fillRotationLifetimes(c.ctx, c.principal, rotations)
 }
 
@@ -210,6 +215,8 @@ type writeSender struct {
 	// size is that of the request.
 	size     int
 	reserved *reservation
+	// unresolvedSecrets is that field of nodepb.WriteRequest.
+	unresolvedSecrets []byte
 	// tokenGenerationTime is that of nodepb.WriteRequest.
 	tokenGenerationTime int64
 }

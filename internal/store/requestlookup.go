@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store/statedb"
@@ -16,14 +17,18 @@ const maxLookupsPerLock = 64
 
 func (s *shardService) FindRequestID(_ context.Context, request *nodepb.FindRequestIDRequest) (*nodepb.FindRequestIDResponse, error) {
 	lookups := request.GetLookups()
-	response := &nodepb.FindRequestIDResponse{LeadsAllShards: true, Reused: make([]bool, len(lookups))}
+	response := &nodepb.FindRequestIDResponse{LeadsAllShards: true, Reused: make([]bool, len(lookups)), UnresolvedSecrets: make(map[uint32][]byte)}
+	response.Contended = s.store.requestIDs.updateReservations(s.store.options.Clock.Monotonic(), request)
 	for start := 0; start < len(lookups); start += maxLookupsPerLock {
 		end := min(start+maxLookupsPerLock, len(lookups))
+		mark := func(index int, row *logentry.RequestRow) {
+			response.Reused[start+index], response.UnresolvedSecrets[uint32(start+index)] = true, row.GetUnresolvedSecrets()
+		}
 		for _, shard := range request.GetShards() {
-			err := s.store.findProposedRequestIDs(shard, lookups[start:end], response.Reused[start:end])
+			err := s.store.findProposedRequestIDs(shard, lookups[start:end], mark)
 			if err != nil {
 				response.LeadsAllShards = false
-				err = s.store.findAppliedRequestIDs(shard, lookups[start:end], response.Reused[start:end])
+				err = s.store.findAppliedRequestIDs(shard, lookups[start:end], mark)
 			}
 			// A replica that has left must not hide what the others have.
 			if err != nil && status.Code(err) != codes.Unavailable {
@@ -35,7 +40,7 @@ func (s *shardService) FindRequestID(_ context.Context, request *nodepb.FindRequ
 }
 
 // findProposedRequestIDs reads the leader's state, which has every acknowledged write even if that is not applied yet.
-func (s *Store) findProposedRequestIDs(shard uint32, lookups []*nodepb.RequestLookup, isReused []bool) error {
+func (s *Store) findProposedRequestIDs(shard uint32, lookups []*nodepb.RequestLookup, mark func(int, *logentry.RequestRow)) error {
 	running, err := s.findLeader(shard)
 	if err != nil {
 		return err
@@ -50,14 +55,14 @@ func (s *Store) findProposedRequestIDs(shard uint32, lookups []*nodepb.RequestLo
 	if err != nil {
 		return err
 	}
-	return registry.MarkReusedRequestIDs(reader, running.position.GetCommitTime(), lookups, isReused)
+	return registry.MarkReusedRequestIDs(reader, running.position.GetCommitTime(), lookups, mark)
 }
 
-func (s *Store) findAppliedRequestIDs(shard uint32, lookups []*nodepb.RequestLookup, isReused []bool) error {
+func (s *Store) findAppliedRequestIDs(shard uint32, lookups []*nodepb.RequestLookup, mark func(int, *logentry.RequestRow)) error {
 	return s.readView(shard, func(view *statedb.View) error {
 		state, err := view.ReadAppliedState()
 		if err == nil {
-			err = registry.MarkReusedRequestIDs(view, state.GetPosition().GetCommitTime(), lookups, isReused)
+			err = registry.MarkReusedRequestIDs(view, state.GetPosition().GetCommitTime(), lookups, mark)
 		}
 		return err
 	})

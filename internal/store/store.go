@@ -65,6 +65,7 @@ type Store struct {
 	savedLog         *savedLog
 	debts            rateDebts
 	principals       principalTable
+	requestIDs       requestIDReservations
 	ledShardCount    atomic.Int32
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64

@@ -53,15 +53,15 @@ func (t *transaction) findRequestRow(retained requestBuckets, commitTime int64, 
 	return key, row
 }
 
-// MarkReusedRequestIDs sets isReused[i] if the shard has the request ID of lookups[i] with another fingerprint. commitTime is that
+// MarkReusedRequestIDs calls mark for each row that has the request ID of lookups[index] with another fingerprint. commitTime is that
 // of the last entry that reader shows.
-func MarkReusedRequestIDs(reader Reader, commitTime int64, lookups []*nodepb.RequestLookup, isReused []bool) error {
+func MarkReusedRequestIDs(reader Reader, commitTime int64, lookups []*nodepb.RequestLookup, mark func(index int, row *logentry.RequestRow)) error {
 	t := transaction{reader: reader}
 	retained := t.getRequestBuckets()
 	for index, lookup := range lookups {
 		_, row := t.findRequestRow(retained, commitTime, lookup.GetPrincipalName(), lookup.GetRequestId())
 		if t.err == nil && row != nil && row.GetFingerprint() != lookup.GetFingerprint() {
-			isReused[index] = true
+			mark(index, row)
 		}
 	}
 	return t.err
@@ -89,6 +89,7 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 	outcome, isNew := e.evaluateOperations(request.GetOperations(), repeat), row == nil
 	if isNew {
 		row = &logentry.RequestRow{Fingerprint: request.GetFingerprint(), CommitTime: e.CommitTime, Results: make([]*logentry.RequestResult, len(outcome.Results))}
+		row.UnresolvedSecrets = request.GetUnresolvedSecrets()
 	}
 	needsRow := recordResults(row, request, outcome.Results, e.CommitTime)
 	if !request.GetFirstAttempt() && slices.ContainsFunc(outcome.Results, isRefusal) && (isNew || request.GetArrivalTime() > row.GetRefusedThrough()) {
