@@ -17,6 +17,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
@@ -218,11 +219,61 @@ func TestPrefixRevocationCoversExactlyTheTokensBeforeItsCommitTime(t *testing.T)
 		}
 	}
 	require.NoError(t, writes.Wait())
-	knownbug.AllowFailure(t, func(t assert.TestingT) {
-		for _, result := range issued {
-			assert.Equal(t, result.CommitTime.After(revocation.CommitTime), c.checkUntilAnswered(c.operator, result.Token).Valid)
-		}
-	})
+	c.assertRevokedThrough(t, revocation.CommitTime, issued)
+}
+
+func (c *testCluster) assertRevokedThrough(t assert.TestingT, commitTime time.Time, issued []client.WriteResult) {
+	for _, result := range issued {
+		assert.Equal(t, result.CommitTime.After(commitTime), c.checkUntilAnswered(c.operator, result.Token).Valid,
+			"the token has commit_time=%s, and the revocation %s", result.CommitTime, commitTime)
+	}
+}
+
+// The revocation reaches one shard 150 ms before the other, and tokens are issued on the first throughout.
+func TestPrefixRevocationIsExactAcrossASlowLink(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2}))
+	names, revoker := c.createAccountOnEveryShard(), c.openGatewayClient("a1")
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	require.NoError(t, c.SetNetworkDelay("c1", 150*time.Millisecond))
+	var revocation client.WriteResult
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		revocation, err = revoker.Write(c.ctx, client.RevokePrefix{Prefix: "app/"})
+		finished <- err
+	}()
+	var issued []client.WriteResult
+	for len(finished) == 0 {
+		result, err := revoker.Write(c.ctx, client.IssueToken{Account: names[0]})
+		require.NoError(t, err)
+		issued = append(issued, result)
+	}
+	require.NoError(t, errors.Join(<-finished, c.SetNetworkDelay("c1", 0)))
+	c.assertRevokedThrough(t, revocation.CommitTime, issued)
+}
+
+// The shard that the first attempt reaches issues again once its hold has ended.
+func TestInterruptedPrefixRevocationSparesTheTokensAfterItsCommitTime(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2, GatewaysPerZone: 1}))
+	names, revocation := c.createAccountOnEveryShard(), client.RevokePrefix{Prefix: "app/"}
+	earlier := c.issueTokenOnEach(names)
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	require.NoError(t, c.CutBothWays("gateway-a1", "c1"))
+	request := &tessalyv1.RevokePrefixRequest{Prefix: revocation.Prefix}
+	request.RequestId = requestid.Generate(&tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokePrefix{RevokePrefix: request}})
+	_, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")).RevokePrefix(c.ctx, request)
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
+	require.False(t, c.checkUntilAnswered(c.operator, earlier[0]).Valid)
+	// The link would otherwise deliver the attempt when it heals.
+	require.NoError(t, c.KillNodes("gateway-a1"))
+
+	issued := []client.WriteResult{c.commitWrite(client.IssueToken{Account: names[1]}), c.commitWrite(client.IssueToken{Account: names[0]})}
+	repeated, err := c.operator.Write(c.ctx, revocation, client.WithRequestID(request.RequestId))
+	require.NoError(t, err)
+	c.assertRevokedThrough(t, repeated.CommitTime, issued[1:])
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { c.assertRevokedThrough(t, repeated.CommitTime, issued[:1]) })
 }
 
 func TestRepeatIsRecognizedAfterTheLimitOnLifetimesIsLowered(t *testing.T) {

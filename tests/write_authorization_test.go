@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -10,12 +11,13 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
 // The gateway reads the lifetime of each rotated token, 16 at a time and across slow links, before it sends the batch.
 func TestRevokedAdminTokenCannotFinishASlowBatch(t *testing.T) {
-	const rotationCount, linkDelay, maxCommitDelay = 2400, 20 * time.Millisecond, 2 * time.Second
+	const rotationCount, linkDelay = 2400, 20 * time.Millisecond
 	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
 	scopes := []string{"tessaly:revoke:payments/", "tessaly:write:payments/"}
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
@@ -47,10 +49,67 @@ func TestRevokedAdminTokenCannotFinishASlowBatch(t *testing.T) {
 	revocationTime := time.Now()
 	switch err := <-finished; client.OutcomeOf(err) {
 	case client.OutcomeCommitted:
-		require.Less(t, issuance.GetCommitTime().AsTime().Sub(revocationTime), maxCommitDelay)
+		require.Negative(t, issuance.GetCommitTime().AsTime().Sub(revocationTime))
 	case client.OutcomeRejected:
 		c.requireInvalid(secret, client.InvalidUnknown)
 	default:
 		t.Logf("the gateway could not finish the batch: %v", err)
 	}
+}
+
+// The admin token is checked within two fast zones, and its writes then take 100 ms to their leader in the third.
+func TestNoWriteCommitsAfterTheWithdrawalOfItsAdminTokenReturns(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2}))
+	names, scopes, revoker := c.createAccountOnEveryShard(), []string{"tessaly:write:app/"}, c.openGatewayClient("a1")
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	require.NoError(t, c.SetNetworkDelay("c1", 100*time.Millisecond))
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	for kind, buildWithdrawal := range map[string]func(account, tokenID string) client.Operation{
+		"token":    func(_, tokenID string) client.Operation { return client.RevokeToken{TokenID: tokenID} },
+		"prefix":   func(account, _ string) client.Operation { return client.RevokePrefix{Prefix: account[:8]} },
+		"deletion": func(account, _ string) client.Operation { return client.DeleteAccount{Name: account} },
+		"scopes": func(account, _ string) client.Operation {
+			return client.UpdateAccount{Name: account, Scopes: &[]string{}}
+		},
+	} {
+		account := "admin/" + kind
+		for c.GetShard(account) != 0 {
+			account += "0"
+		}
+		c.commitWrite(client.CreateAccount{Name: account, Scopes: scopes})
+		admin := c.commitWrite(client.IssueToken{Account: account, Scopes: scopes})
+		ctx := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token)
+		_, err := service.IssueToken(ctx, &tessalyv1.IssueTokenRequest{Account: names[1]})
+		require.NoError(t, err)
+		var writes sync.WaitGroup
+		results := make([]*tessalyv1.WriteResult, 40)
+		for index := range results {
+			writes.Go(func() {
+				time.Sleep(time.Duration(index) * 5 * time.Millisecond)
+				results[index], _ = service.IssueToken(ctx, &tessalyv1.IssueTokenRequest{Account: names[1]})
+			})
+		}
+		time.Sleep(50 * time.Millisecond)
+		_, err = revoker.Write(c.ctx, buildWithdrawal(account, admin.TokenID))
+		returnTime := time.Now()
+		writes.Wait()
+		require.NoError(t, err)
+		for _, result := range results {
+			require.Negative(t, result.GetCommitTime().AsTime().Sub(returnTime), "withdrawal=%s", kind)
+		}
+	}
+}
+
+func TestAdminTokenCanBeRevokedWhileAnotherShardIsUnreachable(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2, GatewaysPerZone: 1}))
+	names, scopes := c.createAccountOnEveryShard(), []string{"tessaly:write"}
+	c.commitWrite(client.UpdateAccount{Name: names[0], Scopes: &scopes})
+	admin := c.commitWrite(client.IssueToken{Account: names[0], Scopes: scopes})
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	require.NoError(t, c.CutBothWays("gateway-a1", "c1"))
+	result, err := c.openGatewayClient("gateway-a1").Write(c.ctx, client.RevokeToken{TokenID: admin.TokenID})
+	require.NoError(t, err)
+	require.Greater(t, time.Since(result.CommitTime), registry.AuthorizationLifetime)
 }

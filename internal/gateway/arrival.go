@@ -54,7 +54,7 @@ func (t *shardCommitTimes) recordTime(shard uint32, commitTime int64) {
 	}
 }
 
-// writeArrival is what the gateway knew of the time when a write reached it. All times are Unix nanoseconds.
+// writeArrival is what the gateway knew of the time when a write reached it. Its integer times are Unix nanoseconds.
 //
 // A shard's leader compares the arrival time with the commit time. A gateway whose clocks have stopped may therefore
 // accept a late attempt, but then its arrival time is as old, and the leader refuses it. See journal/delayed-writes.md.
@@ -64,6 +64,7 @@ type writeArrival struct {
 	// clockTime and latestClockTime are the earliest and the latest time that the clocks allow.
 	clockTime, latestClockTime int64
 	commitTimes                *commitTimeList
+	monotonicTime              time.Time
 	// topologyVersion is below the epoch of every later recovery.
 	topologyVersion uint64
 }
@@ -82,7 +83,7 @@ func (g *Gateway) stampWrite(attemptTime int64) writeArrival {
 	now := g.majorityTime.Read()
 	return writeArrival{
 		attemptTime: attemptTime, clockTime: now.Earliest, latestClockTime: now.Latest, commitTimes: g.commitTimes.current.Load(),
-		topologyVersion: g.options.Topology.Get().GetVersion(),
+		monotonicTime: time.Now(), topologyVersion: g.options.Topology.Get().GetVersion(),
 	}
 }
 

@@ -2,17 +2,10 @@ package gateway
 
 import (
 	"context"
-	"strings"
 	"time"
 
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-)
-
-const (
-	// maxAuthenticationAge is the age from which a caller is authenticated again before its write is sent to a leader.
-	maxAuthenticationAge = 100 * time.Millisecond
-	// authorizationLifetime is how long after the check of an admin token a leader may evaluate its write.
-	authorizationLifetime = 2 * time.Second
 )
 
 // authorization is one authentication of a write's caller. A write can wait for a long time, at the gateway and at a
@@ -21,23 +14,26 @@ type authorization struct {
 	principal *nodepb.Principal
 	// startTime precedes the authentication. It is the latest time that the clocks allowed, in Unix nanoseconds.
 	startTime int64
+	// monotonicStartTime is the same instant.
+	monotonicStartTime time.Time
 }
 
-// computeDeadline returns nodepb.WriteRequest.authorization_deadline.
+// computeDeadline returns nodepb.WriteRequest.authorization_deadline. An operator's write has none, so that it depends on no clock.
 func (a authorization) computeDeadline() int64 {
-	if !strings.HasPrefix(a.principal.GetName(), "token:") {
+	if a.principal.GetOperator() {
 		return 0
 	}
-	return a.startTime + int64(authorizationLifetime)
+	return a.startTime + int64(registry.AuthorizationLifetime)
 }
 
-func (g *Gateway) needsAuthentication(last authorization) bool {
-	return !last.principal.GetOperator() && time.Duration(g.majorityTime.Read().Latest-last.startTime).Abs() > maxAuthenticationAge
+// isOutdated is also true if the route is newer, because only an earlier leader may have been told of a revocation.
+func (a authorization) isOutdated(leader *route) bool {
+	return time.Since(a.monotonicStartTime) > registry.MaxAuthenticationAge || leader.createTime.After(a.monotonicStartTime)
 }
 
 // renewAuthorization authenticates the caller of ctx again. The call's send time is too old to allow a lease.
 func (g *Gateway) renewAuthorization(ctx context.Context) (authorization, error) {
-	renewed := authorization{startTime: g.majorityTime.Read().Latest}
+	renewed := authorization{startTime: g.majorityTime.Read().Latest, monotonicStartTime: time.Now()}
 	identified, err := g.identifyGRPCCaller(ctx)
 	if err == nil {
 		renewed.principal, err = identified.authenticate(ctx, 0)

@@ -52,10 +52,10 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 	}
 	p := &forwardedPart{writePart: part, write: w, call: g.newLeaderCall(ctx, part.shard), share: share, startTime: time.Now()}
 	p.waiter = part.shard.backlog.waiting.addWrite(s.reserved)
-	p.authorization = authorization{principal: s.principal, startTime: s.arrival.latestClockTime}
+	p.authorization = authorization{principal: s.principal, startTime: s.arrival.latestClockTime, monotonicStartTime: s.arrival.monotonicTime}
 	if leader, err := p.call.findRoute(); err != nil {
 		p.finish(nil, err)
-	} else if leader == nil || g.needsAuthentication(p.authorization) || !p.tryStartAttempt(leader) {
+	} else if leader == nil || p.authorization.isOutdated(leader) || !p.tryStartAttempt(leader) {
 		g.writeWorkers.start(p.runAttempts)
 	}
 }
@@ -135,8 +135,8 @@ func (p *forwardedPart) runAttempts() {
 	// rejection is set if the caller has lost its access before anything was sent.
 	var rejection error
 	err := p.call.run(func(ctx context.Context, leader *route) (err error) {
-		if g := p.write.sender.gateway; g.needsAuthentication(p.authorization) {
-			renewed, err := g.renewAuthorization(ctx)
+		if p.authorization.isOutdated(leader) {
+			renewed, err := p.write.sender.gateway.renewAuthorization(ctx)
 			if err != nil {
 				if p.call.lastErr == nil && status.Code(err) == codes.Unauthenticated {
 					rejection = err

@@ -172,14 +172,15 @@ func (c *leaderCall) waitForRetry() error {
 // route carries calls to a leader until the gateway abandons them, which it does when another leader is
 // found or grants stop arriving: a paused or isolated store never answers.
 type route struct {
-	session   *session
-	abandoned context.Context
-	abandon   context.CancelFunc
+	session    *session
+	abandoned  context.Context
+	abandon    context.CancelFunc
+	createTime time.Time
 }
 
 func newRoute(target *session) *route {
 	abandoned, abandon := context.WithCancel(context.Background())
-	return &route{session: target, abandoned: abandoned, abandon: abandon}
+	return &route{session: target, abandoned: abandoned, abandon: abandon, createTime: time.Now()}
 }
 
 func (r *route) call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -109,7 +107,12 @@ func (c *writeCall) run() {
 			attachSecret(results[index], c.prepared[index])
 		}
 		c.gateway.metrics.denials.recordResults(c.principal.GetName(), results)
-		c.finish(results, nil)
+		if !c.needsCompletion(results) {
+			c.finish(results, nil)
+			return
+		}
+		c.reserved.releaseCPU()
+		c.gateway.writeWorkers.start(func() { c.finish(results, c.completeRevocation(results)) })
 	})
 }
 
@@ -217,6 +220,8 @@ type writeSender struct {
 	reserved *reservation
 	// unresolvedSecrets is that field of nodepb.WriteRequest.
 	unresolvedSecrets []byte
+	// withdrawnAccounts collects that field of the results of all sends.
+	withdrawnAccounts []string
 	// tokenGenerationTime is that of nodepb.WriteRequest.
 	tokenGenerationTime int64
 }
@@ -261,25 +266,11 @@ func (w *sentWrite) finishPart() {
 			results[index] = mergeResults(results[index], part.results[partIndex])
 		}
 	}
-	if len(results) == 1 && len(w.parts) > 1 && topology.ComputeFormatLevel(w.sender.gateway.options.Topology.Get()) >= logentry.PrefixTimeFormatLevel {
-		results[0] = correctInterruptedResult(results[0], w.parts)
+	if len(results) == 1 && len(w.parts) > 1 {
+		results[0] = correctInterruptedResult(results[0], w.parts, topology.ComputeFormatLevel(w.sender.gateway.options.Topology.Get()))
 	}
+	w.sender.takeWithdrawnAccounts(results)
 	w.done(results)
-}
-
-// maxCommitSpread is the time between the first and the last shard's commit above which a prefix revocation counts as interrupted.
-const maxCommitSpread = time.Second
-
-// correctInterruptedResult gives an interrupted operation the time of its first shard, which spares the tokens from after that. It depends
-// only on the stored results, so every repeat agrees. A gateway of an earlier release would not.
-func correctInterruptedResult(merged *tessalyv1.WriteResult, parts []*writePart) *tessalyv1.WriteResult {
-	first := slices.MinFunc(parts, func(left, right *writePart) int {
-		return left.results[0].GetCommitTime().AsTime().Compare(right.results[0].GetCommitTime().AsTime())
-	}).results[0]
-	if merged.GetError() == nil && merged.GetCommitTime().AsTime().Sub(first.GetCommitTime().AsTime()) > maxCommitSpread {
-		return first
-	}
-	return merged
 }
 
 // sendIdempotent sends operations whose repeat changes nothing, so that no shard has to remember the request.

@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 func TestWriteAfterItsAuthorizationDeadlineIsNotEvaluated(t *testing.T) {
@@ -19,4 +22,15 @@ func TestWriteAfterItsAuthorizationDeadlineIsNotEvaluated(t *testing.T) {
 	response, err := leader.shards.Write(newContext(t), request)
 	require.NoError(t, err)
 	require.Nil(t, response.GetResults()[0].GetError())
+}
+
+func TestWriteThatWasAuthorizedBeforeARevocationIsNotEvaluated(t *testing.T) {
+	leader := startCluster(t, nil).waitForLeader(0)
+	request := buildRequest(t, buildCreateAccount("account", nil))
+	request.Principal = &nodepb.Principal{Name: "token:admin", Account: "admin", Scopes: []string{"tessaly:write"}}
+	request.AuthorizationDeadline = time.Now().Add(registry.AuthorizationLifetime).UnixNano()
+	_, err := leader.shards.CompleteRevocation(newContext(t), &nodepb.CompleteRevocationRequest{Accounts: []string{"admin"}})
+	require.NoError(t, err)
+	_, err = leader.shards.Write(newContext(t), request)
+	requireCode(t, codes.Unavailable, err)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/pacing"
+	"github.com/tessaly/registry/internal/cluster/topology"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -25,7 +28,7 @@ const (
 
 // buildWriteTasks divides a request into consecutive parts, each of which becomes one entry.
 func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
-	priority := selectPriority(request)
+	priority, receiveTime := selectPriority(request), s.options.Clock.Monotonic()
 	// reused is the first part's rejection if another request has used the ID. That request may have had
 	// fewer parts, so the later parts cannot find this out themselves.
 	var reused *tessalyv1.WriteResult
@@ -64,13 +67,17 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if version, epoch := request.GetArrivalTopologyVersion(), s.options.Topology.GetShardEpoch(request.GetShard()); version != 0 && version < epoch {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway at topology_version=%d, before the recovery with epoch=%d", version, epoch)
 				}
-				// The gateway checks the admin token again, and repeats the call.
-				if deadline := request.GetAuthorizationDeadline(); deadline != 0 && s.options.MajorityTime.Read().Earliest > deadline {
-					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the admin token too long ago")
+				// The gateway checks the credential again, and repeats the call.
+				if s.isAuthorizationStale(request, receiveTime) {
+					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the credential too long ago")
 				}
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
+				environment.HoldsIssuances = part.GetOperations()[0].GetRevokePrefix() != nil &&
+					topology.ComputeFormatLevel(s.options.Topology.Get()) >= logentry.IssuanceHoldFormatLevel
 				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)
-				if err != nil {
+				if errors.Is(err, registry.ErrIssuanceHeld) {
+					return registry.Outcome{}, status.Error(codes.Unavailable, err.Error())
+				} else if err != nil {
 					s.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)
 					return registry.Outcome{}, status.Error(codes.Internal, err.Error())
 				}

@@ -57,16 +57,17 @@ type Store struct {
 	metrics *metrics
 	rounds  *roundScheduler
 
-	archive          archiveAcknowledgements
-	copyReports      copyReports
-	vaultNodes       vaultNodeTable
-	history          historyQuota
-	isBulkWorkPaused atomic.Bool
-	savedLog         *savedLog
-	debts            rateDebts
-	principals       principalTable
-	requestIDs       requestIDReservations
-	ledShardCount    atomic.Int32
+	archive             archiveAcknowledgements
+	copyReports         copyReports
+	vaultNodes          vaultNodeTable
+	history             historyQuota
+	isBulkWorkPaused    atomic.Bool
+	savedLog            *savedLog
+	debts               rateDebts
+	principals          principalTable
+	authorizationFences authorizationFences
+	requestIDs          requestIDReservations
+	ledShardCount       atomic.Int32
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64
 	// freeBytes is the free space of the disk at the last maintenance step, or math.MaxInt64 if unknown.

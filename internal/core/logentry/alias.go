@@ -8,7 +8,10 @@ import (
 
 // FormatLevel counts the additions to the rows that an earlier release would misapply. Each node publishes its own in the
 // topology, and no such row is written until all have reached its level.
-const FormatLevel = PrefixTimeFormatLevel
+const FormatLevel = IssuanceHoldFormatLevel
+
+// IssuanceHoldFormatLevel is the first FormatLevel with KindIssuanceHolds.
+const IssuanceHoldFormatLevel = 3
 
 // PrefixTimeFormatLevel is the first FormatLevel whose gateways can report the earliest commit time of a prefix revocation.
 const PrefixTimeFormatLevel = 2

@@ -25,6 +25,8 @@ type Environment struct {
 	Random func() uint64
 	Limits Limits
 	Quota  Quota
+	// HoldsIssuances makes a prefix revocation start a hold, which only EndIssuanceHold ends early.
+	HoldsIssuances bool
 }
 
 // getClockTime returns the time that decides expiries and lifetimes, as it does in a check.
@@ -71,6 +73,7 @@ type cachedAccount struct {
 	// isRevoked and areTokensRevoked record that this request has revoked the name, or its tokens.
 	isRevoked        bool
 	areTokensRevoked bool
+	areHoldsChecked  bool
 }
 
 // effect describes a committed operation.
@@ -121,13 +124,14 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat
 			}
 		}
 		result, record, mutationCount := outcome.Results[index], &records[index], len(e.mutations)
-		committed, err := e.evaluateOperation(operation)
+		committed, withdrawnAccount, err := e.evaluateWithdrawal(operation)
 		if err != nil {
 			result.Error = apierror.ToProto(err)
 			continue
 		}
 		result.CommitTime, result.AccountUid, result.ImportOutcome, result.ImportStep = commitTime, committed.uid, committed.importOutcome, committed.importStep
 		result.TokenId, _ = getNewTokenID(operation)
+		result.WithdrawnAccount = withdrawnAccount
 		if committed.hasRevision {
 			result.Revision = e.Sequence
 		}

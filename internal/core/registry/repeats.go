@@ -95,8 +95,8 @@ func (r *repeatedRequest) replayResult(index int) *tessalyv1.WriteResult {
 	}
 	tokenID, _ := getNewTokenID(r.operations[index])
 	return &tessalyv1.WriteResult{
-		CommitTime: convertTime(cmp.Or(stored.GetCommitTime(), r.row.GetCommitTime())),
-		Revision:   stored.GetRevision(), AccountUid: stored.GetAccountUid(), TokenId: cmp.Or(stored.GetTokenId(), tokenID),
+		CommitTime: convertTime(cmp.Or(stored.GetCommitTime(), r.row.GetCommitTime())), WithdrawnAccount: stored.GetWithdrawnAccount(),
+		Revision: stored.GetRevision(), AccountUid: stored.GetAccountUid(), TokenId: cmp.Or(stored.GetTokenId(), tokenID),
 	}
 }
 

@@ -110,6 +110,7 @@ func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect
 	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
 	e.putRevocation(logentry.NameKey(logentry.KindPrefixRevocation, prefix))
 	e.addPrefixLength(prefix)
+	e.startIssuanceHold(prefix)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix}, nil
 }
 

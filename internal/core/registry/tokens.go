@@ -31,6 +31,7 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	if err := e.checkNotRepeatedInQuarantine(request, account.row); err != nil {
 		return effect{}, err
 	}
+	e.checkIssuanceHolds(name, account)
 	row := &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences()}
 	if HasReservedScope(row.GetScopes()) {
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// fenceLifetime outlasts the deadline of every write that a fence refuses.
+const fenceLifetime = registry.AuthorizationLifetime + time.Second
+
+// authorizationFences has the names whose admin tokens must be checked again, because a write may just have withdrawn their
+// access. The zero value is ready to use, and it is safe for concurrent use. See journal/bug-revoked-admin-token-commits-later.md.
+type authorizationFences struct {
+	mutex   sync.Mutex
+	entries expiringMap[fencedName, authorizationFence]
+}
+
+type fencedName struct {
+	name     string
+	isPrefix bool
+}
+
+// authorizationFence refuses a write that has reached the store by receiveTime, which is monotonic, or whose token was checked by
+// checkTime. The first needs no agreement of the clocks, and the second covers a write that the network has delayed.
+type authorizationFence struct {
+	receiveTime time.Duration
+	checkTime   int64
+}
+
+func (f *authorizationFences) addFences(now time.Duration, latestTime int64, request *nodepb.CompleteRevocationRequest) {
+	fence := authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: latestTime + int64(clock.MaxSkew)}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.entries.expire(now, fenceLifetime, math.MaxInt)
+	for _, account := range request.GetAccounts() {
+		f.entries.putEntry(fencedName{name: account}, fence)
+	}
+	if prefix := request.GetPrefix(); prefix != "" {
+		f.entries.putEntry(fencedName{name: prefix, isPrefix: true}, fence)
+	}
+}
+
+// isFenced takes the account of a write's admin token, its authorization deadline, and the monotonic time at which it reached the store.
+func (f *authorizationFences) isFenced(now time.Duration, account string, deadline int64, receiveTime time.Duration) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.entries.expire(now, fenceLifetime, math.MaxInt); f.entries.isEmpty() {
+		return false
+	}
+	isRefusedBy := func(name fencedName) bool {
+		fence, found := f.entries.getEntry(name)
+		return found && (receiveTime <= fence.receiveTime || deadline-int64(registry.AuthorizationLifetime) <= fence.checkTime)
+	}
+	for index := range len(account) {
+		if isRefusedBy(fencedName{name: account[:index+1], isPrefix: true}) {
+			return true
+		}
+	}
+	return isRefusedBy(fencedName{name: account})
+}
+
+// isAuthorizationStale reports whether the gateway must check the credential of a write again.
+func (s *Store) isAuthorizationStale(request *nodepb.WriteRequest, receiveTime time.Duration) bool {
+	deadline := request.GetAuthorizationDeadline()
+	return deadline != 0 && (s.options.MajorityTime.Read().Earliest > deadline ||
+		s.authorizationFences.isFenced(s.options.Clock.Monotonic(), request.GetPrincipal().GetAccount(), deadline, receiveTime))
+}
+
+func (s *shardService) CompleteRevocation(ctx context.Context, request *nodepb.CompleteRevocationRequest) (*nodepb.CompleteRevocationResponse, error) {
+	options := &s.store.options
+	s.store.authorizationFences.addFences(options.Clock.Monotonic(), options.MajorityTime.Read().Latest, request)
+	_, err := s.store.Submit(ctx, request.GetShard(), Task{
+		Priority: PriorityRevocation, ObservedCommitTime: request.GetReportedCommitTime(), ByteCount: request.SizeVT(),
+		Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
+			return registry.EndIssuanceHold(reader, environment, request.GetPrefix(), request.GetShardCommitTime(), request.GetReportedCommitTime())
+		},
+	})
+	return &nodepb.CompleteRevocationResponse{}, err
+}
