@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestRejectedRequestWritesNoTombstone(t *testing.T) {
@@ -75,16 +73,24 @@ func TestRevokerOfAPrefixCannotBlockAnImport(t *testing.T) {
 func TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
-	imported, expiry := describeImport(ledgerAccount, "secret"), token.ExpiryAt(time.Now().Add(day))
-	imported.ExpireTime = expiry.Time()
-	digest, _ := token.ComputeImportedDigest("secret")
-	_, err := c.openWriter("other/", client.IssueToken{}).Write(c.ctx, client.RevokeToken{TokenID: digest.BuildID(token.SlotOf(ledgerAccount), expiry).String()})
-	result := c.importToken(imported)
-	require.NoError(t, result.Err)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
-		assert.Equal(t, client.ImportImported, result.Outcome)
-	})
+	other, owner := c.openWriter("other/", client.IssueToken{}), c.openWriter("payments/", client.IssueToken{})
+	for secret, revokers := range map[string][]*client.Client{
+		"unauthorized": {other}, "owner first": {owner, other}, "owner last": {other, owner}, "operator first": {c.operator, other}, "operator last": {other, c.operator},
+	} {
+		imported, expiry := describeImport(ledgerAccount, secret), token.ExpiryAt(time.Now().Add(day))
+		imported.ExpireTime = expiry.Time()
+		digest, _ := token.ComputeImportedDigest(secret)
+		for _, revoker := range revokers {
+			_, err := revoker.Write(c.ctx, client.RevokeToken{TokenID: digest.BuildID(token.SlotOf(ledgerAccount), expiry).String()})
+			require.NoError(t, err)
+		}
+		require.NoError(t, c.importToken(imported).Err)
+		if len(revokers) == 1 {
+			c.requireValid(secret)
+		} else {
+			c.requireInvalid(secret, client.InvalidRevoked)
+		}
+	}
 }
 
 func TestRevocationByTheDigestOfANativeTokenTakesEffectOrFails(t *testing.T) {

@@ -211,9 +211,12 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 		return effect{}, e.newWatermarkAheadError(id)
 	}
 	account := e.loadAccount(name).row
+	var unauthorizedSequence uint64
 	if marker := e.getMarker(id); marker != nil {
-		outcome, err := e.classifyRepeatedImport(id, imported, marker, account)
-		return effect{importOutcome: outcome, uid: marker.GetAccountUid()}, err
+		if unauthorizedSequence = e.findUnauthorizedRevocation(id, name); unauthorizedSequence == 0 || marker.GetAccount() != "" {
+			outcome, err := e.classifyRepeatedImport(id, imported, marker, account)
+			return effect{importOutcome: outcome, uid: marker.GetAccountUid()}, err
+		}
 	}
 	if account == nil {
 		return effect{}, newAccountNotFoundError(name)
@@ -232,8 +235,12 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 	if isDryRun {
 		return committed, e.admitImportedToken(record)
 	}
+	record.unauthorizedRevocationSequence = unauthorizedSequence
 	e.createToken(record, importedSequence, imported.GetDocument())
 	e.putBoundID(logentry.KindSecretID, id)
+	if unauthorizedSequence != 0 {
+		e.deleteRow(logentry.IDKey(logentry.KindTokenRevocation, id))
+	}
 	return committed, nil
 }
 

@@ -13,6 +13,8 @@ type tokenRecord struct {
 	account string
 	uid     uint64
 	row     *logentry.TokenRow
+	// unauthorizedRevocationSequence is for the marker of a new token.
+	unauthorizedRevocationSequence uint64
 }
 
 func (r *tokenRecord) buildKey(kind logentry.Kind) []byte {

@@ -166,6 +166,8 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		marker := r.getMarker(id)
 		if marker == nil {
 			r.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
+		} else if removed := marker.GetUnauthorizedRevocationSequence(); removed != 0 && removed == revocation.sequence {
+			return ""
 		}
 		row.Reapplied = true
 		r.putRow(logentry.IDKey(kind, id), row)

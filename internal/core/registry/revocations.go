@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -38,6 +39,7 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	if e.isAtOrBelowWatermark(id) {
 		return committed, nil
 	}
+	row := &logentry.RevocationRow{Sequence: e.Sequence, RevokerPrefixes: e.listRevokerPrefixes(id, marker)}
 	if marker == nil {
 		// An ID without an account may be under any prefix. One that no issuance can have is that of a secret to be imported.
 		isUnrestricted := e.access.AllowsAll(PermissionRevoke)
@@ -55,8 +57,35 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 		}
 	}
 	// The sequence of an ID's revocation decides nothing, so a repeat overwrites it instead of reading.
-	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, id))
+	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), row)
 	return committed, nil
+}
+
+// listRevokerPrefixes returns logentry.RevocationRow.revoker_prefixes for the principal's revocation of an ID, whose marker may be nil.
+func (e *evaluator) listRevokerPrefixes(id token.ID, marker *logentry.TokenMarkerRow) []string {
+	if marker.GetAccount() != "" || e.access.AllowsAll(PermissionRevoke) {
+		return nil
+	}
+	var earlier logentry.RevocationRow
+	if marker != nil && (!e.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &earlier) || len(earlier.GetRevokerPrefixes()) == 0) {
+		return nil
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.GetRevokerPrefixes(), e.access.prefixes[PermissionRevoke]))))
+}
+
+// findUnauthorizedRevocation returns the sequence of a never-issued ID's revocation if none of its principals could have revoked a token
+// of the account name, and otherwise zero.
+func (t *transaction) findUnauthorizedRevocation(id token.ID, name string) uint64 {
+	var row logentry.RevocationRow
+	t.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &row)
+	if prefixes := row.GetRevokerPrefixes(); len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+		return 0
+	}
+	// A recovery may have lost a revocation without a prefix, of which only this row has come back.
+	if _, found := t.getBoundID(logentry.KindSecretID, id.Digest().ID()); found {
+		return 0
+	}
+	return row.GetSequence()
 }
 
 // chargeQuota counts the revocation of a never-issued ID, whose row every gateway keeps until the

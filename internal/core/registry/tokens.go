@@ -120,7 +120,9 @@ func (e *evaluator) createToken(record *tokenRecord, createdSequence uint64, doc
 		record.row.CreateTime = e.CommitTime
 	}
 	e.putRow(record.buildKey(logentry.KindToken), record.row)
-	e.putRow(logentry.IDKey(logentry.KindTokenMarker, record.id), &logentry.TokenMarkerRow{Account: record.account, AccountUid: record.uid})
+	e.putRow(logentry.IDKey(logentry.KindTokenMarker, record.id), &logentry.TokenMarkerRow{
+		Account: record.account, AccountUid: record.uid, UnauthorizedRevocationSequence: record.unauthorizedRevocationSequence,
+	})
 	if len(document) > 0 {
 		e.putValue(record.buildKey(logentry.KindTokenDocument), document)
 	}
