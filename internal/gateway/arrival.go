@@ -43,7 +43,16 @@ func (l *commitTimeList) getTime(shard uint32) int64 {
 }
 
 func (t *shardCommitTimes) recordTime(shard uint32, commitTime int64) {
-	for previous := t.current.Load(); commitTime-previous.getTime(shard) >= int64(commitTimeResolution); previous = t.current.Load() {
+	t.replaceTime(shard, commitTime, func(previous int64) bool { return commitTime-previous >= int64(commitTimeResolution) })
+}
+
+// lowerTime takes the commit time of a leader's update, or zero. A recovery may have lost later ones that were ahead of the clocks.
+func (t *shardCommitTimes) lowerTime(shard uint32, commitTime int64) {
+	t.replaceTime(shard, commitTime, func(previous int64) bool { return registry.CheckWriteDelay(commitTime, previous) != nil })
+}
+
+func (t *shardCommitTimes) replaceTime(shard uint32, commitTime int64, isOutdated func(previous int64) bool) {
+	for previous := t.current.Load(); isOutdated(previous.getTime(shard)); previous = t.current.Load() {
 		var next commitTimeList
 		if previous != nil {
 			next = append(next, *previous...)
@@ -102,6 +111,11 @@ func (g *Gateway) stampUnaryWrite(ctx context.Context) (arrival writeArrival, er
 // them, but only in the shards that committed before the step.
 func (a writeArrival) computeTime(shard uint32) int64 {
 	return max(a.clockTime, a.commitTimes.getTime(shard))
+}
+
+// hasUsableAttemptTime is false for one that is far ahead, as after a backward step of the clocks, since that bounds no delay.
+func (a writeArrival) hasUsableAttemptTime() bool {
+	return a.attemptTime != 0 && registry.CheckWriteDelay(a.latestClockTime, a.attemptTime) == nil
 }
 
 // computeTopologyVersion returns a version below the epoch of every recovery since the attempt left its caller, which may

@@ -98,3 +98,18 @@ func TestArrivalTimeIgnoresTheCommitTimesOfOtherShards(t *testing.T) {
 	}
 	require.Equal(t, steppedTime, g.stampWrite(0).computeTime(1))
 }
+
+func TestArrivalTimeForgetsCommitTimesThatARecoveryLost(t *testing.T) {
+	var times shardCommitTimes
+	times.recordTime(0, int64(2*time.Hour))
+	times.lowerTime(0, 0)
+	require.EqualValues(t, 2*time.Hour, times.current.Load().getTime(0))
+	times.lowerTime(0, int64(time.Hour))
+	require.EqualValues(t, time.Hour, times.current.Load().getTime(0))
+}
+
+func TestAttemptTimeFromBeforeABackwardClockStepIsNotUsable(t *testing.T) {
+	for attemptTime, expected := range map[time.Duration]bool{0: false, time.Hour + time.Second: true, 2 * time.Hour: false} {
+		require.Equal(t, expected, writeArrival{attemptTime: int64(attemptTime), latestClockTime: int64(time.Hour)}.hasUsableAttemptTime())
+	}
+}

@@ -193,6 +193,7 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 		dispatchByShard(s.gateway, message.GetUpdates(), func(target *shard, update *nodepb.ShardUpdate) error {
 			// This precedes the acknowledgement, so a later write through this gateway gets a later time.
 			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), messageTime.Earliest)
+			s.gateway.commitTimes.lowerTime(target.number, update.GetCommitTime())
 			return target.receiveUpdate(s, update, messageTime)
 		}),
 		dispatchByShard(s.gateway, message.GetGrants(), func(target *shard, grant *nodepb.Grant) error {

@@ -34,3 +34,11 @@ func TestWriteThatWasAuthorizedBeforeARevocationIsNotEvaluated(t *testing.T) {
 	_, err = leader.shards.Write(newContext(t), request)
 	requireCode(t, codes.Unavailable, err)
 }
+
+func TestWriteFromBeforeABackwardClockStepIsNotEvaluated(t *testing.T) {
+	leader := startCluster(t, nil).waitForLeader(0)
+	request := buildRequest(t, buildCreateAccount("account", nil))
+	request.ArrivalTime = time.Now().Add(time.Hour).UnixNano()
+	_, err := leader.shards.Write(newContext(t), request)
+	require.ErrorContains(t, err, "ahead of the clocks")
+}

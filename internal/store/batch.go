@@ -63,6 +63,10 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if err := registry.CheckWriteDelay(request.GetArrivalTime(), environment.CommitTime); err != nil {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway too long ago: %v", err)
 				}
+				// After a backward step of the clocks, such an arrival time would pass that check for as long as the step.
+				if registry.CheckWriteDelay(environment.CommitTime+int64(environment.ClockUncertainty), request.GetArrivalTime()) != nil {
+					return registry.Outcome{}, status.Errorf(codes.Unavailable, "the write has arrival_time=%d, over %s ahead of the clocks", request.GetArrivalTime(), registry.MaxWriteDelay)
+				}
 				// A recovery may have lost another attempt that was answered, and the writes that followed it.
 				if version, epoch := request.GetArrivalTopologyVersion(), s.options.Topology.GetShardEpoch(request.GetShard()); version != 0 && version < epoch {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway at topology_version=%d, before the recovery with epoch=%d", version, epoch)
@@ -112,7 +116,7 @@ func splitRequest(request *nodepb.WriteRequest, chunks iter.Seq[[]*tessalyv1.Ope
 		part := &nodepb.WriteRequest{
 			Shard: request.GetShard(), Principal: request.GetPrincipal(), RequestId: request.GetRequestId(),
 			Fingerprint: request.GetFingerprint(), Operations: operations, FirstAttempt: request.GetFirstAttempt(), ArrivalTime: request.GetArrivalTime(),
-			UnresolvedSecrets:   request.GetUnresolvedSecrets(),
+			UnresolvedSecrets: request.GetUnresolvedSecrets(), LacksAttemptTime: request.GetLacksAttemptTime(),
 			TokenGenerationTime: request.GetTokenGenerationTime(),
 		}
 		if len(parts) > 0 && part.GetRequestId() != "" {
