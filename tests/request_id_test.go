@@ -299,3 +299,21 @@ func TestRepeatIsRecognizedAfterTheLimitOnLifetimesIsLowered(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first, repeated)
 }
+
+func TestRepeatWithAnotherTokenOfTheSameAccountTakesEffectOnce(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 2})
+	scopes, deletion := []string{"tessaly:write"}, client.DeleteAccount{Name: ledgerAccount}
+	c.commitWrite(client.CreateAccount{Name: "admin", Scopes: scopes})
+	writeWithNewToken := func(operation client.Operation) client.WriteResult {
+		admin := c.openAdminClient("a1", c.commitWrite(client.IssueToken{Account: "admin", Scopes: scopes}).Token)
+		result, err := admin.Write(c.ctx, operation, client.WithRequestID("message-17"))
+		require.NoError(t, err)
+		return result
+	}
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	first := writeWithNewToken(deletion)
+	secret := c.createAccountWithToken(ledgerAccount).Token
+	require.Equal(t, first, writeWithNewToken(deletion))
+	c.requireValid(secret)
+	require.NotEqual(t, first, writeWithNewToken(client.CreateAccount{Name: "other"}))
+}
