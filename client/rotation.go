@@ -62,8 +62,7 @@ func (c *Client) fillLifetime(ctx context.Context, operation Operation, newIDs m
 		return nil, failure
 	}
 	if failure != nil && !newIDs[rotation.TokenID] {
-		// The shard will reject this rotation. A lifetime above the cluster's limit would reject its whole batch.
-		rotation.TTL = time.Minute
+		rotation.NewTokenID = registry.BuildUnusableID(id).String()
 		return rotation, nil
 	}
 	rotation.TTL = cmp.Or(record.GetRotationTtl().AsDuration(), registry.ComputeReplacementLifetime(id, record, time.Now(), 0))

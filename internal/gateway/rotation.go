@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -28,20 +29,34 @@ func listRotationsWithoutLifetime(operations []*tessalyv1.Operation) (rotations 
 
 // fillRotationLifetimes gives each rotation the lifetime of its old token. The shard cannot do that, because the new ID
 // contains the expiry. A token's times are immutable, so the write needs no condition.
-func (g *Gateway) fillRotationLifetimes(ctx context.Context, principal *nodepb.Principal, rotations []*tessalyv1.RotateTokenRequest) error {
+func (c *writeCall) fillRotationLifetimes(rotations []*tessalyv1.RotateTokenRequest) error {
 	if len(rotations) == 0 {
 		return nil
 	}
-	group, groupContext := errgroup.WithContext(ctx)
+	// The reads have the priority of revocations, so the rate limit must bound them.
+	if err := c.chargeRevocations(); err != nil {
+		return err
+	}
+	g, principal, newIDs := c.gateway, c.principal, make(map[string]bool)
+	for _, operation := range c.operations {
+		newIDs[cmp.Or(operation.GetIssueToken().GetTokenId(), operation.GetRotateToken().GetNewTokenId())] = true
+	}
+	c.filledRotations = make(map[*tessalyv1.RotateTokenRequest]bool, len(rotations))
+	group, groupContext := errgroup.WithContext(c.ctx)
 	group.SetLimit(maxConcurrentLifetimeReads)
 	for _, rotation := range rotations {
+		c.filledRotations[rotation] = true
 		group.Go(func() error {
 			id, err := token.ParseID(rotation.GetTokenId())
 			if err != nil {
 				return nil //nolint:nilerr // PrepareOperation reports it.
 			}
 			times, err := g.readTokenTimes(groupContext, principal, id)
-			rotation.Ttl = durationpb.New(registry.ComputeReplacementLifetime(id, times, g.readWriteTime(), g.options.Topology.GetMaxTokenLifetime()))
+			if err == nil || newIDs[rotation.GetTokenId()] {
+				rotation.Ttl = durationpb.New(registry.ComputeReplacementLifetime(id, times, g.readWriteTime(), g.options.Topology.GetMaxTokenLifetime()))
+			} else {
+				rotation.NewTokenId = registry.BuildUnusableID(id).String()
+			}
 			return ignoreTokenRejection(err)
 		})
 	}

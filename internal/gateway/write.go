@@ -77,8 +77,10 @@ type writeCall struct {
 	needsLookup bool
 	// hasSuppliedID is false if the gateway generated the request ID.
 	hasSuppliedID bool
-	idReservation requestIDReservation
-	secrets       []*secretRevocation
+	// filledRotations has the rotations whose caller named no lifetime, and so expects a secret.
+	filledRotations map[*tessalyv1.RotateTokenRequest]bool
+	idReservation   requestIDReservation
+	secrets         []*secretRevocation
 }
 
 var writeSteps = [...]func(*writeCall) error{
@@ -104,7 +106,9 @@ func (c *writeCall) run() {
 	c.send(c.ctx, c.requestID, c.fingerprint, c.parts, len(c.operations), func(results []*tessalyv1.WriteResult) {
 		for index, operation := range c.operations {
 			c.gateway.metrics.countOperation(operation, results[index])
-			attachSecret(results[index], c.prepared[index])
+			if c.prepared[index].Secret != "" || c.filledRotations[operation.GetRotateToken()] {
+				attachSecret(results[index], c.prepared[index])
+			}
 		}
 		c.gateway.metrics.denials.recordResults(c.principal.GetName(), results)
 		if !c.needsCompletion(results) {
@@ -182,7 +186,7 @@ func (c *writeCall) resolveReferences() error {
 		c.revokeNativeTokens()
 	}
 	c.fingerprint, c.unresolvedSecrets = registry.ComputeFingerprint(c.operations), encodeUnresolvedSecrets(revocations)
-	return g.fillRotationLifetimes(c.ctx, c.principal, rotations)
+	return c.fillRotationLifetimes(rotations)
 }
 
 func (c *writeCall) prepareParts() (err error) {
@@ -421,7 +425,7 @@ func mergeResults(merged, next *tessalyv1.WriteResult) *tessalyv1.WriteResult {
 // attachSecret adds a secret that this attempt generated, unless an earlier attempt issued the token.
 func attachSecret(result *tessalyv1.WriteResult, prepared registry.Prepared) {
 	switch {
-	case prepared.Secret == "" || result.GetError() != nil:
+	case result.GetError() != nil:
 	case result.GetTokenId() == prepared.TokenID:
 		result.Token = prepared.Secret
 	default:

@@ -28,6 +28,10 @@ func ComputeReplacementLifetime(id token.ID, record *tessalyv1.Token, now time.T
 	return min(lifetime, cmp.Or(maxLifetime, lifetime))
 }
 
+// BuildUnusableID returns the new ID for the rotation of a token whose lifetime could not be read. The shard rejects it in every
+// release, even if the token has appeared since. A guessed lifetime would replace a restored token with a shorter one.
+func BuildUnusableID(old token.ID) token.ID { return old.Digest().BuildID(old.Slot(), 0) }
+
 // BuildRotationReader returns a principal that may read where principal may both write and revoke, or an error if that lacks
 // either permission. Of what it reads, only a token's times may be disclosed.
 func BuildRotationReader(principal *nodepb.Principal) (*nodepb.Principal, error) {

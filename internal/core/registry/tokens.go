@@ -146,6 +146,9 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	if err := e.access.requireForToken(PermissionRevoke, old.account); err != nil {
 		return effect{}, err
 	}
+	if request.GetNewTokenId() == BuildUnusableID(old.id).String() {
+		return effect{}, apierror.New(reasonNotFound, "token_id=%s did not exist when its lifetime was read", old.id)
+	}
 	account := e.loadAccount(old.account)
 	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
 	if result, reason := Decide(facts, e.getClockTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
