@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -75,14 +76,17 @@ func (e *evaluator) listRevokerPrefixes(id token.ID, marker *logentry.TokenMarke
 
 // findUnauthorizedRevocation returns the sequence of a never-issued ID's revocation if none of its principals could have revoked a token
 // of the account name, and otherwise zero.
-func (t *transaction) findUnauthorizedRevocation(id token.ID, name string) uint64 {
+func (e *evaluator) findUnauthorizedRevocation(id token.ID, name string) uint64 {
 	var row logentry.RevocationRow
-	t.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &row)
+	e.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &row)
 	if prefixes := row.GetRevokerPrefixes(); len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
 		return 0
 	}
-	// A recovery may have lost a revocation without a prefix, of which only this row has come back.
-	if _, found := t.getBoundID(logentry.KindSecretID, id.Digest().ID()); found {
+	// This row hides an authorized revocation that a recovery has lost. One without a prefix has left a KindSecretID row, and one
+	// with a prefix is possible only for an ID that could have been issued then.
+	recovery := e.getRecovery()
+	if _, found := e.getBoundID(logentry.KindSecretID, id.Digest().ID()); found ||
+		recovery.GetEpoch() != 0 && checkLifetime(id, time.Unix(0, recovery.GetMissingUntil()), e.Limits.MaxTokenLifetime) == nil {
 		return 0
 	}
 	return row.GetSequence()
