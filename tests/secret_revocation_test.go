@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestRejectedRequestWritesNoTombstone(t *testing.T) {
@@ -152,4 +154,27 @@ func TestRepeatedRevocationOfASecretReturnsItsFirstCommitTime(t *testing.T) {
 			committedCount++
 		}
 	}
+}
+
+func TestRestoreRecreatesNoNativeTokenThatWasRevokedByDigest(t *testing.T) {
+	c := startRestoreCluster(t, devcluster.Options{})
+	revoked := c.createAccountWithToken(ledgerAccount)
+	kept := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	c.commitWrite(client.DeleteToken{TokenID: revoked.TokenID})
+	c.commitWrite(client.DeleteToken{TokenID: kept.TokenID})
+	c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(revoked.Token)})
+	c.restorePrefix("payments/", kept.CommitTime)
+	c.requireValid(kept.Token)
+	c.requireInvalid(revoked.Token, client.InvalidUnknown)
+}
+
+func TestRevocationByDigestCoversANativeTokenThatAppearsLater(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	secret, id := client.GenerateToken(ledgerAccount, time.Now().Add(time.Hour))
+	require.Zero(t, c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)}).AccountUID)
+	_, err := c.operator.Write(c.ctx, client.IssueToken{Account: ledgerAccount, TokenID: id})
+	require.NotEqual(t, client.OutcomeUnknown, client.OutcomeOf(err))
+	isValid := c.checkUntilAnswered(c.operator, secret).Valid
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isValid) })
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -122,5 +123,6 @@ func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) erro
 	}
 	r.logger.Info("applying restore", "target_sequence", c.targetSequence, "fence_sequence", job.GetFenceSequence(),
 		"cursor_account", job.GetCursorAccount(), "uses_live_rows", c.usesLiveRows)
-	return (&transfer{comparison: c, find: find, jobID: job.GetJobId()}).run(ctx, job.GetCursorAccount())
+	readTombstones := sync.OnceValues(func() (tombstoneList, error) { return r.readTombstones(ctx) })
+	return (&transfer{comparison: c, find: find, jobID: job.GetJobId(), readTombstones: readTombstones}).run(ctx, job.GetCursorAccount())
 }
