@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
@@ -22,4 +23,18 @@ func TestOAuthRevocationOfASavedTokenTakesEffectOrFails(t *testing.T) {
 	c.requireValid(secret)
 	assert.Equal(t, http.StatusOK, revokeToken("\uFEFF"+secret+"\r\n"))
 	c.requireInvalid(secret, tessalyv1.InvalidReason_INVALID_REASON_REVOKED)
+}
+
+func TestOAuthRevokesAnImportedSecretWithTextAroundIt(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	issued, caller := c.createAccountWithToken(ledgerAccount), c.openProtocolCaller("a1", c.getOperatorFiles())
+	revokeToken := func(text string) (statusCode int) {
+		return caller.sendUntilAnswered(http.MethodPost, "/oauth2/revoke", encodeTokenForm(text), "Content-Type", formContentType).statusCode
+	}
+	for secret, text := range map[string]string{"first": " first", "second": "\ufeffsecond ", "third": `"third"`, "fourth": "Bearer fourth", " fifth": " fifth"} {
+		c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
+		assert.Equal(t, http.StatusOK, revokeToken(text))
+		c.requireInvalid(secret, client.InvalidRevoked)
+	}
+	assert.Equal(t, http.StatusBadRequest, revokeToken(issued.TokenID))
 }

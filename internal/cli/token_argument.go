@@ -24,7 +24,7 @@ func (app *application) readTokenArgument(ctx context.Context, argument string) 
 		return argument, nil, nil
 	}
 	input, err := app.readToken(ctx)
-	unwrapped := unwrapSecret(input)
+	unwrapped := token.UnwrapSecret(input)
 	if err != nil || strings.HasPrefix(unwrapped, token.IDPrefix) || tokenIDPattern.MatchString(input) {
 		return unwrapped, nil, err
 	}
@@ -42,14 +42,6 @@ func (app *application) readTokenArgument(ctx context.Context, argument string) 
 		_, err = client.ComputeTokenID(input)
 	}
 	return "", digests, err
-}
-
-// unwrapSecret removes what surrounds a secret that was copied from a configuration file or a header.
-func unwrapSecret(text string) string {
-	if len(text) >= 2 && text[0] == text[len(text)-1] && strings.ContainsAny(text[:1], "\"'`") {
-		text = text[1 : len(text)-1]
-	}
-	return strings.TrimPrefix(text, "Bearer ")
 }
 
 // resolveTokenID is readTokenArgument, but asks the cluster for the ID of an imported secret.

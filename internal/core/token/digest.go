@@ -50,6 +50,14 @@ func IdentifySecret(text string) (id ID, isPossible bool) {
 	return computeDigest(text).ID(), hasImportedForm(text)
 }
 
+// UnwrapSecret removes what surrounds a secret that was copied from a configuration file or a header.
+func UnwrapSecret(text string) string {
+	if len(text) >= 2 && text[0] == text[len(text)-1] && strings.ContainsAny(text[:1], "\"'`") {
+		text = text[1 : len(text)-1]
+	}
+	return strings.TrimPrefix(text, "Bearer ")
+}
+
 func hasImportedForm(text string) bool {
 	return text != "" && len(text) <= MaxImportedLength && !HasNativePrefix(text)
 }

@@ -93,8 +93,17 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 	} else if isFound || strings.ContainsAny(tokenString, "\r\n") {
 		return newArgumentError("the token parameter has a line break or other text around the token, expected only the token")
 	}
+	unwrapped := strings.TrimSpace(token.UnwrapSecret(strings.TrimSpace(strings.TrimPrefix(tokenString, "\uFEFF"))))
+	if _, err := token.ParseID(unwrapped); err == nil {
+		return newArgumentError("the token parameter is a token ID, expected the token itself")
+	}
 	if id, isPossible := token.IdentifySecret(tokenString); isPossible {
-		_, err := s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
+		result, err := s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
+		// An imported secret may itself have quotes or spaces. A caller with a prefix is denied the text that no token has.
+		isUnmatched := err == nil && result.GetAccountUid() == 0 || apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED
+		if id, isPossible := token.IdentifySecret(unwrapped); isUnmatched && isPossible && unwrapped != tokenString {
+			_, err = s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
+		}
 		return err
 	}
 	principal, err := s.Authenticate(ctx)
