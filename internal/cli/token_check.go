@@ -126,7 +126,9 @@ func newCheckOutput(secret string, result client.CheckResult, checkErr error) ch
 // readToken reads stdin without surrounding whitespace or a byte order mark. On a terminal it prompts
 // for one line and does not echo it.
 func (app *application) readToken(ctx context.Context) (string, error) {
-	read := func() ([]byte, error) { return io.ReadAll(io.LimitReader(newTextReader(app.stdin), maxTokenInputSize+1)) }
+	read := func() ([]byte, error) {
+		return io.ReadAll(io.LimitReader(newTextReader(app.stdin), maxTokenInputSize+1))
+	}
 	if file, ok := app.stdin.(*os.File); ok && isTerminal(file) {
 		descriptor := int(file.Fd())
 		if state, err := term.GetState(descriptor); err == nil {

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
