@@ -15,3 +15,20 @@ ahead of the clocks. The vault counts from the last archived entry.
 **Test.** `TestAttemptFromBeforeARecoveryHasNoEffect`, `TestRowsForARecoveryIncludeTheRecentRequestIDs`, and the two earlier tests with every gateway again. `TestAttemptWithoutATimeTakesEffectOnceAfterAnyDelay` is expected to fail.
 
 **Cost.** Up to 9 bytes for each forwarded write, and one more attempt for a write that waits during a recovery. A rebuild always reads the last 16 minutes of entries.
+
+## A proxy that terminates TLS
+
+A request without an attempt time now also leaves an empty row under a digest of its principal, ID and content. An attempt that finds this marker but no request row is rejected. Markers stay for 90 to 180 days for the rare writes that
+change an account's access, and for one or two days otherwise. Keeping all for good would take 11 GB a day at 6,000 writes per second. A rebuild from the vault has none, and a forward clock step shortens their time.
+
+**What cannot be fixed.** That applies only to a ULID, a random UUID or an ID of the Go client. A script that sends `create-ledger` again the next day, like the example in the API guide, sends the bytes of a held attempt. One of the two must run and the other
+must not, and nothing else reaches the cluster. `TestAttemptWithoutATimeTakesEffectOnceAfterAnyDelay` keeps its marker for such an ID.
+
+## Backward clock steps
+
+While commit times are ahead of the clocks they stand still, so no request ID expires. The danger is a time from *before* the step, which passes the checks of the delay for as long as the step. A leader now refuses an arrival time that is over a minute ahead,
+and a gateway takes such an attempt time as none for the marker. An attempt that is held for the length of the step, to within a minute, still passes. A gateway also forgets a commit time that a recovery has lost, which would otherwise have all its writes refused.
+
+**Tests.** `TestAttemptWithAUniqueIDTakesEffectOnceAfterALongDelay`, `TestWriteFromBeforeABackwardClockStepIsNotEvaluated` and `TestArrivalTimeForgetsCommitTimesThatARecoveryLost`. None runs on processes, where a request ID takes 16 minutes to expire.
+
+**Cost.** Two reads and a key of 21 bytes for each such request.

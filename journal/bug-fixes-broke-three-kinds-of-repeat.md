@@ -8,7 +8,8 @@
 | The repeat of a committed issuance was rejected after the limit on lifetimes was lowered. | The gateway now [applied the limit](bug-gaps-in-the-rules-for-lifetimes.md) before any shard saw the request. | It leaves a request to the shards if one of them has its ID. |
 | The Go client never completed a revocation after its admin token was replaced and revoked. | It now [kept the first token](bug-repeat-with-a-renewed-admin-token.md) for every repeat. | It uses the current token if no attempt can have arrived, and for revocations of single tokens, which are idempotent. |
 
-**Not covered.** If only some of a batch's refused secrets are imported between its attempts, the repeat still gives `REQUEST_ID_REUSED`.
+The first fix tried only two forms, so it failed if some secrets had been resolved and others not. The request's row now has a bit for each unresolved one, which the look-up returns
+(`TestRepeatIsRecognizedAfterSomeOfItsRefusedSecretsAreImported`).
 
 **Tests.** `TestRepeatIsRecognizedAfterItsRefusedSecretIsImported`, `TestRepeatIsRecognizedAfterTheLimitOnLifetimesIsLowered` and `TestRepeatIsNeverSentWithAnotherAdminToken`.
 

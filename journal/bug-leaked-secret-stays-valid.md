@@ -10,7 +10,8 @@
 **Fix.** The command revokes the text both as it is and without quotes or `Bearer `, in one batch, since a secret may itself have those. It exits with 1 unless a token had one of them. The tombstone stays, because the secret may be one that is yet to be imported.
 The other token commands try both texts too, and use the read of a rotation if they may not read.
 
-**Not covered.** The SHA-256 of a native token, given as that of an imported secret, revokes nothing and succeeds. Nothing distinguishes it from the digest of a secret that is not imported yet.
+An independent model-run test later showed the same at `/oauth2/revoke`, with a space before the secret. That now revokes the bare text too if no token has the exact one, and refuses a token ID
+(`TestOAuthRevokesAnImportedSecretWithTextAroundIt`). The SHA-256 of a native token has [its own entry](bug-native-token-revoked-by-digest.md).
 
 **Test.** `TestTokenCommandsWithInputAsPeopleHaveIt`, on processes. These cases failed before the fix.
 

@@ -11,8 +11,13 @@ A restricted principal's revocation also no longer reserves the secret for that 
 
 Requiring the unrestricted scope for every unknown ID is simpler. But a service with a prefix could then not revoke the token of its own issuance with an unknown outcome, which may still commit.
 
-**Not covered.** A restricted principal that knows a secret's SHA-256, its account and its exact expiry, within the maximum lifetime, can still revoke that ID first. Nothing distinguishes it from a native ID. Tombstones from before the fix stay, like every acknowledged revocation.
+A restricted principal that knows a secret's SHA-256, its account and its exact expiry could still revoke that ID first, since nothing distinguishes it from a native one. The revocation of a never-issued ID therefore records the prefixes of all its
+principals, and an import outside them removes it. The marker keeps its sequence, so that no vault copy brings it back as a lost one.
 
-**Test.** `TestRevokerOfAPrefixCannotBlockAnImport`, on processes. It failed before the fix.
+**Not covered.** After a recovery, that row can hide an authorized revocation of the same ID which was lost: a copy sends only what the shard lacks. The import then keeps it, if the ID could have been issued at the recovery, because the other error would make
+a revoked token valid. `TestRevokerOfAPrefixCannotBlockAnImportAfterARecovery` is marked as expected to fail. A writer can also take the ID by issuing it on an account with the same slot. That import fails with the account's name before it binds anything, and succeeds with an expiry one second earlier.
+Tombstones and revocations from before the fix stay.
+
+**Tests.** `TestRevokerOfAPrefixCannotBlockAnImport` and `TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows`, on processes, failed before their fixes. `TestRecoveryReappliesNoRevocationThatAnImportHasRemoved` covers the copies.
 
 **Cost.** `/oauth2/revoke` answers a restricted principal with `unauthorized_client` for text that is neither a native token nor imported.

@@ -16,3 +16,10 @@ Storing request IDs by the admin token's account would cover every caller. But t
 **Test.** `TestRepeatIsNeverSentWithAnotherAdminToken`. It failed before the fix.
 
 **Cost.** Nine more bytes in each request ID of an admin token.
+
+## An ID that the caller chose
+
+An independent model-run test of the clients showed that such an ID was still applied twice, by another process or after a partly refused batch: only a generated ID names its token.
+
+The shard now writes the row of an admin token's request a second time, under the token's account and the request's fingerprint. Keying the only row by the account would reject the different requests of two tokens that happen to choose one ID.
+It costs a second row and look-up for those requests. `TestRepeatWithAnotherTokenOfTheSameAccountTakesEffectOnce`, on processes, failed before the fix.

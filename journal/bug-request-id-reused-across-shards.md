@@ -18,7 +18,7 @@ disregarded, since a revocation must not depend on other shards. A prefix revoca
 
 An ID from the Go client ends with a hash of the records that its request names. If that matches, an earlier request with the ID went to the same shards, and the look-up is skipped.
 
-**Not covered.** Two different requests that use one ID at the same moment on different shards are both executed. So is the second while the first one's store is silent or not upgraded. Only the first option would prevent that.
+**Not covered by that.** Two different requests that use one ID at the same moment on different shards are both executed. So is the second while the first one's store is silent or not upgraded.
 
 **Test.** `TestReusedRequestIDHasNoEffectOnAnyShard`, on processes. It failed before the fix.
 
@@ -36,3 +36,17 @@ for 5 s from the client of 3c33107, on 12 shards and a 32-core machine with a lo
 | 3c33107, likewise | 5,998 | 52 | 404 |
 
 The later builds also have other fixes, so not all of the difference is this one's.
+
+## Concurrent requests
+
+The look-up now goes to every responsive store, and also reserves the ID there, in memory and for a minute or more. A request proceeds only if no store that answers has another reservation. So two requests exclude each other if they
+reach any common store, without another round trip or entry. The reservation also covers an acknowledged write whose leader is silent, and after that the gateway asks the shard's other replicas.
+
+A reservation alone rejects nothing, because its request may still be refused and must then leave no trace. The second request releases what it got, waits for a random time, and tries again until it finds the row or the ID is free.
+One store as the arbiter would need no retries, but two gateways can disagree on which that is.
+
+It still misses a request if all stores that both have reached restart in between, or if a program reuses an ID that the Go client generated while its first attempt is still in transit. That attempt reserves nothing.
+
+**Tests.** `TestConcurrentRequestsWithOneIDAreNotBothExecuted` and `TestRequestIDIsNotReusedWhileItsStoreIsSilent`, on processes, failed before the fix. `TestRefusedRequestLeavesItsIDFree` covers the release.
+
+**Cost.** About 26 MB per store at most. After an unknown outcome without a row, a different request with the same ID is `UNAVAILABLE` for one to three minutes.

@@ -21,3 +21,23 @@ transaction between the admin token's shard and that of the write.
 **Tests.** `TestRevokedAdminTokenCannotFinishASlowBatch`, on processes: before the fix the issuance committed 6.7 s late. `TestWriteAfterItsAuthorizationDeadlineIsNotEvaluated` covers the leader.
 
 **Cost.** A write that has waited 100 ms costs one more check per shard, on the barrier path. One that waits 2 s at a leader is sent again. A store of an earlier release ignores the deadline.
+
+## From two seconds to none
+
+An independent model-run test got about 30,000 issuances into those 2 s. The claim above was wrong: a bound of zero after the revocation *returns* needs no transaction.
+
+| Option | Verdict |
+|---|---|
+| The revocation returns 2 s late | Only as the fallback. The same writes commit, and every prefix revocation would be slow. |
+| Leaders refuse every write that was authorized before any such revocation | Not built. A series of revocations would starve all admin tokens. |
+| **Leaders refuse those of the affected accounts** | Chosen |
+
+A shard marks each result that may withdraw access from an account with a scope to write or revoke. For those, and for a prefix, the gateway calls every leader before it answers. The leader adds a fence in memory, and replies once its earlier entries are
+released. A fenced write goes back to its gateway, which checks the token again. The fence compares both the time at which the write arrived, on the store's monotonic clock, and that of its check. So a write passes only if it is delayed in the network
+*and* its gateway's clock is wrong. A new leader has no fence, so a gateway also checks again when it has learned of a leader since the last check.
+
+A client certificate's writes now have the deadline too. An operator is authenticated again after a wait, but has no deadline, so that wrong clocks cannot lock it out. A token that expires, or that a restore removes, still has the 2 s.
+
+**Tests.** `TestNoWriteCommitsAfterTheWithdrawalOfItsAdminTokenReturns` and `TestAdminTokenCanBeRevokedWhileAnotherShardIsUnreachable`, on processes, failed before the fix. `TestWriteThatWasAuthorizedBeforeARevocationIsNotEvaluated` covers the leader.
+
+**Cost.** Such a request takes two more round trips between zones, or 2.1 s if a leader is unreachable. The account's other tokens wait about 100 ms. Each revocation or deletion of a token reads its account's row.
