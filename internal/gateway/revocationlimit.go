@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -114,35 +117,65 @@ func (c *revocationCredits) removeExpired(now time.Duration) {
 type revocationLimiter struct {
 	router  *router
 	credits revocationCredits
+	// paid has the requests that this gateway has charged. The stores have those of the other gateways.
+	paid requestid.RecentSet
+}
+
+// revocationCharge is what a request owes to the limit.
+type revocationCharge struct {
+	count uint32
+	// digest is the same for each attempt of the request, of which only the first is charged. It is nil for a reservation.
+	digest []byte
+}
+
+// computeRevocationCharge hashes the targets, and not the request's fingerprint, whose collisions a caller can construct.
+func computeRevocationCharge(principal *nodepb.Principal, requestID string, operations []*tessalyv1.Operation) (charge revocationCharge) {
+	digest := sha256.New()
+	fmt.Fprintln(digest, principal.GetName(), requestID)
+	for _, operation := range operations {
+		if !registry.IsRevocation(operation) {
+			continue
+		}
+		target := []byte(operation.GetRotateToken().GetTokenId())
+		if operation.GetRotateToken() == nil {
+			target, _ = operation.MarshalVT() // A decoded message can be encoded.
+		}
+		fmt.Fprintf(digest, "%d:%s", len(target), target)
+		charge.count++
+	}
+	charge.digest = digest.Sum(nil)
+	return charge
 }
 
 // chargeCredit debits the caller's rate limit for the revocations among the operations if that needs no wait. Otherwise it
-// returns their count, for chargeWithoutCredit.
-func (l *revocationLimiter) chargeCredit(ctx context.Context, principal *nodepb.Principal, operations []*tessalyv1.Operation) (count uint32) {
-	for _, operation := range operations {
-		if registry.IsRevocation(operation) {
-			count++
-		}
+// returns their charge, for chargeWithoutCredit.
+func (l *revocationLimiter) chargeCredit(ctx context.Context, principal *nodepb.Principal, requestID string, operations []*tessalyv1.Operation) revocationCharge {
+	if principal.GetOperator() || !slices.ContainsFunc(operations, registry.IsRevocation) {
+		return revocationCharge{}
 	}
-	if count == 0 || principal.GetOperator() {
-		return 0
-	}
+	access, charge, now := registry.NewAccess(principal), computeRevocationCharge(principal, requestID, operations), l.router.options.Clock.Monotonic()
 	// The leader rejects each revocation of a caller without the permission.
-	access, reservationSize := registry.NewAccess(principal), principal.GetRevocationsPerMinute()/reservationDivisor
-	if !access.AllowsAny(registry.PermissionRevoke) || reservationSize > 0 && l.takeCredit(ctx, principal, count, reservationSize) {
-		return 0
+	if !access.AllowsAny(registry.PermissionRevoke) || l.paid.Contains(now, charge.digest) {
+		return revocationCharge{}
 	}
-	return count
+	if reservationSize := principal.GetRevocationsPerMinute() / reservationDivisor; reservationSize > 0 && l.takeCredit(ctx, principal, charge.count, reservationSize) {
+		l.paid.Add(now, charge.digest)
+		return revocationCharge{}
+	}
+	return charge
 }
 
 // chargeWithoutCredit prefers a reservation in progress, which takes no longer than a call. One call per revocation would
 // overload a slow leader.
-func (l *revocationLimiter) chargeWithoutCredit(ctx context.Context, principal *nodepb.Principal, count uint32) error {
+func (l *revocationLimiter) chargeWithoutCredit(ctx context.Context, principal *nodepb.Principal, charge revocationCharge) error {
 	reservationSize := principal.GetRevocationsPerMinute() / reservationDivisor
-	if count <= reservationSize && l.credits.waitForRefill(ctx, principal.GetName()) && l.takeCredit(ctx, principal, count, reservationSize) {
-		return nil
+	if charge.count > reservationSize || !l.credits.waitForRefill(ctx, principal.GetName()) || !l.takeCredit(ctx, principal, charge.count, reservationSize) {
+		if err := l.chargeLeader(ctx, principal, charge); err != nil {
+			return err
+		}
 	}
-	return l.chargeLeader(ctx, principal, count)
+	l.paid.Add(l.router.options.Clock.Monotonic(), charge.digest)
+	return nil
 }
 
 func (l *revocationLimiter) takeCredit(ctx context.Context, principal *nodepb.Principal, count, reservationSize uint32) bool {
@@ -156,14 +189,14 @@ func (l *revocationLimiter) takeCredit(ctx context.Context, principal *nodepb.Pr
 // reserveRevocations leaves the credit to expire if it fails, which also delays the next attempt.
 func (l *revocationLimiter) reserveRevocations(ctx context.Context, principal *nodepb.Principal, count uint32) {
 	defer l.credits.finishRefill(principal.GetName())
-	if l.chargeLeader(ctx, principal, count) == nil {
+	if l.chargeLeader(ctx, principal, revocationCharge{count: count}) == nil {
 		l.credits.refill(l.router.options.Clock.Monotonic(), principal.GetName(), count)
 	}
 }
 
 // chargeLeader debits the limit at the leader of the principal's shard, so that it does not multiply with the number
 // of gateways or shards. The stores share the debts, so another shard's leader can replace that one.
-func (l *revocationLimiter) chargeLeader(ctx context.Context, principal *nodepb.Principal, count uint32) error {
+func (l *revocationLimiter) chargeLeader(ctx context.Context, principal *nodepb.Principal, charge revocationCharge) error {
 	first, err := l.router.findShard(token.SlotOf(principal.GetName()))
 	if err != nil {
 		return err
@@ -182,7 +215,7 @@ func (l *revocationLimiter) chargeLeader(ctx context.Context, principal *nodepb.
 			failed = nil
 			continue
 		}
-		response, err := sendCharge(attempts.ctx, leader, &nodepb.ChargeRevocationsRequest{Shard: target.number, Principal: principal, Count: count})
+		response, err := sendCharge(attempts.ctx, leader, &nodepb.ChargeRevocationsRequest{Shard: target.number, Principal: principal, Count: charge.count, RequestDigest: charge.digest})
 		if isFinal, err := attempts.recordAttempt(err); isFinal {
 			return cmp.Or(err, apierror.FromProto(response.GetError()))
 		}

@@ -6,9 +6,13 @@ import (
 	"time"
 )
 
-// stallTicks is how long a shard may answer none of its writes before it counts as stalled. It is below the time for which
-// a request waits for the CPUs. Ticks do not pass while the gateway itself gets no CPU.
-const stallTicks = int(200 * time.Millisecond / tickInterval)
+const (
+	// stallDuration is how long a shard may answer none of its writes before it counts as stalled. It is below the time for
+	// which a request waits for the CPUs.
+	stallDuration = 200 * time.Millisecond
+	// Ticks do not pass while the gateway itself gets no CPU.
+	stallTicks = int(stallDuration / tickInterval)
+)
 
 // waitingWrites holds the reservations of the writes that wait for one shard. A write keeps its share of the CPUs while it
 // waits, which also paces the store in this process. Those of a stalled shard cause no work, and would take every share from

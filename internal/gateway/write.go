@@ -70,9 +70,9 @@ type writeCall struct {
 	fingerprint uint64
 	prepared    []registry.Prepared
 	parts       []*writePart
-	// isCharged is set once the revocations have been charged, except for unchargedCount of them.
-	isCharged      bool
-	unchargedCount uint32
+	// isCharged is set once the revocations have been charged, except for unpaid.
+	isCharged bool
+	unpaid    revocationCharge
 	// needsLookup is set if the request ID may be in use on a shard that the request does not reach.
 	needsLookup bool
 	// hasSuppliedID is false if the gateway generated the request ID.
@@ -90,7 +90,7 @@ var writeSteps = [...]func(*writeCall) error{
 
 func (c *writeCall) run() {
 	for ; c.nextStep < len(writeSteps); c.nextStep++ {
-		if err := writeSteps[c.nextStep](c); errors.Is(err, errMustWait) {
+		if err := c.runStep(); errors.Is(err, errMustWait) {
 			c.mayWait = true
 			c.gateway.writeWorkers.start(c.run)
 			return
@@ -118,6 +118,14 @@ func (c *writeCall) run() {
 		c.reserved.releaseCPU()
 		c.gateway.writeWorkers.start(func() { c.finish(results, c.completeRevocation(results)) })
 	})
+}
+
+// runStep gives up the request's share of the CPUs if the step waits for a stalled shard. See waitingWrites.
+func (c *writeCall) runStep() error {
+	if c.mayWait && c.reserved != nil {
+		defer time.AfterFunc(stallDuration, c.reserved.releaseCPU).Stop()
+	}
+	return writeSteps[c.nextStep](c)
 }
 
 func (c *writeCall) finish(results []*tessalyv1.WriteResult, err error) {
@@ -202,16 +210,16 @@ func (c *writeCall) prepareParts() (err error) {
 // chargeRevocations charges nothing twice.
 func (c *writeCall) chargeRevocations() error {
 	if !c.isCharged {
-		c.isCharged, c.unchargedCount = true, c.gateway.revocations.chargeCredit(c.ctx, c.principal, c.operations)
+		c.isCharged, c.unpaid = true, c.gateway.revocations.chargeCredit(c.ctx, c.principal, c.requestID, c.operations)
 	}
-	count := c.unchargedCount
-	if count == 0 {
+	charge := c.unpaid
+	if charge.count == 0 {
 		return nil
 	} else if !c.mayWait {
 		return errMustWait
 	}
-	c.unchargedCount = 0
-	return c.gateway.revocations.chargeWithoutCredit(c.ctx, c.principal, count)
+	c.unpaid = revocationCharge{}
+	return c.gateway.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
 }
 
 // writeSender sends the operations of one admitted request to their shards.

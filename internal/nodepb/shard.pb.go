@@ -1295,10 +1295,12 @@ func (*CompleteRevocationResponse) Descriptor() ([]byte, []int) {
 }
 
 type ChargeRevocationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Principal     *Principal             `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
-	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Principal *Principal             `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	Count     uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// The same for each attempt of a request, of which only the first is charged. Empty for a reservation.
+	RequestDigest []byte `protobuf:"bytes,4,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1352,6 +1354,13 @@ func (x *ChargeRevocationsRequest) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *ChargeRevocationsRequest) GetRequestDigest() []byte {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return nil
 }
 
 type ChargeRevocationsResponse struct {
@@ -3048,11 +3057,12 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12*\n" +
 	"\x11shard_commit_time\x18\x04 \x01(\x03R\x0fshardCommitTime\x120\n" +
 	"\x14reported_commit_time\x18\x05 \x01(\x03R\x12reportedCommitTime\"\x1c\n" +
-	"\x1aCompleteRevocationResponse\"\x80\x01\n" +
+	"\x1aCompleteRevocationResponse\"\xa7\x01\n" +
 	"\x18ChargeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"D\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12%\n" +
+	"\x0erequest_digest\x18\x04 \x01(\fR\rrequestDigest\"D\n" +
 	"\x19ChargeRevocationsResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"\xda\x05\n" +
 	"\x12ReportDebtsRequest\x12c\n" +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -24,6 +25,8 @@ type rateDebts struct {
 	// revocations is the same on all stores, so any of them can charge a principal.
 	revocations debtTable
 	bytes       byteDebts
+	// paid has the requests whose revocations this store has charged.
+	paid requestid.RecentSet
 	// grown has a value if a debt is worth a report.
 	grown chan struct{}
 }

@@ -87,7 +87,13 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 	}
 	perMinute := cmp.Or(principal.GetRevocationsPerMinute(), options.Limits.DefaultRevocationsPerMinute, registry.DefaultLimits().DefaultRevocationsPerMinute)
 	debts, now := &s.store.debts, options.Clock.Monotonic()
+	if debts.paid.Contains(now, request.GetRequestDigest()) {
+		return &nodepb.ChargeRevocationsResponse{}, nil
+	}
 	isAllowed, err := debts.revocations.chargeCount(now, principal.GetName(), perMinute, request.GetCount())
+	if isAllowed {
+		debts.paid.Add(now, request.GetRequestDigest())
+	}
 	if isAllowed || err != nil {
 		debts.requestReport(debts.revocations.getSeconds(now, principal.GetName()))
 		return &nodepb.ChargeRevocationsResponse{}, err
