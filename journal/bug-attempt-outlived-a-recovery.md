@@ -32,3 +32,6 @@ and a gateway takes such an attempt time as none for the marker. An attempt that
 **Tests.** `TestAttemptWithAUniqueIDTakesEffectOnceAfterALongDelay`, `TestWriteFromBeforeABackwardClockStepIsNotEvaluated` and `TestArrivalTimeForgetsCommitTimesThatARecoveryLost`. None runs on processes, where a request ID takes 16 minutes to expire.
 
 **Cost.** Two reads and a key of 21 bytes for each such request.
+
+An attempt that waited in a paused gateway's socket got the topology version of its arrival, after the recovery. An epoch is a time, so the gateway now lowers that version to the attempt time. A caller whose clock is slow is refused for that long after a recovery.
+A write without an attempt time has nothing that dates it.
