@@ -30,9 +30,7 @@ func TestOneCredentialCannotTakeEveryConnection(t *testing.T) {
 	require.Positive(t, acceptedCount)
 
 	_, err := c.openProtocolCaller("a1", c.getOperatorFiles()).trySend(http.MethodGet, "/v1/accounts", "")
-	knownbug.AllowFailure(t, func(t assert.TestingT) {
-		assert.NoError(t, err, "one credential has connection_count=%d", acceptedCount)
-	})
+	require.NoError(t, err, "one credential has connection_count=%d", acceptedCount)
 }
 
 func TestOneCredentialCannotTakeEveryWaitingCheck(t *testing.T) {
@@ -64,7 +62,7 @@ func TestOneCredentialCannotTakeEveryWaitingCheck(t *testing.T) {
 	}
 	<-ctx.Done()
 	_, err = sendCheck(c.ctx, bystander, subject.Token)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestWriteFloodCausesNoElection(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -24,7 +23,6 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/provision"
 )
 
@@ -41,7 +39,7 @@ func (l *memoryLoad) leaveWritesUncommitted(count int) {
 	require.NoError(l.t, errors.Join(l.ResumeNode("b1"), l.ResumeNode("c1")))
 }
 
-// Unlike TestOneCallerCannotExhaustTheMemoryOfCalls, this sets no GOMEMLIMIT, and fills several budgets at once.
+// Unlike TestOneCallerCannotExhaustTheMemoryOfCalls, this fills several budgets at once.
 func TestOneCallerCannotExceedTheMemoryCapOfAGateway(t *testing.T) {
 	t.Parallel()
 	for _, capBytes := range []int{gatewayMemoryCap, gatewayMemoryCap * 3 / 4} {
@@ -78,7 +76,7 @@ func fillBudgetsUnderCap(t *testing.T, capBytes int) {
 	calls.Wait()
 	load.leaveWritesUncommitted(400)
 	isOutOfMemory := checkLogMatches(log.Name(), "out of memory|cannot allocate memory") == nil
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isOutOfMemory, "the gateway ran out of memory") })
+	require.False(t, isOutOfMemory, "the gateway ran out of memory")
 }
 
 // Each connection sends PING frames without reading, until the gateway has stopped reading too.
@@ -105,5 +103,5 @@ func TestOutputQueuesAreChargedToABudget(t *testing.T) {
 	}
 	writers.Wait()
 	actual := (measureUnchargedBytes() - before) / connectionCount
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Less(t, actual, maxUnchargedBytes, "uncharged bytes per connection") })
+	require.Less(t, actual, maxUnchargedBytes, "uncharged bytes per connection")
 }

@@ -18,6 +18,7 @@ import (
 func (c *testCluster) requireUnambiguousPaths(user protocolCaller, secret string) {
 	for _, target := range slices.Concat(normalizedAdminPaths, []string{
 		"/%2Fadmin/x", "/orders/..%2fadmin/x", `/orders\..\admin/x`, "/orders%5C..%5Cadmin/x", `/\admin`, "http://host/Admin", "/%25%36%31dmin",
+		"x:admin/x", "x:http://host/admin/x",
 	}) {
 		assert.Contains(c.t, []int{http.StatusBadRequest, http.StatusForbidden}, user.sendRawTarget(target, secret).statusCode, target)
 	}

@@ -20,6 +20,8 @@ const (
 	// can only make the check stricter.
 	requiredScopeHeader    = "Tessaly-Required-Scope"
 	requiredAudienceHeader = "Tessaly-Required-Audience"
+
+	forwardedTargetHeader = "X-Forwarded-Uri"
 )
 
 var insufficientScopeDocument = []byte(`{"error":"insufficient_scope"}`)
@@ -53,11 +55,21 @@ func replaceSeparator(character rune) rune {
 	return '-'
 }
 
-// parseSubrequest fills parameters, and refuses an alias of an identity header.
+// refuseOpaqueTarget fails for an end user's request target that is no path. Traefik routes "x:admin" as "/", and gives the
+// application "admin", so no rule of its own can see that.
+func refuseOpaqueTarget(target string) error {
+	if target != "" && target != "*" && target[0] != '/' {
+		return newArgumentError("header=%s does not start with a slash, expected a path", forwardedTargetHeader)
+	}
+	return nil
+}
+
+// parseSubrequest fills parameters, and refuses a request that the application could misread.
 func parseSubrequest(request *http.Request, parameters *checkParameters) (err error) {
 	if request.URL.Path == subrequestPath {
 		err = parameters.addQuery(request.URL.RawQuery, "")
 	}
+	err = cmp.Or(err, refuseOpaqueTarget(request.Header.Get(forwardedTargetHeader)))
 	for name := range request.Header {
 		err = cmp.Or(err, refuseIdentityAlias(name))
 	}
