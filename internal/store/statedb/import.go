@@ -13,8 +13,12 @@ import (
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 
-// importFileBytes is the size at which an Import starts its next table file.
-const importFileBytes = 128 << 20
+const (
+	// importFileBytes is the size at which an Import starts its next table file.
+	importFileBytes = 128 << 20
+	// spaceCheckBytes are staged between two readings of the free space.
+	spaceCheckBytes = 1 << 20
+)
 
 // Import stages a complete replacement of one shard's state in table files. Nothing is visible before
 // Install. It is not safe for concurrent use.
@@ -24,6 +28,8 @@ type Import struct {
 	paths  []string
 	writer *sstable.Writer
 	key    []byte
+	// uncheckedBytes were staged since the last reading of the free space.
+	uncheckedBytes int
 }
 
 // NewImport starts an import of the rows that belong to applied. The caller must call Close.
@@ -42,6 +48,12 @@ func (db *DB) NewImport(shard uint32, applied *storepb.AppliedState) (*Import, e
 
 // Add stages a row. Keys must be strictly ascending.
 func (i *Import) Add(key, value []byte) error {
+	if i.uncheckedBytes += len(key) + len(value); i.uncheckedBytes >= spaceCheckBytes {
+		i.uncheckedBytes = 0
+		if err := i.db.space.checkStagingSpace(); err != nil {
+			return fmt.Errorf("stage row: shard=%d: %w", i.shard, err)
+		}
+	}
 	if i.writer == nil {
 		if err := i.startFile(); err != nil {
 			return err

@@ -81,6 +81,15 @@ func (g *spaceGuard) readDiskUsage() (freeBytes, usedBytes int64) {
 	return int64(usage.AvailBytes), int64(usage.UsedBytes)
 }
 
+// checkStagingSpace fails once an import would take the space that flushes and the Raft log need.
+func (g *spaceGuard) checkStagingSpace() error {
+	requiredBytes := min(g.reserveBytes/2, maxOutputFileBytes)
+	if freeBytes, _ := g.readDiskUsage(); freeBytes < requiredBytes {
+		return fmt.Errorf("the disk has free_bytes=%d, expected at least %d", freeBytes, requiredBytes)
+	}
+	return nil
+}
+
 // canCopyDocuments reports whether compactions may merge live documents into new blob files. The old files stay until
 // nothing refers to them, so every copied document takes twice its space.
 func (g *spaceGuard) canCopyDocuments(freeBytes, usedBytes int64) bool {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/store/storepb"
 )
 
 type adjustableDisk struct {
@@ -56,4 +58,22 @@ func TestRemovedShardCausesNoRewriteLoop(t *testing.T) {
 	}, time.Minute, 50*time.Millisecond)
 	require.LessOrEqual(t, db.pebble.Metrics().Compact.BlobFileRewriteCount, int64(2))
 	require.EqualValues(t, 10, readConsistentIndex(t, openView(t, db, 1)))
+}
+
+func TestImportLeavesHalfOfTheReserve(t *testing.T) {
+	disk := &adjustableDisk{FS: vfs.NewMem()}
+	disk.freeBytes.Store(60 << 20)
+	options := buildOptions(disk)
+	options.ReserveBytes = 100 << 20
+	db, err := Open(options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	staged, err := db.NewImport(1, &storepb.AppliedState{Index: 1})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, staged.Close()) }()
+	value := make([]byte, 1<<20)
+	require.NoError(t, staged.Add([]byte("a"), value))
+
+	disk.freeBytes.Store(40 << 20)
+	require.ErrorContains(t, staged.Add([]byte("b"), value), "free_bytes")
 }
