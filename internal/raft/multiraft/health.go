@@ -80,6 +80,8 @@ func (h *Host) measureHealth() {
 	health.isOverloaded = (h.isStalled(health) || h.options.HasApplyBacklog()) && h.leadsAnyGroup()
 	var reportCount, lateCount, probationCount int
 	for _, storeID := range h.listFellowVoters() {
+		p := h.getPeer(storeID)
+		p.wasConnected.Store(p.incomingStreamCount.Load() > 0)
 		if report := h.getHealth(storeID); report != nil {
 			reportCount++
 			if report.isReceiverLate {

@@ -32,6 +32,8 @@ type peer struct {
 	probation probation.Record
 	// incomingStreamCount counts the open SendMessages calls from the peer.
 	incomingStreamCount atomic.Int32
+	// wasConnected is set if there was such a call at the last tick.
+	wasConnected atomic.Bool
 	// pendingAcknowledgementCount counts the running log writes whose acknowledgement the peer waits for.
 	pendingAcknowledgementCount atomic.Int32
 	// isInspecting is set while an InspectReplicas call to the peer is running.

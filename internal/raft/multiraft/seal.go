@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -112,7 +113,9 @@ func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64) map[
 			if err != nil {
 				return
 			}
-			response, err := client.DepositSeal(ctx, &nodepb.DepositSealRequest{Header: h.newHeader(storeID), Groups: groups, Nonce: nonce})
+			// A peer that has just rebooted can be connected before this store has reconnected to it.
+			readiness := grpc.WaitForReady(h.getPeer(storeID).wasConnected.Load())
+			response, err := client.DepositSeal(ctx, &nodepb.DepositSealRequest{Header: h.newHeader(storeID), Groups: groups, Nonce: nonce}, readiness)
 			if status.Code(err) == codes.Unimplemented {
 				response = new(nodepb.DepositSealResponse)
 			}
