@@ -36,13 +36,19 @@ func (c *Cluster) createRuntimeDirectory(manifest *Manifest, name string) error 
 			return nil
 		}
 	}
-	if err := c.removeRuntimeDirectory(manifest, name); err != nil {
+	if err := os.RemoveAll(target); err != nil {
 		return err
 	}
-	if os.Mkdir(target, 0o700) == nil {
-		return os.Symlink(target, link)
+	if os.Mkdir(target, 0o700) != nil {
+		return os.RemoveAll(link)
 	}
-	return nil
+	// The first release has a directory in place of the link. Without its content, a restart would be a reboot.
+	if info, err := os.Lstat(link); err == nil && info.IsDir() {
+		if err := os.CopyFS(target, os.DirFS(link)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(link), os.Symlink(target, link))
 }
 
 func (c *Cluster) removeRuntimeDirectory(manifest *Manifest, name string) error {

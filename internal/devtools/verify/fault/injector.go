@@ -134,8 +134,7 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 	if err = errors.Join(err, i.removeFaults(ctx, injections)); err != nil {
 		return err
 	}
-	// The first restart of a node that an older executable configured replaces its runtime directory, as a reboot does.
-	if i.isRecovered = false; mayOverlap && !changesState && i.binaries == nil {
+	if i.isRecovered = false; mayOverlap && !changesState {
 		return nil
 	}
 	return i.awaitRecovery(ctx)
