@@ -42,9 +42,15 @@ func TestPowerLossAfterTwoDrainsNeedsNoOperator(t *testing.T) {
 		c.changeMembership("drain-node", name, "--detach")
 	}
 	c.waitUntilNoVoter(drained...)
-	c.waitUntil(func() error {
-		return checkLogMatches(c.getNode(drained[0]).LogFile, `removing a replica that has moved.* group=1`)
-	})
+	// The shard's next idle entry would store the change's commit index, so the nodes stop once the new voters have applied it.
+	// The drained stores stay down, as if they had deleted their replicas.
+	expected := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
+	for _, name := range expected {
+		c.waitUntil(func() error {
+			actual := c.getReplica(name, ledgerAccount).GetVoters()
+			return expectTrue(slices.Equal(expected, actual), "node=%s has voters=%v, expected %v", name, actual, expected)
+		})
+	}
 	require.NoError(t, c.KillNodes(c.listGateways()...))
 	c.startNodes(slices.DeleteFunc(c.listGateways(), func(name string) bool { return slices.Contains(drained, name) })...)
 	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
