@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -181,7 +182,7 @@ func (m *Manager) moveReplicas(ctx context.Context, _ *clusterView) error {
 	if m.outages.observe(view, m.options.Clock.Monotonic()); replica == nil {
 		return nil
 	}
-	if next := finishRecoveries(view); next != nil {
+	if next := cmp.Or(finishRecoveries(view), pruneLostStores(view)); next != nil {
 		return m.proposeTopology(ctx, replica, term, next)
 	}
 	needed := planMoves(view, m.options.ReplaceStoreAfter)

@@ -51,12 +51,20 @@ func NewUnplacedTopology(clusterID string, shardCount uint32) *nodepb.Topology {
 func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology, error) {
 	next := proto.CloneOf(current)
 	next.Version = recovery.Epoch
-	reachable, err := admitNodes(next, recovery.Reachable)
+	reachable, err := admitNodes(next, recovery.listAdmittedNodes(current))
 	if err != nil {
 		return nil, err
 	}
 	if err := ValidateLayout(reachable, next.ShardCount); err != nil && !recovery.KeepsPlacement {
 		return nil, apierror.New(reasonPrecondition, "among the reachable nodes, %v; start replacements first", err)
+	}
+	if !recovery.KeepsPlacement {
+		next.LostStoreIds = nil
+		for _, node := range next.Nodes {
+			if node.StoreId != 0 && !slices.Contains(reachable, node) {
+				next.LostStoreIds = append(next.LostStoreIds, node.StoreId)
+			}
+		}
 	}
 	lostGroups := map[uint32]LostGroup{MetadataGroup: {}}
 	maps.Copy(lostGroups, recovery.Groups)
@@ -85,6 +93,26 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 		}
 	}
 	return next, nil
+}
+
+// listAdmittedNodes leaves out a former store if the placement is kept, because its replacement is then expected to return. The
+// exceptions are a former store that has a group's newest log, and one that is needed as the second voter.
+func (r Recovery) listAdmittedNodes(current *nodepb.Topology) []*nodepb.Node {
+	omittedIDs := current.FormerStoreIds
+	for _, lost := range r.Groups {
+		omittedIDs = subtractIDs(omittedIDs, []uint64{lost.SurvivorID})
+	}
+	admitted := slices.DeleteFunc(slices.Clone(r.Reachable), func(node *nodepb.Node) bool { return slices.Contains(omittedIDs, node.StoreId) })
+	zones := map[string]bool{}
+	for _, node := range admitted {
+		if node.StoreId != 0 {
+			zones[node.Zone] = true
+		}
+	}
+	if !r.KeepsPlacement || len(zones) < minVoterCount {
+		return r.Reachable
+	}
+	return admitted
 }
 
 // keepVoters returns the survivor, if there is one, and the reachable stores of placedIDs as voters, with other stores
@@ -157,6 +185,17 @@ func finishRecoveries(view *clusterView) (next *nodepb.Topology) {
 			ListGroups(next)[group].Recovery = nil
 		}
 	}
+	return next
+}
+
+// pruneLostStores returns a topology in which the stores that have returned or left are no longer lost, or nil if there is none.
+func pruneLostStores(view *clusterView) *nodepb.Topology {
+	isFound := func(storeID uint64) bool { return view.stores[storeID].hasReport || view.stores[storeID].node == nil }
+	if !slices.ContainsFunc(view.topology.LostStoreIds, isFound) {
+		return nil
+	}
+	next := proto.CloneOf(view.topology)
+	next.LostStoreIds = slices.DeleteFunc(next.LostStoreIds, isFound)
 	return next
 }
 

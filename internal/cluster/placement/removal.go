@@ -70,7 +70,7 @@ func (m *Manager) ListUnarchivedDrains(ctx context.Context) (names []string) {
 }
 
 // requireArchivedLog refuses to remove a store that keeps entries for the vault, which reads only from members. A store that
-// has not described its backlog may do so if the placement lacks some of them.
+// has not described its backlog may do so if the placement lacks some of them, unless a forced recovery has given it up.
 func requireArchivedLog(view *clusterView, node *nodepb.Node) error {
 	own, hasAnswered := view.backlogs[node.StoreId]
 	var shards []int
@@ -79,7 +79,7 @@ func requireArchivedLog(view *clusterView, node *nodepb.Node) error {
 	for shard := range view.topology.Shards {
 		group := uint32(shard) + 1
 		isMissing := view.lacksUnarchivedEntries(group)
-		if own[group].GetHasEntries() || !hasAnswered && isMissing {
+		if own[group].GetHasEntries() || !hasAnswered && isMissing && !slices.Contains(view.topology.LostStoreIds, node.StoreId) {
 			if shards = append(shards, shard); isMissing {
 				reason = reasonPrecondition
 			}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +64,31 @@ func TestFormerStoreIsAdmittedOnlyByARecovery(t *testing.T) {
 	require.NoError(t, err)
 	_, err = register(399)
 	require.ErrorContains(t, err, "has been replaced")
+}
+
+func TestTrustedDisksAdmitAFormerStoreOnlyIfItIsNeeded(t *testing.T) {
+	replacement := &nodepb.TopologyChange_UpdateNode{UpdateNode: &nodepb.Node{Name: "c1", Zone: "c", Gateway: true, StoreId: 399}}
+	current, err := applyChange(buildSettledView(buildTopology(t, 1, 1, 1, 1), nil), &nodepb.TopologyChange{Change: replacement})
+	require.NoError(t, err)
+	planStoreID := func(survivorID uint64, reachable []*nodepb.Node) uint64 {
+		next, err := PlanRecovery(current, Recovery{Epoch: 1000, Reachable: reachable, KeepsPlacement: true, Groups: map[uint32]LostGroup{1: {SurvivorID: survivorID}}})
+		require.NoError(t, err)
+		return findNode(next, "c1").StoreId
+	}
+	require.EqualValues(t, 399, planStoreID(201, buildNodes(1, 1, 1)))
+	require.EqualValues(t, 301, planStoreID(301, buildNodes(1, 1, 1)), "it has the newest log")
+	require.EqualValues(t, 301, planStoreID(201, buildNodes(0, 1, 1)), "it is the second voter")
+}
+
+func TestStoreThatARecoveryGaveUpIsRemovableUntilItReturns(t *testing.T) {
+	recovered, err := PlanRecovery(buildDrainedView(t).topology, Recovery{Epoch: 1000, Reachable: buildNodes(1, 1, 1)})
+	require.NoError(t, err)
+	removeWhileDown := func(current *nodepb.Topology) error {
+		view := buildSettledView(current, map[uint64]time.Duration{102: time.Minute})
+		require.Nil(t, pruneLostStores(view))
+		view.backlogs = map[uint64]map[uint32]*nodepb.ArchiveBacklog{101: {1: {LacksNextEntry: true, FirstSequence: 50, LastSequence: 60}}}
+		return removeA2(view)
+	}
+	require.NoError(t, removeWhileDown(recovered))
+	require.ErrorContains(t, removeWhileDown(pruneLostStores(buildSettledView(recovered, nil))), "may have the only entries")
 }
