@@ -1416,7 +1416,9 @@ type ReportDebtsRequest struct {
 	// The charges that each of revocation_debts includes.
 	RevocationCharges map[string]*ChargeCounters `protobuf:"bytes,3,rep,name=revocation_charges,json=revocationCharges,proto3" json:"revocation_charges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The proportions of each of byte_debts, keyed by shard instead of by store.
-	ByteCharges   map[string]*ChargeCounters `protobuf:"bytes,4,rep,name=byte_charges,json=byteCharges,proto3" json:"byte_charges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ByteCharges map[string]*ChargeCounters `protobuf:"bytes,4,rep,name=byte_charges,json=byteCharges,proto3" json:"byte_charges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The values of ChargeRevocationsRequest.request_digest that were paid since the last report.
+	PaidDigests   [][]byte `protobuf:"bytes,5,rep,name=paid_digests,json=paidDigests,proto3" json:"paid_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1475,6 +1477,13 @@ func (x *ReportDebtsRequest) GetRevocationCharges() map[string]*ChargeCounters {
 func (x *ReportDebtsRequest) GetByteCharges() map[string]*ChargeCounters {
 	if x != nil {
 		return x.ByteCharges
+	}
+	return nil
+}
+
+func (x *ReportDebtsRequest) GetPaidDigests() [][]byte {
+	if x != nil {
+		return x.PaidDigests
 	}
 	return nil
 }
@@ -3064,13 +3073,14 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12%\n" +
 	"\x0erequest_digest\x18\x04 \x01(\fR\rrequestDigest\"D\n" +
 	"\x19ChargeRevocationsResponse\x12'\n" +
-	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"\xda\x05\n" +
+	"\x05error\x18\x01 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\"\xfd\x05\n" +
 	"\x12ReportDebtsRequest\x12c\n" +
 	"\x10revocation_debts\x18\x01 \x03(\v28.tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntryR\x0frevocationDebts\x12Q\n" +
 	"\n" +
 	"byte_debts\x18\x02 \x03(\v22.tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntryR\tbyteDebts\x12i\n" +
 	"\x12revocation_charges\x18\x03 \x03(\v2:.tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntryR\x11revocationCharges\x12W\n" +
-	"\fbyte_charges\x18\x04 \x03(\v24.tessaly.node.v1.ReportDebtsRequest.ByteChargesEntryR\vbyteCharges\x1aB\n" +
+	"\fbyte_charges\x18\x04 \x03(\v24.tessaly.node.v1.ReportDebtsRequest.ByteChargesEntryR\vbyteCharges\x12!\n" +
+	"\fpaid_digests\x18\x05 \x03(\fR\vpaidDigests\x1aB\n" +
 	"\x14RevocationDebtsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +

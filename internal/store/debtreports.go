@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -25,8 +26,11 @@ type rateDebts struct {
 	// revocations is the same on all stores, so any of them can charge a principal.
 	revocations debtTable
 	bytes       byteDebts
-	// paid has the requests whose revocations this store has charged.
+	// paid has the requests whose revocations a store has charged.
 	paid requestid.RecentSet
+	// digestMutex guards unreportedDigests.
+	digestMutex       sync.Mutex
+	unreportedDigests [][]byte
 	// grown has a value if a debt is worth a report.
 	grown chan struct{}
 }
@@ -35,6 +39,26 @@ func (d *rateDebts) requestReport(debtSeconds float64) {
 	if debtSeconds > minReportedDebtSeconds {
 		wakeup.Signal(d.grown)
 	}
+}
+
+// recordPayments adds the new digests to paid and to the next report, which has only the latest ones.
+func (d *rateDebts) recordPayments(now time.Duration, digests ...[]byte) {
+	d.digestMutex.Lock()
+	defer d.digestMutex.Unlock()
+	for _, digest := range digests {
+		if len(digest) > 0 && !d.paid.Contains(now, digest) {
+			d.paid.Add(now, digest)
+			d.unreportedDigests = append(d.unreportedDigests, bytes.Clone(digest))
+		}
+	}
+	d.unreportedDigests = d.unreportedDigests[max(len(d.unreportedDigests)-maxReportedDebts, 0):]
+}
+
+func (d *rateDebts) takeUnreportedDigests() (digests [][]byte) {
+	d.digestMutex.Lock()
+	defer d.digestMutex.Unlock()
+	digests, d.unreportedDigests = d.unreportedDigests, nil
+	return digests
 }
 
 func (d *rateDebts) removeEndedDebts(now time.Duration) {
@@ -49,12 +73,13 @@ func (d *rateDebts) buildFullReport(now time.Duration) *nodepb.ReportDebtsReques
 	return buildDebtReport(d.revocations.listDebts(arrivalTime), d.bytes.listDebts(now))
 }
 
-func buildDebtReport(revocations, bytes debtSelection) *nodepb.ReportDebtsRequest {
-	return &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: bytes.seconds, ByteCharges: bytes.charges}
+func buildDebtReport(revocations, writes debtSelection) *nodepb.ReportDebtsRequest {
+	return &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: writes.seconds, ByteCharges: writes.charges}
 }
 
 func (s *shardService) ReportDebts(_ context.Context, request *nodepb.ReportDebtsRequest) (*nodepb.ReportDebtsResponse, error) {
 	debts, now := &s.store.debts, s.store.options.Clock.Monotonic()
+	debts.recordPayments(now, request.GetPaidDigests()...)
 	if debts.revocations.raiseDebts(now, request.GetRevocationDebts(), request.GetRevocationCharges()) {
 		// The caller may be cut off from another store that charges the same principal.
 		wakeup.Signal(debts.grown)
@@ -83,6 +108,7 @@ func (s *Store) runDebtReports() {
 		if request.SizeVT() == 0 {
 			continue
 		}
+		request.PaidDigests = s.debts.takeUnreportedDigests()
 		for _, node := range s.options.Topology.Get().GetNodes() {
 			if storeID := node.GetStoreId(); storeID != 0 && storeID != s.id {
 				calls.Go(func() { s.sendDebtReport(storeID, request) })

@@ -92,7 +92,7 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 	}
 	isAllowed, err := debts.revocations.chargeCount(now, principal.GetName(), perMinute, request.GetCount())
 	if isAllowed {
-		debts.paid.Add(now, request.GetRequestDigest())
+		debts.recordPayments(now, request.GetRequestDigest())
 	}
 	if isAllowed || err != nil {
 		debts.requestReport(debts.revocations.getSeconds(now, principal.GetName()))
