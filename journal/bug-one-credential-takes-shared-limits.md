@@ -1,6 +1,6 @@
 # One credential can take what all callers share
 
-State: **open**. No fix was attempted.
+The first three cases are fixed. The election is **open**.
 
 Found by models' reviews of [the listeners](listener-limits.md) and of [overload](overload.md). Each case then showed on processes, and none with a small load in the same test.
 
@@ -13,6 +13,14 @@ Found by models' reviews of [the listeners](listener-limits.md) and of [overload
 
 On anonymous connections the PING frames are charged, so the test makes an authenticated call first.
 
-## Planned fix
+## Fix
 
-Apply the per-principal `budget.Budget` to connections and waiters, charge the output, and admit writes by their size before decoding them.
+`budget.Slots` applies the budgets' rule, 7/8 of what the others leave, to connections and to each shard's waiting checks. The check of an admin token has no principal yet. Counting it under the token's ID would give
+every invented ID a share, and one share for all would let one caller lock out every other token. So it counts as the token's own if the index, however stale, has it as an admin token, and all others have one share together.
+
+A connection's output queue holds 8 KiB of messages without a charge, and grows to 128 KiB while the principal's budget allows. Closing the connection at a refusal would have ended its running writes; the small queue only slows it.
+PING replies never raise the limit. The HTTP listener's queue of control frames is `net/http`'s, which has no setting for it.
+
+`TestClosedConnectionsReturnToTheirPrincipalsShare` covers the release.
+
+**Cost.** A fleet with one credential gets 87,500 of 100,000 connections. A waiting check takes one allocation and two lock operations more. Output buffers above 64 KiB are no longer reused.

@@ -24,5 +24,8 @@ again, and `TestNearlyFullDisksAreKeptForRevocations` requires its first rotatio
 only after its first placement step, about half a second after its start. A restart of all stores still refills the limits, as does a leader of an earlier release.
 
 A second independent model-run test found two faults in the relayed reports. A charge came back to its sender one round trip later and raised the debt by that time, so at 30 ms between zones 39 of 288 permitted revocations
-were refused. A report without a new charge now changes nothing (`TestDelayedEchoOfADebtAddsNothing`). The other is open: byte debts are not kept per shard, so an election refilled 18 of 33 writes of a token that
+were refused. A report without a new charge now changes nothing (`TestDelayedEchoOfADebtAddsNothing`). The other came from the even fraction: byte debts were not kept per shard, so an election refilled 18 of 33 writes of a token that
 used one shard of 12 (`TestElectionRefillsNoBytesThatOneOfManyShardsUsed`).
+
+Copying the whole debt was too much and an even fraction too little, so each byte debt now records its shards. A new leader adopts exactly its shard's part, and the old one drops that part when a report shows that it has arrived.
+That also removed the time window for late reports. A charge takes time in proportion to the shards that the principal has written on that store.

@@ -10,7 +10,8 @@
 
 Giving the share up when a write is sent is simpler. But then the limiter would no longer pace the store in the same process, which does most of a write's work.
 
-**Not covered.** A request that waits for a stalled shard before it is sent, to read a lifetime or an alias or to charge a revocation, keeps its share.
+A request can also wait before it is sent: to read a lifetime or an alias, or to charge a revocation. It gives its share up once one such step has taken 200 ms
+(`TestWriteThatWaitsBeforeItIsSentGivesUpItsShareOfTheCPUs`, which failed before).
 
 **Test.** `TestWriteToAStalledShardGivesUpItsShareOfTheCPUs`. It failed before the fix. `TestStalledShardDoesNotStopAWriteStream` no longer excuses that refusal, but it needs a busier machine to show it: it passed 8 of 8 runs without the fix.
 
