@@ -37,4 +37,16 @@ A recovery still waits for `duration + margin`, since a lost store may have had 
 
 ## Cost
 
-Every check takes a round trip between zones. A dead gateway no longer stalls writes.
+Every check takes a round trip between zones. Three alternating runs against 3c33107 on one machine of 32 cores, in milliseconds. The first of each had a busy host. [Performance](../docs/performance.md) has the commands.
+
+| Load | With leases | Without |
+|---|---|---|
+| Standard: check p99 | 75; 1.5; 1.2 | 79; 5.0; 5.1 |
+| Its CPU per check, µs | 13; 13; 13 | 25; 23; 25 |
+| Zone killed: check p99 | 23; 3.1; 2.7 | 36; 8.1; 8.0, and no failure |
+| Its longest write | 255; 255; 256 | 234; 91; 94 |
+| During a restore: check p99 | 334; 25; 20 | 332; 107; 151 |
+| Fleet: thousands answered per second, of 180 | 116; 180; 180 | 113; 127; 136 |
+| Half the fleet: CPU per check, µs | 57; 41; 44 | 104; 97; 92 |
+
+A dead gateway no longer stalls writes. The cause of the latency during a restore was not investigated.

@@ -1,0 +1,33 @@
+# An overloaded gateway answered a stream's checks only after their timeout
+
+**Found by** a model-run repeat of the load for [the gateway that did not recover](bug-overloaded-gateway-does-not-recover.md), once the barrier path was the default.
+
+**Symptom.** 200 plain gRPC streams sent 450,000 checks/s whatever the answers, to a gateway that could serve about 300,000. After a pause of 2 s it still served that many, but over 90% took more than 2 s, and the latency kept growing.
+
+**Cause.** A stream is read in order, and the gateway slows its callers only by not reading. The stream's window of 1 MiB holds 8 s of such a caller's checks.
+
+**Fix.** While checks are paced, a stream marks the end of its input with an HTTP/2 PING, whose answer queues behind everything that the caller has sent. What still precedes the mark after 1 s is answered as unavailable, without parsing a token.
+A pause of either process counts for at most 250 ms, and a stream needs 256 checks between two marks.
+
+Rejected: the caller's send time, which is optional and needs its clock; and the time since the stream was last empty, which would refuse a closed loop with a short queue.
+The first two versions refused at nearly the cost of an answer, because the pacer charged for each token and the prefetcher still hashed each.
+
+## Result
+
+Valid answers within 2 s, in thousands per second, over the last 5 s of three alternating runs. Other work kept the load average at 130 to 240 on 32 cores, and the gateway got 0.6 to 0.9 of a core, so this is the shape only.
+
+| Gateway | Before | After |
+|---|---|---|
+| 1 processor | 0; 0; 0 | 73; 58; 96 |
+| 2 processors | 154; 138; 17 | 353; 136; 43 |
+
+The pair with 2 processors is within the noise in two of three runs. With one processor, useful answers resumed 5 to 7 s after the pause, and never did before.
+That gateway could not even read and refuse 450,000 checks/s, so many refusals were late. A connection with 100 unary checks/s got almost no answer in time there, before and after: the pacer admits one message per connection in turn.
+
+**Tests.** `TestOverloadedStreamHasItsExcessRefusedAndTheRestServedInTime`, `TestBacklogIsServedAfterAPauseOrWithoutAnOverload` and `TestInputMarkFollowsWhatTheClientSentBeforeItAnsweredThePing`. A test on processes could only assert speed.
+
+**Cost.** Up to ten PINGs per second on a busy stream. A caller that pipelines more than a busy gateway serves in a second now gets refusals instead of late answers.
+
+## Leases on a saturated host
+
+A store gives no lease to a gateway that keeps answering late, since every write would wait for it. That is unchanged, and now leaves the gateway on the default path. `TestGatewayIsReplacedUnderLoad` runs in both modes.
