@@ -87,5 +87,5 @@ tessaly bench check --tokens 600000 --warm-up 4s --duration 11s --fault-at 1s --
 
 Checks without a fault are slower than in the first release. One cause is that gateways receive a change with its proposal, so it is pending for longer.
 
-The [current figures](../docs/performance.md#against-the-first-release) have the same check p99 ratio, although a [leader now lowers floors](released-floor.md#the-lease-path): what that gained,
+The second release's figures have the same check p99 ratio, although a [leader now lowers floors](released-floor.md#the-lease-path): what that gained,
 the [write path's savings](write-wake-ups.md#results) probably spent. They follow the [restructuring](code-layout.md), which was not timed by itself.
