@@ -131,13 +131,13 @@ func TestPartialReissueContinues(t *testing.T) {
 		s.listRevocations()
 		s.reissueTokens(exitFailure)
 		s.commitWrite(client.UpdateAccount{Name: ledgerAccount, Disabled: new(false)})
-		if name == "new list" {
-			s.listPath += ".new"
-			s.listRevocations()
-		} else {
-			// The sweep does this a day after the reissue has deleted the old account.
+		if name == "old token removed" {
 			s.commitWrite(client.DeleteToken{TokenID: victim.TokenID})
+			require.False(t, s.checkUntilAnswered(s.operator, s.reissueTokens(exitFailure)[victim.TokenID].Token).Valid)
+			return
 		}
+		s.listPath += ".new"
+		s.listRevocations()
 		s.requireValid(s.reissueTokens(exitSuccess)[victim.TokenID].Token)
 	})
 }

@@ -28,11 +28,20 @@ type earlierSeriesOutput struct {
 }
 
 // findEarlierWrites asks the one copy of vault. It returns nil if the specification names no principal.
-func findEarlierWrites(ctx context.Context, vault *vaultClient, specification *tessalyv1.RestoreSpecification) *earlierWritesOutput {
+func findEarlierWrites(ctx context.Context, source, allCopies *vaultClient, specification *tessalyv1.RestoreSpecification) *earlierWritesOutput {
 	if specification.GetChangedByPrincipal() == "" && len(specification.GetBlockedPrincipals()) == 0 {
 		return nil
 	}
-	result := callRestoreCopies(ctx, vault, vaultv1.RestoreServiceClient.FindEarlierWrites, &vaultv1.FindEarlierWritesRequest{Specification: specification})[0]
+	request := &vaultv1.FindEarlierWritesRequest{Specification: specification}
+	result := callRestoreCopies(ctx, source, vaultv1.RestoreServiceClient.FindEarlierWrites, request)[0]
+	// Another copy may have what this one lacks.
+	if result.value.GetSearchedSince() != nil && len(allCopies.copies) > 1 {
+		for _, other := range callRestoreCopies(ctx, allCopies, vaultv1.RestoreServiceClient.FindEarlierWrites, request) {
+			if other.err == nil && other.value.GetSearchedSince().AsTime().Before(result.value.GetSearchedSince().AsTime()) {
+				result = other
+			}
+		}
+	}
 	output := &earlierWritesOutput{SearchedSince: convertTimestamp(result.value.GetSearchedSince())}
 	output.Series = convertAll(result.value.GetSeries(), func(series *vaultv1.EarlierWriteSeries) earlierSeriesOutput {
 		return earlierSeriesOutput{series.GetPrincipal(), series.GetOperation(), series.GetCount(), convertTimestamp(series.GetFirstCommitTime())}
@@ -59,6 +68,6 @@ func (o *earlierWritesOutput) printText(output io.Writer, formatUndo func(timest
 	if o.Error != "" {
 		_, _ = fmt.Fprintf(output, "\nThe search for the principal's earlier writes failed: %s\n", escapeControls(o.Error))
 	} else if !time.Time(o.SearchedSince).IsZero() {
-		_, _ = fmt.Fprintf(output, "\nThe search for the principal's earlier writes ended at %s; a plan to that time searches on.\n", o.SearchedSince)
+		_, _ = fmt.Fprintf(output, "\nThe search for the principal's earlier writes ended at %s; a plan to an earlier time searches on.\n", o.SearchedSince)
 	}
 }

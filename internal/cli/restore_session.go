@@ -147,7 +147,7 @@ func (s *restoreSession) reviewRestore(ctx context.Context, request *vaultv1.Pla
 		return nil, nil, err
 	}
 	output = newRestorePlanOutput(request, plan)
-	output.EarlierWrites = findEarlierWrites(ctx, source, request.GetSpecification())
+	output.EarlierWrites = findEarlierWrites(ctx, source, s.vault, request.GetSpecification())
 	return plan, output, nil
 }
 

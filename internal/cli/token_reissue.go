@@ -102,8 +102,8 @@ type reissueLine struct {
 	number   int
 	document []byte
 	id       token.ID
-	// isDeleted and isRevokedAgain describe what happened to the token after the list was made.
-	isDeleted, isRevokedAgain bool
+	// isOutdated is set if the token was deleted, changed or revoked again after the list was made.
+	isOutdated bool
 }
 
 // lacksRevocation reports whether the list was made before the revocation with this sequence.
@@ -172,10 +172,9 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 		if err == nil && line.AccountUID != account.uid && line.AccountUID != account.replacedUID {
 			err = newRejection("account=%q has uid=%s, expected %s; restore it first", line.Account, account.uid, line.AccountUID)
 		}
-		// The sweep removes the tokens of an account that an earlier run has replaced.
-		isSwept := line.AccountUID == account.replacedUID && r.secrets.newIDs[line.TokenID] != ""
-		if line.isRevokedAgain || line.isDeleted && !isSwept {
-			err = newRejection("token_id=%s was deleted or revoked again after the list was made; to replace it anyway, remove the revision from its line", line.TokenID)
+		if line.isOutdated {
+			err = newRejection("token_id=%s was deleted, changed or revoked again after the list was made; "+
+				"run 'tessaly vault revocations' again or, to replace it anyway, remove the revision from its line", line.TokenID)
 		}
 		// A token grants only the scopes that its account still has, but one that names none grants all.
 		scopes := slices.DeleteFunc(slices.Clone(line.Scopes), func(scope string) bool { return !slices.Contains(account.scopes, scope) })
@@ -234,8 +233,14 @@ func (r *tokenReissuer) markWithdrawnTokens(ctx context.Context, batch []*reissu
 		}
 		group.Go(func() error {
 			live, err := r.client.GetToken(ctx, line.TokenID)
-			line.isDeleted, line.isRevokedAgain = client.ReasonOf(err) == client.ReasonNotFound, line.lacksRevocation(live.RevocationSequence)
-			if err != nil && !line.isDeleted {
+			line.isOutdated = err == nil && (line.lacksRevocation(live.RevocationSequence) || live.Revision != line.Revision && !bytes.Equal(live.Document, line.document))
+			// Only the vault can tell the sweep of a replaced account's token from a deletion, which matters until the replacement exists.
+			if newID := r.secrets.newIDs[line.TokenID]; newID != "" && client.ReasonOf(err) == client.ReasonNotFound {
+				_, err = r.client.GetToken(ctx, newID)
+			}
+			if client.ReasonOf(err) == client.ReasonNotFound {
+				line.isOutdated = true
+			} else if err != nil {
 				return fmt.Errorf("line %d: %w", line.number, err)
 			}
 			return nil

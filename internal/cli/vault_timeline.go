@@ -131,7 +131,7 @@ func runTimeline(ctx context.Context, app *application, flags *timelineFlags) er
 		ctx, cancel := context.WithTimeout(ctx, app.timeout)
 		defer cancel()
 		suggestion := client.Restore{Range: client.KeyRange{Prefix: flags.prefix}, TargetTime: time.Time(result.SuggestedTime), ChangedBy: result.SuspectPrincipal}
-		result.EarlierWrites = findEarlierWrites(ctx, vault, suggestion.BuildSpecification())
+		result.EarlierWrites = findEarlierWrites(ctx, vault, vault, suggestion.BuildSpecification())
 	}
 	return app.printResult(result, func(output io.Writer) { printTimeline(output, result, flags.prefix) })
 }

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
@@ -42,6 +44,9 @@ func (r *restoreService) FindEarlierWrites(ctx context.Context, request *vaultv1
 	var parts []*vaultv1.EarlierWrites
 	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.EarlierWrites, error) {
 		shards := r.server.archive.ListShards()
+		if len(shards) == 0 && !r.server.ingester.IsInitialized() {
+			return nil, status.Error(codes.Unavailable, "the node has archived nothing yet")
+		}
 		found := make([]*vaultv1.EarlierWrites, len(shards))
 		group, ctx := errgroup.WithContext(ctx)
 		for index, shard := range shards {
@@ -66,8 +71,13 @@ func (r *restoreService) FindEarlierWrites(ctx context.Context, request *vaultv1
 // findEarlierWrites searches one shard backward from the target time, until the history starts or deadline passes.
 func findEarlierWrites(ctx context.Context, shard *history.Shard, specification *tessalyv1.RestoreSpecification, names registry.NameRange, deadline time.Time) (*vaultv1.EarlierWrites, error) {
 	intervals, found := shard.ListIntervals(), earlierSeries{}
+	buildResult := func(searchedSince int64) *vaultv1.EarlierWrites {
+		result := found.build()
+		result.SearchedSince = convertTime(max(searchedSince, findLastGapEnd(shard, specification.GetTargetTime().AsTime())))
+		return result
+	}
 	if len(intervals) == 0 {
-		return found.build(), nil
+		return buildResult(specification.GetTargetTime().AsTime().UnixNano()), nil
 	}
 	isSelected := func(activity *vaultpb.Activity) bool {
 		principal := activity.GetPrincipal()
@@ -92,12 +102,25 @@ func findEarlierWrites(ctx context.Context, shard *history.Shard, specification 
 			}
 		}
 		if end = start.Add(-time.Nanosecond); end.UnixNano() >= intervals[0].FirstTime && !time.Now().Before(deadline) {
-			result := found.build()
-			result.SearchedSince = convertTime(start.UnixNano())
-			return result, nil
+			return buildResult(start.UnixNano()), nil
 		}
 	}
-	return found.build(), nil
+	return buildResult(0), nil
+}
+
+// findLastGapEnd returns the time from which the history lacks no write through target, or zero if it lacks none at all. The writes
+// in a permanent epoch boundary are those that a recovery lost.
+func findLastGapEnd(shard *history.Shard, target time.Time) (end int64) {
+	for _, gap := range shard.ListGaps() {
+		if (!gap.EpochBoundary || !gap.Permanent) && time.Unix(0, gap.After.GetCommitTime()).Before(target) {
+			end = gap.Last.GetCommitTime()
+		}
+	}
+	// The search ends at the first interval, which entries without an image may precede.
+	if intervals := shard.ListIntervals(); end != 0 && len(intervals) > 0 {
+		end = max(end, intervals[0].FirstTime)
+	}
+	return end
 }
 
 // mayBeInRange reports whether a name that is counted under activityPrefix can be in names, whose prefix, if it was

@@ -13,7 +13,6 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
@@ -109,5 +108,22 @@ func TestEmptyCopyArchivesTheNewestEpochFirst(t *testing.T) {
 		imageIDs[image.GetPosition().GetSequence()] = image.GetId()
 	}
 	require.NotContains(t, []uint64{imageIDs[20], imageIDs[30]}, uint64(0))
-	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.Less(expected, imageIDs[30], imageIDs[20]) })
+	require.Less(t, imageIDs[30], imageIDs[20])
+}
+
+func TestSkippedEpochsAreNoPermanentGapUntilEveryCopyHasAnswered(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1", "b1", "c1")
+	h.write(10)
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	h.forkAndOpenEpoch(7, 11, "a1")
+	h.forkAndOpenEpoch(8, 21, "a1")
+	h.start("b1")
+	h.waitUntilArchived("b1", gap{0, epochBoundary, 11, 20, true}, gap{0, epochBoundary, 21, 30, false})
+	h.stops["b1"]()
+	h.start("b1")
+	h.start("c1")
+	status := h.waitUntilArchived("b1", gap{0, epochBoundary, 11, 20, true}, gap{0, epochBoundary, 21, 30, true})
+	require.EqualValues(t, 3, status.GetShards()[0].GetEpoch())
+	h.requireArchivedStates("b1")
 }

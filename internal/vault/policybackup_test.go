@@ -64,3 +64,17 @@ func TestRestartTakesNoHoldThatAnotherCopyGotWhileThisOneRan(t *testing.T) {
 	h.waitUntilPolicyIsKnown("a1")
 	h.waitUntilPolicy("a1", retention.Minimum)
 }
+
+func TestEmptyCopyTakesAnExtendedRetentionBelowTheConfiguredOneOfItsSource(t *testing.T) {
+	h := newHarness(t, "a1", "b1")
+	h.write(1)
+	h.waitUntilArchived("b1")
+	_, err := h.getClient("b1").ExtendRetention(t.Context(), &vaultv1.ExtendRetentionRequest{Retention: durationpb.New(2 * retention.Minimum)})
+	require.NoError(t, err)
+	h.stops["b1"]()
+	h.configs["b1"].Retention.Duration = 3 * retention.Minimum
+	h.start("b1")
+	h.waitUntilPolicy("b1", 3*retention.Minimum)
+	h.restartEmpty("a1")
+	h.waitUntilPolicy("a1", 2*retention.Minimum)
+}

@@ -64,7 +64,11 @@ func (p *policyInheritance) selectInheritedPolicy(member Member, policy *vaultpb
 	if p.isOfOtherCopy(member) && !p.server.archive.MayLackPolicyChange(policy.GetPolicyChangeTime()) {
 		return nil
 	}
-	inherited := &vaultpb.GetPolicyResponse{LegalHolds: policy.GetLegalHolds(), PolicyChangeTime: policy.GetPolicyChangeTime()}
+	inherited := &vaultpb.GetPolicyResponse{
+		LegalHolds: policy.GetLegalHolds(), PolicyChangeTime: policy.GetPolicyChangeTime(),
+		Retention: policy.GetExtendedRetention(), ExtendedRetention: policy.GetExtendedRetention(),
+	}
+	// Earlier releases did not record which retention a command had set.
 	if !p.isOfOtherCopy(member) || policy.GetRetention() > policy.GetConfiguredRetention() {
 		inherited.Retention = policy.GetRetention()
 	}

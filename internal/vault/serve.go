@@ -10,7 +10,7 @@ import (
 )
 
 // Serve opens and runs a node until ctx ends. If the index turns out damaged, it opens the node again, which rebuilds
-// the index. It fails if that rebuild meets damage too.
+// the index. It fails if that rebuild meets damage too. It also opens the node again after history.ErrChainExtended.
 func Serve(ctx context.Context, config *Config, clock retention.Clock, logger *slog.Logger) error {
 	for isRebuild := false; ; isRebuild = true {
 		server, err := Open(ctx, config, clock, logger)
@@ -21,9 +21,13 @@ func Serve(ctx context.Context, config *Config, clock retention.Clock, logger *s
 		} else if isRebuild {
 			return err
 		}
-		if !errors.Is(err, history.ErrIndexDamaged) || ctx.Err() != nil {
+		if !errors.Is(err, history.ErrIndexDamaged) && !errors.Is(err, history.ErrChainExtended) || ctx.Err() != nil {
 			return err
 		}
-		logger.Error("rebuilding the index", "error", err)
+		if errors.Is(err, history.ErrIndexDamaged) {
+			logger.Error("rebuilding the index", "error", err)
+		} else {
+			logger.Error("opening the archive again", "error", err)
+		}
 	}
 }

@@ -130,10 +130,11 @@ func replayAccounts(versions []*history.Version, isSuspect func(*history.Version
 }
 
 // selectRevokedAccount returns the last account from before a revocation, or nil. One that only the suspect has deleted precedes
-// those that it created.
+// those that it created, and one that a restore has brought back precedes all.
 func selectRevokedAccount(accounts []*trustedAccount, revocation *history.Version) (selected *trustedAccount) {
 	for _, account := range accounts {
-		if account.sequences[0] <= revocation.Sequence &&
+		isSelectedLive := selected != nil && selected.isStored && selected.skipReason == ""
+		if account.sequences[0] <= revocation.Sequence && !isSelectedLive &&
 			(selected == nil || selected.skipReason != "" || account.skipReason != skipCreatedInInterval) {
 			selected = account
 		}

@@ -144,8 +144,9 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 		return
 	}
 	if row.GetRevision() > a.fence.GetSequence() {
-		// A write to its document keeps the token, unless restoring the account could make it valid or an admin token.
-		if uid != targetUID || !GetAccountAccess(a.live, uid).Disabled && !HasReservedScope(row.GetScopes()) {
+		// A write to its document keeps the token, unless restoring the account could make it valid or an admin token, or return a scope that it names.
+		live := GetAccountAccess(a.live, uid)
+		if uid != targetUID || !live.Disabled && len(live.ListMissingScopes(row.GetScopes())) == 0 && !HasReservedScope(row.GetScopes()) {
 			a.reportKeptWrite(id.String(), keptToken)
 			return
 		}

@@ -62,3 +62,15 @@ func TestRestoreRemovesOnlyImportsBeforeTheFence(t *testing.T) {
 		require.NotNil(t, f.getToken(after))
 	}
 }
+
+func TestDocumentWriteKeepsNoLaterTokenWhoseScopeWasWithdrawn(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a", "pay"))
+	target := maps.Clone(f.Rows)
+	id := f.issue("a", time.Hour, "pay")
+	f.write(setScopes("a"))
+	f.openJob(operator, "job", nil)
+	f.write(setTokenDocument(id, "inventory"))
+	require.EqualValues(t, 1, f.completeJob("job", target).GetOverriddenWriteCount())
+	require.Nil(t, f.getToken(id))
+}

@@ -19,6 +19,8 @@ import (
 // unboundedOffset makes scanFrames read until the content ends or is torn.
 const unboundedOffset = math.MaxUint32
 
+var errBrokenLink = fmt.Errorf("%w: manifest does not extend", segment.ErrCorrupt)
+
 // Damage is an object that is missing or fails verification.
 type Damage struct {
 	Manifest uint64
@@ -44,7 +46,10 @@ type auditor struct {
 // run checks the manifests in [first, last]. It fails only if storage is unavailable.
 func (a *auditor) run(ctx context.Context, first, last uint64) error {
 	a.imageSegments = map[uint64]uint32{}
-	var previous *signedManifest
+	previous, err := a.readPredecessor(ctx, first)
+	if err != nil {
+		return err
+	}
 	for number := first; number <= last && ctx.Err() == nil; number++ {
 		if isManifestLost(a.state, number) {
 			continue
@@ -52,7 +57,7 @@ func (a *auditor) run(ctx context.Context, first, last uint64) error {
 		object := a.options.formatManifestName(a.shard, number)
 		manifest, err := a.options.readManifest(ctx, a.shard, number)
 		if err == nil && previous != nil && manifest.GetPreviousNumber() == previous.GetNumber() && !bytes.Equal(manifest.GetPreviousHash(), previous.computeHash()) {
-			err = fmt.Errorf("%w: manifest does not extend manifest=%d", segment.ErrCorrupt, previous.GetNumber())
+			err = fmt.Errorf("%w manifest=%d", errBrokenLink, previous.GetNumber())
 		}
 		if previous = manifest; err == nil && isSegmentNeeded(a.state, manifest.GetSegment()) {
 			object, err = locateSegmentObject(manifest.GetSegment()).Name, a.addSegment(manifest.GetSegment())
@@ -64,6 +69,18 @@ func (a *auditor) run(ctx context.Context, first, last uint64) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// readPredecessor returns the manifest before number, or nil if that has expired or is damaged.
+func (a *auditor) readPredecessor(ctx context.Context, number uint64) (*signedManifest, error) {
+	if number <= a.state.GetFirstManifest() || isManifestLost(a.state, number-1) {
+		return nil, nil
+	}
+	manifest, err := a.options.readManifest(ctx, a.shard, number-1)
+	if isDamage(err) {
+		return nil, nil
+	}
+	return manifest, err
 }
 
 func (a *auditor) addSegment(descriptor *vaultpb.Segment) error {

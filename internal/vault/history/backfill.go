@@ -142,7 +142,8 @@ func (f *gapFiller) append(batch [][]byte) error {
 	if err = cmp.Or(err, f.store.archive.checkFreeSpace()); err != nil || len(batch) == 0 {
 		return err
 	}
-	if f.stagedBytes > f.maxBytes {
+	// Other shards may be staging too.
+	if f.stagedBytes > min(f.maxBytes, 2*min(f.store.archive.computeStagingLimit(), f.maxBytes)) {
 		return &StagingLimitError{EntryCount: f.stagedCount}
 	}
 	for _, encoded := range batch {

@@ -17,6 +17,10 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+// ErrChainExtended reports a manifest that this copy's keys have signed, but not this process. An earlier process's upload can
+// complete after the start. The archive must be opened again.
+var ErrChainExtended = errors.New("another process has extended the manifest chain")
+
 // manifestChain appends a shard's signed manifests, and publishes the state that the newest one describes.
 //
 // A state is visible to readers only after its manifest is stored, and is never modified afterwards. commitMutex is
@@ -104,6 +108,9 @@ func (c *manifestChain) storeManifest(ctx context.Context, manifest *signedManif
 	if errors.Is(err, objectstore.ErrExists) {
 		if stored, readErr := c.options.readManifest(ctx, c.number, manifest.GetNumber()); readErr == nil && bytes.Equal(stored.encoded, manifest.encoded) {
 			err = nil
+		} else if readErr == nil {
+			err = fmt.Errorf("%w: shard=%d", ErrChainExtended, c.number)
+			c.archive.index.fail(err)
 		}
 	}
 	if err == nil {

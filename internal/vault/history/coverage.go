@@ -31,6 +31,8 @@ type Gap struct {
 	// Permanent is set once no store and no other copy has the entries.
 	Permanent     bool
 	EpochBoundary bool
+	// MayHoldEpochs is set from AddNewestEpochImage to CompleteSkippedEpochs, on the gap before that image.
+	MayHoldEpochs bool
 }
 
 // GetHead returns the newest archived position.
@@ -160,6 +162,9 @@ func listGaps(state *vaultpb.ShardState) []Gap {
 		// A copy that took an epoch from another copy signed no boundary, and may have backfilled the epoch's first entries.
 		if slices.ContainsFunc(state.GetEpochs(), func(epoch *vaultpb.Epoch) bool { return containsSequence(extent, epoch.GetSequence()) }) {
 			gap.Permanent, gap.EpochBoundary = true, true
+		}
+		if gap.Last.GetSequence() == state.GetSkippedEpochsEnd() {
+			gap.Permanent, gap.MayHoldEpochs = false, true
 		}
 		gaps = append(gaps, gap)
 	}

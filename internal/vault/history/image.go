@@ -74,6 +74,9 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 				state.PermanentGaps = append(state.PermanentGaps, &vaultpb.PermanentGap{
 					After: gap.After, Last: position, CreateTime: s.options.Clock.Now().UnixNano(), EpochBoundary: true,
 				})
+				if position.GetSequence() < state.GetSkippedEpochsEnd() {
+					s.insertEpoch(state, position)
+				}
 			}
 		}
 	})
@@ -122,6 +125,28 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 // has an epoch beyond the head: a vault operator has accepted the stores' history there. If the image starts an epoch,
 // this copy signs that too, so that the acceptance outlasts the copies on which it was given.
 func (s *Shard) AddAcceptedImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
+	return s.addAcceptedImage(ctx, position, rows, false)
+}
+
+// AddNewestEpochImage is AddAcceptedImage for the first image of an epoch that follows others beyond the head.
+func (s *Shard) AddNewestEpochImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
+	return s.addAcceptedImage(ctx, position, rows, true)
+}
+
+// CompleteSkippedEpochs signs that no other copy has anything of the gap for which MayHoldEpochs is set.
+func (s *Shard) CompleteSkippedEpochs(ctx context.Context) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.SkippedEpochsEnd = 0
+		return nil
+	})
+}
+
+func (s *Shard) insertEpoch(state *vaultpb.ShardState, position *logentry.Position) {
+	state.Epochs = append(state.Epochs, &vaultpb.Epoch{OpenTime: s.options.Clock.Now().UnixNano(), Sequence: position.GetSequence()})
+	slices.SortStableFunc(state.Epochs, func(left, right *vaultpb.Epoch) int { return cmp.Compare(left.GetSequence(), right.GetSequence()) })
+}
+
+func (s *Shard) addAcceptedImage(ctx context.Context, position *logentry.Position, rows RowBatches, skipsEpochs bool) error {
 	if err := cmp.Or(s.Seal(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
@@ -135,8 +160,11 @@ func (s *Shard) AddAcceptedImage(ctx context.Context, position *logentry.Positio
 	}
 	var offered lineage
 	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, offered.observeRows(rows), func(state *vaultpb.ShardState) {
-		if state.GetHeadForked() || offered.recovery.GetStartSequence() > head.GetSequence() || offered.differsFrom(archived) {
-			state.Epochs = append(state.Epochs, &vaultpb.Epoch{OpenTime: s.options.Clock.Now().UnixNano(), Sequence: position.GetSequence()})
+		if skipsEpochs {
+			state.SkippedEpochsEnd = position.GetSequence()
+		}
+		if skipsEpochs || state.GetHeadForked() || offered.recovery.GetStartSequence() > head.GetSequence() || offered.differsFrom(archived) {
+			s.insertEpoch(state, position)
 		}
 		state.HeadForked = false
 	})

@@ -23,11 +23,23 @@ var ErrInvalidPolicy = errors.New("invalid policy change")
 
 // ExtendRetention signs a longer retention. Nothing can shorten it.
 func (s *Shard) ExtendRetention(ctx context.Context, duration time.Duration) error {
+	return s.raiseRetention(ctx, duration, func(state *vaultpb.ShardState) {
+		state.ExtendedRetention, state.PolicyChangeTime = int64(duration), s.options.Clock.Now().UnixNano()
+	})
+}
+
+// ApplyConfiguredRetention is ExtendRetention for a value that no other copy inherits.
+func (s *Shard) ApplyConfiguredRetention(ctx context.Context, duration time.Duration) error {
+	return s.raiseRetention(ctx, duration, func(*vaultpb.ShardState) {})
+}
+
+func (s *Shard) raiseRetention(ctx context.Context, duration time.Duration, update func(*vaultpb.ShardState)) error {
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		if current := time.Duration(state.GetRetention()); duration < current || duration > retention.Maximum {
 			return fmt.Errorf("%w: retention=%s, expected %s to %s: retention can only grow", ErrInvalidPolicy, duration, current, retention.Maximum)
 		}
-		state.Retention, state.PolicyChangeTime = int64(duration), s.options.Clock.Now().UnixNano()
+		state.Retention = int64(duration)
+		update(state)
 		return nil
 	})
 }

@@ -19,6 +19,7 @@ func (a *Archive) GetPolicy() *vaultpb.GetPolicyResponse {
 	for _, shard := range shards {
 		state := shard.GetState()
 		policy.Retention, policy.PolicyChangeTime = max(policy.GetRetention(), state.GetRetention()), max(policy.GetPolicyChangeTime(), state.GetPolicyChangeTime())
+		policy.ExtendedRetention = max(policy.GetExtendedRetention(), state.GetExtendedRetention())
 		policy.PolicyInherited = policy.GetPolicyInherited() && state.GetPolicyInherited() && shard.chain.policyUnknownSince.Load() == 0
 		for _, name := range state.GetLegalHolds() {
 			if !slices.Contains(policy.GetLegalHolds(), name) {
@@ -69,6 +70,7 @@ func (a *Archive) CompletePolicyInheritance(ctx context.Context) error {
 // mergePolicy omits the holds that were released here, because policy may have been read before that release.
 func (s *Shard) mergePolicy(state *vaultpb.ShardState, policy *vaultpb.GetPolicyResponse) {
 	state.Retention, state.PolicyInherited = max(state.GetRetention(), policy.GetRetention()), state.GetPolicyInherited() || policy.GetPolicyInherited()
+	state.ExtendedRetention = max(state.GetExtendedRetention(), min(policy.GetExtendedRetention(), state.GetRetention()))
 	state.PolicyChangeTime = max(state.GetPolicyChangeTime(), policy.GetPolicyChangeTime())
 	for _, name := range policy.GetLegalHolds() {
 		if _, isReleased := s.releasedHolds.Load(name); !isReleased && !slices.Contains(state.GetLegalHolds(), name) {

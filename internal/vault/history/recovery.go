@@ -86,6 +86,13 @@ func (v *verifier) replayManifests(ctx context.Context) error {
 	if err := replay.run(ctx, max(min(indexed+1, last), state.GetFirstManifest()), last); err != nil {
 		return err
 	}
+	// The indexed manifests are of another chain than the later ones.
+	if indexed > 0 && slices.ContainsFunc(replay.damage, func(damage Damage) bool { return errors.Is(damage.Err, errBrokenLink) }) {
+		if err := v.archive.index.deleteShard(v.number); err != nil {
+			return err
+		}
+		return v.replayManifests(ctx)
+	}
 	if len(replay.damage) > 0 {
 		v.chain.isReplaying = true
 		if err := v.recordPartialAudit(ctx, replay, last); err != nil {

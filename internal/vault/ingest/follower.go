@@ -72,7 +72,12 @@ func (f *follower) advanceHead(ctx context.Context) error {
 	var firstErr error
 	isTruncated := false
 	sources, _ := f.listSources()
-	for _, source := range sources {
+	for index, source := range sources {
+		if isTruncated && source.isPeer && !sources[index-1].isPeer {
+			if isSkipped, err := f.skipToNewestEpoch(ctx); isSkipped || err != nil {
+				return err
+			}
+		}
 		before := f.shard.GetHead().GetSequence()
 		err := f.followSource(ctx, source)
 		if errors.Is(err, history.ErrFork) && !source.isPeer {

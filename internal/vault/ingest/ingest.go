@@ -111,6 +111,7 @@ func (g *Ingester) Run(ctx context.Context) {
 	tasks.Go(func() {
 		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "check base image", (*follower).checkBaseImage) })
 	})
+	tasks.Go(func() { g.repeat(ctx, pollPeriod, func() { g.refillSkippedEpochs(ctx) }) })
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
 	}

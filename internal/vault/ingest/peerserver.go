@@ -103,6 +103,9 @@ func (p *PeerServer) selectState(ctx context.Context, request *vaultpb.ReadImage
 	if before := request.GetSequenceBeforeEpoch(); before != 0 {
 		first, last = before+1, shard.GetEpochStart()
 	}
+	if request.GetNewestEpoch() && hasSeveralEpochsFrom(shard.GetState(), first) {
+		first, last = shard.GetEpochStart(), shard.GetEpochStart()
+	}
 	candidates := []uint64{first}
 	for _, interval := range shard.ListIntervals() {
 		candidates = append(candidates, max(interval.FirstSequence, first))

@@ -33,7 +33,7 @@ func (f *follower) repair(ctx context.Context) error {
 		if gap.EpochBoundary {
 			fill = f.fillEpochBoundary
 		}
-		if !gap.Permanent || retryPermanent {
+		if !gap.MayHoldEpochs && (!gap.Permanent || retryPermanent) {
 			changed, err := fill(ctx, gap)
 			hasFilledGap, errs = hasFilledGap || changed, append(errs, err)
 		}
@@ -83,25 +83,34 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 // fillEpochBoundary takes what the other copies have of the earlier epochs. This copy may have been behind them when
 // it started the new one.
 func (f *follower) fillEpochBoundary(ctx context.Context, gap history.Gap) (changed bool, err error) {
+	changed, _, err = f.pullEarlierEpochs(ctx, gap)
+	return changed, err
+}
+
+// pullEarlierEpochs is one step of fillEpochBoundary. allLack reports that every copy answered that it has nothing.
+func (f *follower) pullEarlierEpochs(ctx context.Context, gap history.Gap) (changed, allLack bool, err error) {
 	first := gap.After.GetSequence() + 1
+	_, allLack = f.listPeers()
 	sources, _ := f.listSources()
 	for _, source := range sources {
 		if source.isPeer {
-			changed, _, err := f.backfillFromSource(ctx, gap, source, &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: first})
+			changed, isLacking, err := f.backfillFromSource(ctx, gap, source, &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: first})
 			if changed || err != nil {
-				return changed, err
+				return changed, false, err
 			}
+			allLack = allLack && isLacking
 		}
 	}
 	if !f.shard.IsRestorable(gap.Last.GetSequence()) {
-		return false, nil
+		return false, allLack, nil
 	}
 	// The copies' first images of the new epoch are moments apart, which is not worth the transfer of one.
 	recovery, err := f.shard.ReadRecovery(ctx, gap.Last.GetSequence())
 	if end := min(recovery.GetStartSequence(), gap.Last.GetSequence()); err == nil && end > first {
-		changed, _, err = f.pullPeerImage(ctx, f.buildImageRequest(first, end-1), f.shard.AddImage)
+		added, peersLack, err := f.pullPeerImage(ctx, f.buildImageRequest(first, end-1), f.shard.AddImage)
+		return added, allLack && peersLack, err
 	}
-	return changed, err
+	return false, allLack, err
 }
 
 // backfillFromSource reports whether gap has shrunk, and otherwise whether the source lacks what request selects.
@@ -190,7 +199,7 @@ func (f *follower) applyRetention(ctx context.Context) error {
 	if int64(f.options.Retention) <= f.shard.GetState().GetRetention() {
 		return nil
 	}
-	return f.shard.ExtendRetention(ctx, f.options.Retention)
+	return f.shard.ApplyConfiguredRetention(ctx, f.options.Retention)
 }
 
 func (f *follower) enforceRetention(ctx context.Context) error {
