@@ -1,6 +1,9 @@
 package tests
 
 import (
+	"context"
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,14 +14,19 @@ import (
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
-func TestAttemptsOfOneRevocationAreChargedOnce(t *testing.T) {
-	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+// createRevokerContext returns the context of a principal with one revocation per minute.
+func (c *testCluster) createRevokerContext() context.Context {
 	scopes := []string{"tessaly:revoke"}
 	c.commitWrite(client.CreateAccount{Name: "admins/revoker", Scopes: scopes})
 	admin := c.commitWrite(client.IssueToken{Account: "admins/revoker", Scopes: scopes, RevocationsPerMinute: 1})
+	return metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token)
+}
+
+func TestAttemptsOfOneRevocationAreChargedOnce(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
 	first, second := c.createAccountWithToken("payments/first"), c.createAccountWithToken("payments/second")
 	c.pinLeader("payments/first", "a1")
-	ctx := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token)
+	ctx := c.createRevokerContext()
 	revokeToken := func(gateway, requestID, tokenID string) error {
 		_, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) {
 			return tessalyv1.NewRegistryServiceClient(c.dialGateway(gateway)).RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{RequestId: requestID, TokenId: tokenID})
@@ -31,4 +39,14 @@ func TestAttemptsOfOneRevocationAreChargedOnce(t *testing.T) {
 	}
 	require.ErrorContains(t, revokeToken("a1", "second-request", second.TokenID), "revocations_per_minute")
 	c.requireValid(second.Token)
+}
+
+func TestEachAttemptOfARevocationByDigestIsCharged(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	ctx, target, service := c.createRevokerContext(), c.createAccountWithToken(ledgerAccount), tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	request := &tessalyv1.RevokeTokenRequest{RequestId: "request", ImportedSha256: fmt.Sprintf("%x", sha256.Sum256([]byte(target.Token)))}
+	_, err := service.RevokeToken(ctx, request)
+	require.NoError(t, err)
+	_, err = service.RevokeToken(ctx, request)
+	require.ErrorContains(t, err, "revocations_per_minute")
 }

@@ -210,7 +210,12 @@ func (c *writeCall) prepareParts() (err error) {
 // chargeRevocations charges nothing twice.
 func (c *writeCall) chargeRevocations() error {
 	if !c.isCharged {
-		c.isCharged, c.unpaid = true, c.gateway.revocations.chargeCredit(c.ctx, c.principal, c.requestID, c.operations)
+		requestID := c.requestID
+		if len(encodeUnresolvedSecrets(c.secrets)) > 0 {
+			// Each attempt searches the index and writes ahead of the request, so none is free.
+			requestID = requestid.Generate()
+		}
+		c.isCharged, c.unpaid = true, c.gateway.revocations.chargeCredit(c.ctx, c.principal, requestID, c.operations)
 	}
 	charge := c.unpaid
 	if charge.count == 0 {

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// recentDuration is below the time for which the shards recognize a repeat.
-	recentDuration = 10 * time.Minute
+	// recentDuration outlasts the attempts of one call. A longer one would let a caller pay for many requests in advance.
+	recentDuration = time.Minute
 	// generationSize is the least number of digests that a RecentSet keeps.
 	generationSize = 1 << 15
 )
