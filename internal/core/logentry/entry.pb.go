@@ -1098,8 +1098,10 @@ type HistoryEnd struct {
 	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The sequence at committed_time. Another leader may have committed other entries with the later sequences.
 	CommittedSequence uint64 `protobuf:"varint,6,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// After a rollback, another history has committed other entries from this sequence on. Zero if no witness has shown that.
+	DivergedSequence uint64 `protobuf:"varint,7,opt,name=diverged_sequence,json=divergedSequence,proto3" json:"diverged_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HistoryEnd) Reset() {
@@ -1170,6 +1172,13 @@ func (x *HistoryEnd) GetLastIndex() uint64 {
 func (x *HistoryEnd) GetCommittedSequence() uint64 {
 	if x != nil {
 		return x.CommittedSequence
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetDivergedSequence() uint64 {
+	if x != nil {
+		return x.DivergedSequence
 	}
 	return 0
 }
@@ -1890,7 +1899,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\atrusted\x18\x0e \x01(\bR\atrusted\x12-\n" +
 	"\x12unconfirmed_voters\x18\x0f \x03(\x06R\x11unconfirmedVoters\x12O\n" +
 	"\x12earlier_recoveries\x18\x10 \x03(\v2 .tessaly.logentry.v1.RecoveryRowR\x11earlierRecoveries\x12'\n" +
-	"\x0freplaced_copies\x18\x11 \x03(\tR\x0ereplacedCopies\"\xef\x01\n" +
+	"\x0freplaced_copies\x18\x11 \x03(\tR\x0ereplacedCopies\"\x9c\x02\n" +
 	"\n" +
 	"HistoryEnd\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +
@@ -1899,7 +1908,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12-\n" +
-	"\x12committed_sequence\x18\x06 \x01(\x04R\x11committedSequence\"b\n" +
+	"\x12committed_sequence\x18\x06 \x01(\x04R\x11committedSequence\x12+\n" +
+	"\x11diverged_sequence\x18\a \x01(\x04R\x10divergedSequence\"b\n" +
 	"\x12DiscontinuitiesRow\x12L\n" +
 	"\x0fdiscontinuities\x18\x01 \x03(\v2\".tessaly.logentry.v1.DiscontinuityR\x0fdiscontinuities\"~\n" +
 	"\rDiscontinuity\x12\x1a\n" +

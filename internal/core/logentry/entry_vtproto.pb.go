@@ -839,6 +839,11 @@ func (m *HistoryEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DivergedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergedSequence))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.CommittedSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedSequence))
 		i--
@@ -1776,6 +1781,9 @@ func (m *HistoryEnd) SizeVT() (n int) {
 	}
 	if m.CommittedSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedSequence))
+	}
+	if m.DivergedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DivergedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4196,6 +4204,25 @@ func (m *HistoryEnd) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommittedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedSequence", wireType)
+			}
+			m.DivergedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7748,6 +7775,25 @@ func (m *HistoryEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommittedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedSequence", wireType)
+			}
+			m.DivergedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
