@@ -80,6 +80,9 @@ func (s *Store) trackVault(now time.Duration) {
 		bulkDelay = max(bulkDelay, state.bulkLag.update(latest, s.vaultNodes.findSlowestSequence(now, replica.shard, committed)))
 	}
 	s.updateHistoryQuota(now, len(replicas), unarchivedBytes)
+	if err := s.history.saveRefusals(s.options.FS, s.options.DataDirectory); err != nil {
+		s.options.Logger.Warn("the principals that fill the vault were not saved", "file", refusalsFileName, "error", err)
+	}
 	s.pacing.imports.SetThrottled(bulkDelay >= bulkThrottleDelay)
 	s.pacing.restore.SetThrottled(bulkDelay >= bulkThrottleDelay)
 	s.isBulkWorkPaused.Store(bulkDelay >= bulkPauseDelay)

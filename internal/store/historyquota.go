@@ -22,6 +22,11 @@ const (
 	toleratedBurst        = 30 * time.Second
 	// A principal is refused once its overdraft is an overdraftDivisor-th of the remaining space.
 	overdraftDivisor = 8
+	// Once the refused principals have taken scarceSpaceFactor times the remaining space, any other may exceed the sustainable
+	// rate by a scarceOverdraftDivisor-th of it. At exhaustedSpaceFactor times, no large operation is admitted.
+	scarceSpaceFactor      = 2
+	scarceOverdraftDivisor = 16
+	exhaustedSpaceFactor   = 8
 )
 
 // historyQuota keeps one principal from using up the vault's space or the backlog budget, after which the history of
@@ -37,6 +42,10 @@ type historyQuota struct {
 	// hasSpace is set once state.space holds a report, which may be an old one.
 	hasSpace   bool
 	updateTime time.Duration
+	// refusedBytes is the sum of the excess of the principals for which isRefused holds, as of updateTime.
+	refusedBytes int64
+	// savedCount is the number of principals in the file. It belongs to the maintenance goroutine.
+	savedCount int
 }
 
 // historyState is a store's knowledge of the vault.
@@ -95,16 +104,31 @@ func (s historyState) computeSustainableBytes(duration time.Duration) int64 {
 	return int64(bytesPerSecond * duration.Seconds())
 }
 
+// isRefused is false for an operator, a restore and the shard itself, whose ordinary writes continue.
+func (u *historyUsage) isRefused(principal string) bool {
+	return u.isFillingVault && (strings.HasPrefix(principal, "token:") || strings.HasPrefix(principal, "client:"))
+}
+
+// isRefusedExcessAbove reports whether the refused principals have taken factor times the remaining space. It requires q.mutex.
+func (q *historyQuota) isRefusedExcessAbove(factor int64) bool {
+	return q.state.space.usableBytes > 0 && q.refusedBytes/factor > q.state.computeRemainingBytes()
+}
+
 // classifyUsage requires q.mutex.
 func (q *historyQuota) classifyUsage(usage *historyUsage) {
 	remainingBytes, usableBytes := q.state.computeRemainingBytes(), q.state.space.usableBytes
-	if !q.hasSpace || usage.excessBytes < max(remainingBytes, minRefusedExcessBytes, q.state.computeSustainableBytes(toleratedBurst)) {
+	limitBytes, maxOverdraftBytes := max(remainingBytes, minRefusedExcessBytes), remainingBytes/overdraftDivisor
+	isScarce := q.isRefusedExcessAbove(scarceSpaceFactor)
+	if isScarce {
+		limitBytes, maxOverdraftBytes = 0, remainingBytes/scarceOverdraftDivisor
+	}
+	if !q.hasSpace || usage.excessBytes < max(limitBytes, q.state.computeSustainableBytes(toleratedBurst)) {
 		usage.overdraftBytes, usage.isFillingVault = 0, false
 		return
 	}
 	// A principal that fills the vault reaches its limit while about as much is usable. If far less is, the space went
 	// elsewhere, and a full vault must not stop the ordinary writers.
-	isCause := q.state.isReported && usableBytes >= usage.excessBytes/4 && usage.overdraftBytes > remainingBytes/overdraftDivisor
+	isCause := q.state.isReported && (isScarce || usableBytes >= usage.excessBytes/4) && usage.overdraftBytes > maxOverdraftBytes
 	usage.isFillingVault = isCause || usage.isFillingVault && usableBytes > 0
 }
 
@@ -117,12 +141,16 @@ func (q *historyQuota) updateState(now time.Duration, state historyState) {
 	}
 	decayBytes := state.computeSustainableBytes(now - cmp.Or(q.updateTime, now))
 	q.state, q.hasSpace, q.updateTime = state, q.hasSpace || state.isReported, now
+	var refusedBytes int64
 	for principal, usage := range q.principals {
 		if !q.hasSpace {
 			// The sustainable rate is unknown, so only the backlog counts.
 			usage.excessBytes = min(usage.excessBytes, state.backlogLimitBytes)
 		}
-		if q.classifyUsage(usage); usage.isFillingVault {
+		if q.classifyUsage(usage); usage.isRefused(principal) {
+			refusedBytes += usage.excessBytes
+		}
+		if usage.isFillingVault {
 			continue
 		}
 		usage.overdraftBytes = max(usage.overdraftBytes-decayBytes, 0)
@@ -130,19 +158,19 @@ func (q *historyQuota) updateState(now time.Duration, state historyState) {
 			delete(q.principals, principal)
 		}
 	}
+	q.refusedBytes = refusedBytes
 }
 
 // getShortage returns which of the principal's operations must be refused.
 func (q *historyQuota) getShortage(principal string) registry.HistoryShortage {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	usage, remainingBacklogBytes := q.principals[principal], max(q.state.backlogLimitBytes-q.state.unarchivedBytes, 0)
+	usage, remainingBacklogBytes := cmp.Or(q.principals[principal], new(historyUsage)), max(q.state.backlogLimitBytes-q.state.unarchivedBytes, 0)
 	switch {
-	case usage == nil:
 	case usage.isFillingVault:
 		return registry.HistoryShortage{IsFillingVault: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
-	case usage.overdraftBytes >= max(q.state.computeRemainingBytes()/overdraftDivisor, minRefusedExcessBytes):
-		// The vault is absent or full, and by its last report the backlog is about to exceed its space.
+	case usage.overdraftBytes >= max(q.state.computeRemainingBytes()/overdraftDivisor, minRefusedExcessBytes), q.isRefusedExcessAbove(exhaustedSpaceFactor):
+		// The first holds if the vault is absent or full, and by its last report the backlog is about to exceed its space.
 		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
 	case min(usage.excessBytes, q.state.unarchivedBytes) >= max(remainingBacklogBytes, minRefusedExcessBytes):
 		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: remainingBacklogBytes}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -102,7 +103,61 @@ func TestSeriesOfPrincipalsCannotFillTheVault(t *testing.T) {
 			vault.tryWrite(fmt.Sprint("token:", index), 1<<20)
 		}
 	}
+	require.Greater(t, vault.space.usableBytes, int64(16<<20))
+}
+
+// floodWithPrincipals lets each of principalCount principals write byteCount at a time until it is refused or the vault is full.
+func (v *simulatedVault) floodWithPrincipals(principalCount int, byteCount int64, areOperationsLarge bool) {
+	for index := range principalCount {
+		v.advanceOneStep()
+		for principal, isAdmitted := fmt.Sprint("token:", index), true; isAdmitted && v.space.usableBytes > 0; {
+			isAdmitted = (!areOperationsLarge || !v.quota.getShortage(principal).IsFillingBacklog) && v.tryWrite(principal, byteCount)
+		}
+	}
+}
+
+func TestLargeWritesOfAnyNumberOfPrincipalsLeaveSpaceForOrdinaryOnes(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
+	vault.floodWithPrincipals(1000, 1<<20, true)
+	require.Greater(t, vault.space.usableBytes, int64(16<<20))
+	for range 400 {
+		require.True(t, vault.tryWrite("client:issuer", 2<<10))
+	}
+}
+
+func TestOrdinaryWritesOfAnyNumberOfPrincipalsCannotFillTheVault(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
+	vault.floodWithPrincipals(1000, 32<<10, false)
+	require.True(t, vault.tryWrite("client:issuer", 2<<10))
 	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.Positive(expected, vault.space.usableBytes) })
+}
+
+func TestStandardLoadIsNotRefusedAfterASeriesOfFloods(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 3e12, totalBytesPerShard: standardVaultBytes}}
+	vault.floodWithPrincipals(100, 100<<20, false)
+	for vault.now < 24*time.Hour {
+		vault.advanceOneStep()
+		require.True(t, vault.tryWrite("client:issuer", standardBytesPerStep), "now=%s", vault.now)
+	}
+	require.Zero(t, vault.space.usableBytes)
+}
+
+func TestRefusalOutlastsARestartUntilTheVaultHasSpace(t *testing.T) {
+	vault, fileSystem := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}, vfs.NewMem()
+	restartStore := func() {
+		require.NoError(t, vault.quota.saveRefusals(fileSystem, "/"))
+		vault = &simulatedVault{space: vault.space}
+		require.NoError(t, vault.quota.loadRefusals(fileSystem, "/"))
+	}
+	vault.floodWithPrincipals(1, 32<<10, false)
+	restartStore()
+	require.False(t, vault.tryWrite("token:0", 1))
+	vault.advanceOneStep()
+	require.False(t, vault.tryWrite("token:0", 1))
+	vault.space.usableBytes = 160 << 20
+	vault.advanceOneStep()
+	restartStore()
+	require.True(t, vault.tryWrite("token:0", 1))
 }
 
 func TestFloodDoesNotGetAnEarlierWriterRefused(t *testing.T) {

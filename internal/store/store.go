@@ -158,6 +158,7 @@ func (s *Store) openHost() (err error) {
 	if s.id, options.IsNewStore, err = loadStoreID(s.options.FS, s.options.DataDirectory); err != nil {
 		return err
 	}
+	s.loadHistoryRefusals()
 	if s.savedLog, err = openSavedLog(s.options.FS, s.options.DataDirectory); err != nil {
 		return err
 	}
