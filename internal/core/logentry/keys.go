@@ -76,6 +76,9 @@ const (
 	KindAliasEpochs Kind = 0x2c
 	// KindIssuanceHolds is keyed by prefix and holds an IssuanceHoldsRow.
 	KindIssuanceHolds Kind = 0x34
+	// KindRecreatedAccount is keyed by owner, and holds the 8-byte commit time at which a restore last recreated the account.
+	// The KindDeletedAccount rows from before that time are obsolete.
+	KindRecreatedAccount Kind = 0x30
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
 	KindOrigin Kind = 0x40

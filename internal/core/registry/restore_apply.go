@@ -234,6 +234,7 @@ func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
 		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(),
 	}
 	a.putAccount(action.Document)
+	a.recordRecreation(a.CommitTime, a.name, target.GetUid())
 	a.report.AccountsRecreated++
 }
 

@@ -166,6 +166,27 @@ func (t *transaction) scheduleSweep(deleteTime int64, name string, uid uint64) {
 	t.putValue(logentry.DeletedAccountKey(deleteTime, name, uid), nil)
 }
 
+// recordRecreation makes the sweeps of a UID that were scheduled before commitTime obsolete. Their keys are unknown without a scan.
+func (t *transaction) recordRecreation(commitTime int64, name string, uid uint64) {
+	t.putValue(logentry.OwnerKey(logentry.KindRecreatedAccount, name, uid), binary.BigEndian.AppendUint64(nil, uint64(commitTime)))
+}
+
+// isSweepObsolete reports whether a restore has brought a UID back since a deletion. Earlier releases recorded no recreation.
+func (s *sweepStep) isSweepObsolete(deletion logentry.Key) bool {
+	name := string(deletion.Name)
+	recreateTime, _ := s.getValue(logentry.OwnerKey(logentry.KindRecreatedAccount, name, deletion.UID))
+	return bytes.Compare(recreateTime, binary.BigEndian.AppendUint64(nil, uint64(deletion.DeleteTime))) > 0 || s.getAccountRow(name).GetUid() == deletion.UID
+}
+
+// removeAccountRows removes what remains of a deleted UID after its tokens.
+func (s *sweepStep) removeAccountRows(name string, uid uint64) {
+	s.deleteRow(logentry.OwnerKey(logentry.KindAccountDocument, name, uid))
+	recreationKey := logentry.OwnerKey(logentry.KindRecreatedAccount, name, uid)
+	if _, found := s.getValue(recreationKey); found {
+		s.deleteRow(recreationKey)
+	}
+}
+
 // removeDeletedAccounts works through the deletions that are due, oldest first. Entries are applied in
 // order, so a deletion that Scan sees comes with all earlier ones and with all tokens issued before it.
 func (s *sweepStep) removeDeletedAccounts() {
@@ -177,8 +198,8 @@ func (s *sweepStep) removeDeletedAccounts() {
 		key := s.parseKey(row.GetKey())
 		name := string(key.Name)
 		switch {
-		case s.getAccountRow(name).GetUid() == key.UID:
-			// A restore has brought the UID back. Its next deletion schedules another sweep.
+		case s.isSweepObsolete(key):
+			// The UID's next deletion schedules another sweep.
 		case s.findFence(name) != nil:
 			// The vault computed its differences on the assumption that these rows stay. Postponing them, instead
 			// of waiting, lets the cursor reach the deletions outside the job's range.
@@ -188,7 +209,7 @@ func (s *sweepStep) removeDeletedAccounts() {
 				s.cursor.DeletedAccountKey, s.hasMore = row.GetKey(), true
 				return
 			}
-			s.deleteRow(logentry.OwnerKey(logentry.KindAccountDocument, name, key.UID))
+			s.removeAccountRows(name, key.UID)
 		}
 		s.deleteRow(row.GetKey())
 		s.cursor.DeletedAccountKey, s.cursor.TokenKey = computeSuccessor(row.GetKey()), nil
