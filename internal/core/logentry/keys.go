@@ -74,11 +74,11 @@ const (
 	// KindAliasEpochs has no further key bytes. For each shard number in turn, it holds the 8-byte epoch in which an
 	// import last searched this shard for an alias of that one.
 	KindAliasEpochs Kind = 0x2c
-	// KindIssuanceHolds is keyed by prefix and holds an IssuanceHoldsRow.
-	KindIssuanceHolds Kind = 0x34
 	// KindRecreatedAccount is keyed by owner, and holds the 8-byte commit time at which a restore last recreated the account.
 	// The KindDeletedAccount rows from before that time are obsolete.
 	KindRecreatedAccount Kind = 0x30
+	// KindIssuanceHolds is keyed by prefix and holds an IssuanceHoldsRow.
+	KindIssuanceHolds Kind = 0x34
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
 	KindOrigin Kind = 0x40
