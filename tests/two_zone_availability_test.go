@@ -15,32 +15,72 @@ import (
 	"github.com/tessaly/registry/internal/provision"
 )
 
+func TestOrderlyRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.waitUntilVerified(c.listGateways()...)
+	require.NoError(t, c.KillNodes("c1"))
+	subject := c.createAccountWithToken(ledgerAccount)
+	for _, name := range []string{"a1", "b1"} {
+		require.NoError(t, errors.Join(c.StopNodes(name), c.SaveData(name), c.ClearRuntimeDirectory(name)))
+		c.startNodes(name)
+		c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	}
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+
+	// A copy of the sealed disk cannot use that seal again.
+	require.NoError(t, errors.Join(c.KillNodes("b1"), c.RestoreData("b1"), c.ClearRuntimeDirectory("b1")))
+	c.startNodes("b1")
+	c.waitUntil(func() error { return expectTrue(!c.getReplica("a1", ledgerAccount).GetLeading(), "a1 still leads") })
+	c.requireNoLeader(subject.Token, "a1", "b1")
+	c.startNodes("c1")
+	c.requireInvalid(subject.Token, reasonRevoked)
+}
+
+// Each case ends with two running stores on current disks. journal/bug-two-zones-do-not-serve.md has, for each, a history with an
+// older disk that looks the same to them.
 func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 	t.Parallel()
-	for name, stopNodes := range map[string]func(*devcluster.Cluster, ...string) error{
-		"orderly": (*devcluster.Cluster).StopNodes, "crash": (*devcluster.Cluster).KillNodes,
+	for name, interrupt := range map[string]func(*testCluster) error{
+		"crash":                        func(c *testCluster) error { return errors.Join(c.KillNodes("c1"), c.KillNodes("a1")) },
+		"zone fails during the reboot": func(c *testCluster) error { return errors.Join(c.StopNodes("a1"), c.KillNodes("c1")) },
+		"witness restarts": func(c *testCluster) error {
+			return errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.KillNodes("b1"))
+		},
+		"witness stays down": func(c *testCluster) error {
+			return errors.Join(c.KillNodes("b1"), c.StopNodes("a1"), c.KillNodes("c1"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, devcluster.Options{ShardCount: 1})
 			c.waitUntilVerified(c.listGateways()...)
-			require.NoError(t, c.KillNodes("c1"))
 			subject := c.createAccountWithToken(ledgerAccount)
-			require.NoError(t, stopNodes(c.Cluster, "a1"))
-			require.NoError(t, c.ClearRuntimeDirectory("a1"))
-			c.startNodes("a1")
-			c.getReplica("a1", ledgerAccount)
-
-			if name == "orderly" {
-				c.commitWrite(client.IssueToken{Account: ledgerAccount})
-				require.True(t, c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
-			} else {
-				isAnswered := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
-				knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAnswered, "two running zones refuse checks") })
+			require.NoError(t, interrupt(c))
+			if name != "witness stays down" {
+				require.NoError(t, c.ClearRuntimeDirectory("a1"))
 			}
+			c.startNodes("a1", "b1")
+			c.getReplica("a1", ledgerAccount)
+			c.getReplica("b1", ledgerAccount)
+
+			isAnswered := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
+			knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAnswered, "two running zones refuse checks") })
 			c.startNodes("c1")
 			c.requireValid(subject.Token)
 		})
 	}
+}
+
+func TestTrustingDisksWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	c.waitUntilVerified(c.listGateways()...)
+	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.KillNodes("b1")))
+	running := []string{"a1", "c1"}
+	c.startNodes(running...)
+	c.trustDisks(running, "--dry-run")
+	_, stderr := c.liveRunner.runText(exitFailure, "--timeout", "1m", "--yes", "cluster", "trust-disk")
+	require.Contains(t, stderr, "the unreachable stores [b1] hold seals")
+	c.trustDisks(running, "--witness-stopped")
+	c.createAccountWithToken(ledgerAccount)
 }
 
 func TestVoterThatMissedTheBootstrapServesWithOnePeer(t *testing.T) {

@@ -55,6 +55,7 @@ further writes, or until 'tessaly recovery accept'. Writes and revocations work 
 	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
 	command.Flags().BoolVar(&request.FromVault, "from-vault", false, "where the vault has more than the disks, wait for 'tessaly recovery approve' and use its state")
 	command.Flags().BoolVar(&request.WithoutVault, "without-vault", false, "continue although no vault copy has been compared with the disks")
+	command.Flags().BoolVar(&request.WitnessStopped, "witness-stopped", false, "continue without an unreachable store that holds a seal, whose process has ended")
 	return command
 }
 

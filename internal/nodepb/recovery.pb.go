@@ -448,6 +448,8 @@ type InspectedReplica struct {
 	LoggedVoters []*VoterSet `protobuf:"bytes,12,rep,name=logged_voters,json=loggedVoters,proto3" json:"logged_voters,omitempty"`
 	// The log could not be read, so logged_voters is unknown.
 	LogUnreadable bool `protobuf:"varint,13,opt,name=log_unreadable,json=logUnreadable,proto3" json:"log_unreadable,omitempty"`
+	// The store that may still confirm the replica's seal, or zero.
+	SealWitnessId uint64 `protobuf:"fixed64,20,opt,name=seal_witness_id,json=sealWitnessId,proto3" json:"seal_witness_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +573,13 @@ func (x *InspectedReplica) GetLogUnreadable() bool {
 		return x.LogUnreadable
 	}
 	return false
+}
+
+func (x *InspectedReplica) GetSealWitnessId() uint64 {
+	if x != nil {
+		return x.SealWitnessId
+	}
+	return 0
 }
 
 type ReplaceTopologyRequest struct {
@@ -1388,7 +1397,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"d\n" +
 	"\x16ReadEpochStartResponse\x124\n" +
 	"\aentries\x18\x01 \x03(\v2\x1a.tessaly.logentry.v1.EntryR\aentries\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xc4\x03\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xec\x03\n" +
 	"\x10InspectedReplica\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x1a\n" +
 	"\bverified\x18\x02 \x01(\bR\bverified\x12\x12\n" +
@@ -1407,7 +1416,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"older_copy\x18\v \x01(\bR\tolderCopy\x12>\n" +
 	"\rlogged_voters\x18\f \x03(\v2\x19.tessaly.node.v1.VoterSetR\floggedVoters\x12%\n" +
-	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\"\xb6\x01\n" +
+	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\x12&\n" +
+	"\x0fseal_witness_id\x18\x14 \x01(\x06R\rsealWitnessId\"\xb6\x01\n" +
 	"\x16ReplaceTopologyRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x125\n" +
 	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\x12\x1e\n" +

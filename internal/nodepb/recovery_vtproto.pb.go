@@ -500,6 +500,14 @@ func (m *InspectedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SealWitnessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SealWitnessId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.LogUnreadable {
 		i--
 		if m.LogUnreadable {
@@ -1623,6 +1631,9 @@ func (m *InspectedReplica) SizeVT() (n int) {
 	}
 	if m.LogUnreadable {
 		n += 2
+	}
+	if m.SealWitnessId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3370,6 +3381,16 @@ func (m *InspectedReplica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LogUnreadable = bool(v != 0)
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealWitnessId", wireType)
+			}
+			m.SealWitnessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealWitnessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6574,6 +6595,16 @@ func (m *InspectedReplica) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LogUnreadable = bool(v != 0)
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealWitnessId", wireType)
+			}
+			m.SealWitnessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealWitnessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

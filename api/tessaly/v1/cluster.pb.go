@@ -1254,9 +1254,11 @@ type ForceVerificationRequest struct {
 	// Trusts every reachable store. It is required exactly if no store is named.
 	AllStores bool `protobuf:"varint,5,opt,name=all_stores,json=allStores,proto3" json:"all_stores,omitempty"`
 	// Starts the epoch although the response has vault_unknown.
-	WithoutVault  bool `protobuf:"varint,6,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WithoutVault bool `protobuf:"varint,6,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
+	// The operator has ended the process of each unreachable store that holds a reachable store's seal.
+	WitnessStopped bool `protobuf:"varint,7,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ForceVerificationRequest) Reset() {
@@ -1327,6 +1329,13 @@ func (x *ForceVerificationRequest) GetAllStores() bool {
 func (x *ForceVerificationRequest) GetWithoutVault() bool {
 	if x != nil {
 		return x.WithoutVault
+	}
+	return false
+}
+
+func (x *ForceVerificationRequest) GetWitnessStopped() bool {
+	if x != nil {
+		return x.WitnessStopped
 	}
 	return false
 }
@@ -1585,7 +1594,7 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
 	"\x18ChangeMembershipResponse\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xd7\x01\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\x80\x02\n" +
 	"\x18ForceVerificationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
@@ -1595,7 +1604,8 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"from_vault\x18\x04 \x01(\bR\tfromVault\x12\x1d\n" +
 	"\n" +
 	"all_stores\x18\x05 \x01(\bR\tallStores\x12#\n" +
-	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\"\xd3\x01\n" +
+	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\x12'\n" +
+	"\x0fwitness_stopped\x18\a \x01(\bR\x0ewitnessStopped\"\xd3\x01\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +

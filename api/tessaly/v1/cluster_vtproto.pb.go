@@ -1159,6 +1159,16 @@ func (m *ForceVerificationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessStopped {
+		i--
+		if m.WitnessStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.WithoutVault {
 		i--
 		if m.WithoutVault {
@@ -1843,6 +1853,9 @@ func (m *ForceVerificationRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.WithoutVault {
+		n += 2
+	}
+	if m.WitnessStopped {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4739,6 +4752,26 @@ func (m *ForceVerificationRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithoutVault = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WitnessStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8098,6 +8131,26 @@ func (m *ForceVerificationRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WithoutVault = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WitnessStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -73,6 +73,10 @@ var mutants = []mutant{
 		replace("raft/multiraft/evidence.go", "(q.seal == nil ||", "(true ||"),
 	},
 	{
+		"a sealed disk continues another copy's incarnation", "sealed-disk", checker.Linearizability,
+		replace("raft/multiraft/mark.go", "advanceUnusedIncarnation(stored)", "stored"),
+	},
+	{
 		"any incarnation resumes a bootstrap", "missed-bootstrap", checker.Linearizability,
 		replace("raft/multiraft/verification.go", "r.host.incarnations.first == incarnation", "r.record.VerifiedEpoch == 0"),
 	},

@@ -72,13 +72,19 @@ func (r *run) reuseSeal(target *server) func() {
 	if !r.claimDiskLoss() {
 		return doNothing
 	}
+	// The older disk gets the time to answer.
+	defer time.Sleep(outageTime)
 	others := shuffle(listOtherZones(target.Zone))
 	absentZone, witnessZone := others[0], others[1]
 	sealed, witnesses := pick(r.selectStores(target.Zone)), r.selectStores(witnessZone)
 	endOutage := r.startOutage(r.selectStores(absentZone))
-	pauseBriefly()
+	older, variant := []*server{sealed}, pick([]string{"unchanged", "backup", "first-host", "crash", "witness-restart", "witness-rollback", "drain"})
+	restoreBackup := sealed.Disk.TakeSnapshot()
+	if pauseBriefly(); variant == "backup" {
+		// The backup then catches up in fewer frames than the sealed disk has written, so its high-water mark stays lower.
+		time.Sleep(3 * outageTime)
+	}
 	sealed.stopWithin(recoveryBound)
-	older, variant := []*server{sealed}, pick([]string{"unchanged", "unchanged", "first-host", "crash", "witness-restart", "witness-rollback", "drain"})
 	r.logger.Info("stopped a store during an outage", "node", sealed, "variant", variant)
 	if variant == "first-host" {
 		moveBack := combine(sealed.Kill, sealed.Disk.TakeSnapshot(), sealed.Disk.DetachRuntimeDirectory(), endOutage)
@@ -96,6 +102,10 @@ func (r *run) reuseSeal(target *server) func() {
 	r.afterRepairs = append(r.afterRepairs, func() { r.waitForRecovery() })
 	rollBack := takeSnapshots(older)
 	switch variant {
+	case "backup":
+		rollBack = combine(sealed.Kill, sealed.Disk.TakeSnapshot())
+		restoreBackup()
+		r.startServers(sealed)
 	case "crash":
 		// The snapshot and the power loss fall around the witness's reply.
 		r.startServers(sealed)
@@ -116,7 +126,12 @@ func (r *run) reuseSeal(target *server) func() {
 	endOutage()
 	pauseForWrites()
 	r.startServers(sealed)
-	return r.hideWritesWith(older, shuffle(listOtherZones(older[0].Zone)), rollBack)
+	// Mostly, the store that shares the seal misses the writes.
+	otherZones := append(listOtherZones(older[0].Zone, absentZone), absentZone)
+	if hasChance(25) {
+		slices.Reverse(otherZones)
+	}
+	return r.hideWritesWith(older, otherZones, rollBack)
 }
 
 // killDuringBootstrap kills the store once another has the topology.

@@ -57,7 +57,7 @@ func (r *Replica) inspectState() (*nodepb.InspectedReplica, uint64) {
 	return &nodepb.InspectedReplica{
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
 		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
-		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters,
+		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters, SealWitnessId: r.record.Seal.GetWitnessStoreId(),
 		FloorTerm: r.record.FloorTerm, FloorIndex: r.record.FloorIndex, OlderCopy: r.verifier.verification != nil && r.host.mark.isOlderCopy.Load(),
 	}, index
 }

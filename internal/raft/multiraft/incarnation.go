@@ -31,6 +31,12 @@ const (
 // choose different ones.
 func newIncarnation(previous uint64) uint64 { return (previous>>32+1)<<32 | uint64(rand.Uint32()) }
 
+// advanceUnusedIncarnation takes a small step, so that restarts without a verification do not take an older copy past the
+// incarnations that reveal it.
+func advanceUnusedIncarnation(previous uint64) uint64 {
+	return previous + 1 + rand.Uint64N(maxUnusedIncrement)
+}
+
 // KnownIncarnations is immutable. The host replaces it when it learns of a higher incarnation.
 type KnownIncarnations struct {
 	// ByStoreID has the incarnation of this process, and the highest one of each other store.
@@ -77,8 +83,7 @@ func (h *Host) openIncarnations() error {
 	i := &incarnations{storeID: h.options.StoreID, log: log, mark: h.mark, stored: record, inherited: record.Incarnations[h.options.StoreID]}
 	next := newIncarnation(i.inherited)
 	if record.IncarnationUnused {
-		// Reboots without a verification must not take an older copy past the incarnations that reveal it.
-		next = i.inherited + 1 + rand.Uint64N(maxUnusedIncrement)
+		next = advanceUnusedIncarnation(i.inherited)
 	}
 	h.mark.isOlderCopy.Store(record.OlderCopy)
 	if err := h.mark.open(h.options, h.log.Sequence(), i.inherited, next); err != nil {

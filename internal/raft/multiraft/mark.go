@@ -62,11 +62,16 @@ func (m *highWaterMark) open(options Options, logSequence, loggedIncarnation, in
 		err, m.file = m.file.Close(), nil
 		return err
 	}
-	if stored, sequence, isValid := m.read(); isValid && sequence <= logSequence && stored >= loggedIncarnation {
-		m.incarnation.Store(stored)
-	} else if isValid && sequence > logSequence {
+	switch stored, sequence, isValid := m.read(); {
+	case !isValid:
+	case sequence > logSequence:
 		m.isOlderCopy.Store(true)
 		options.Logger.Warn("the data directory is an older copy", "log_sequence", logSequence, "high_water_mark", sequence)
+	case stored == loggedIncarnation:
+		m.incarnation.Store(stored)
+	case stored > loggedIncarnation:
+		// Another copy of the disk may have used that incarnation, and claimed this one's seal with it.
+		m.incarnation.Store(advanceUnusedIncarnation(stored))
 	}
 	return m.advance(logSequence)
 }

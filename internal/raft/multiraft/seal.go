@@ -23,7 +23,8 @@ import (
 // asks has lost nothing if it has the nonce. There can be only one witness, since each of two would not know of a start with the other.
 //
 // The witness keeps the nonce in memory, so its own disk is no part of the evidence. It forms a quorum with the sealed replica, and
-// therefore logs any configuration change, after which a verification might not ask it.
+// therefore logs any configuration change, after which a verification might not ask it. A new epoch does not ask it either, so
+// an operator who starts one without the witness must end that process.
 
 // sealTimeout bounds the wait for a peer during a stop. A peer that has not answered by then counts as down.
 const sealTimeout = 1500 * time.Millisecond

@@ -185,3 +185,29 @@ func TestDiskFromBeforeTheBootstrapWaitsForEveryVoter(t *testing.T) {
 		c.requireWaitingForStore1()
 	}
 }
+
+// The older copy claims the seal, and catches up in so few frames that the sealed disk still reaches its mark.
+func TestSealedDiskDoesNotContinueTheIncarnationOfAnotherCopy(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	sealed := c.stores[2]
+	older := sealed.copyDisk()
+	c.stores[1].stop()
+	for range 100 {
+		require.NoError(t, sealed.host.log.Probe())
+	}
+	sealed.shutDownInOrder()
+	current := sealed.copyDisk()
+	sealed.restoreDisk(older)
+	sealed.bootCount++
+	sealed.start()
+	c.stores[1].start()
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.stores[3].isIsolated.Store(true)
+	c.commit(testGroup, "revocation")
+	c.stores[1].stop()
+	sealed.restoreDisk(current)
+	c.stores[3].isIsolated.Store(false)
+	sealed.start()
+	c.requireWaitingForStore1()
+}
