@@ -31,3 +31,4 @@ That gateway could not even read and refuse 450,000 checks/s, so many refusals w
 ## Leases on a saturated host
 
 A store gives no lease to a gateway that keeps answering late, since every write would wait for it. That is unchanged, and now leaves the gateway on the default path. `TestGatewayIsReplacedUnderLoad` runs in both modes.
+With leases it asserts those of every gateway, at the start and under load. That held in 10 of 10 runs with the race detector on a saturated machine, but nothing removed the cause of its earlier failures, so it stays marked.

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault"
 )
 
@@ -94,13 +96,31 @@ func TestDeadStoreIsReplacedUnderLoad(t *testing.T) {
 
 func TestGatewayIsReplacedUnderLoad(t *testing.T) {
 	runOnBothPaths(t, devcluster.Options{GatewaysPerZone: 1}, func(_ *testing.T, c *testCluster) {
-		c.waitForLeases()
+		c.assertLeasesOfEveryGateway()
 		load := c.startSteadyLoad()
 		c.removeNode("gateway-a1")
 		load.waitForProgress()
 		c.addNode("gateway-a1")
-		c.waitForLeases()
+		c.assertLeasesOfEveryGateway()
 		load.finish("gateway-a1")
+		c.waitForLeases()
+	})
+}
+
+// assertLeasesOfEveryGateway may fail on a saturated machine, where the stores can keep a gateway on probation.
+func (c *testCluster) assertLeasesOfEveryGateway() {
+	if !c.hasLeases {
+		return
+	}
+	c.waitUntil(func() error { return c.checkLeases("gateway-a1") })
+	knownbug.AllowFailure(c.t, func(t assert.TestingT) {
+		deadline := time.Now().Add(maxProbationWait)
+		for _, gateway := range c.listGateways() {
+			for c.checkLeases(gateway) != nil && time.Now().Before(deadline) {
+				time.Sleep(pollInterval)
+			}
+			assert.NoError(t, c.checkLeases(gateway))
+		}
 	})
 }
 
