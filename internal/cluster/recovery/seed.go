@@ -76,7 +76,7 @@ func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
 	a := &assessment{topology: stores.topology, answers: stores.listRetired()}
 	recovery := placement.Recovery{KeepsPlacement: true, Groups: map[uint32]placement.LostGroup{}}
 	for index, placed := range placement.ListGroups(a.topology) {
-		if group := uint32(index); m.canSeedShard(group, placed, a.answers) && a.answers.hasNewerLog(group, placed) {
+		if group := uint32(index); m.canSeedShard(group, placed, a.answers) && a.answers.hasNewerLog(group, placed) && !m.isSeeding(group, placed) {
 			pending, survivor := placed.Recovery, a.answers.findSurvivor(group)
 			recovery.StartedBy, recovery.Groups[group] = pending.StartedBy, placement.LostGroup{
 				SurvivorID: survivor.Node.StoreId, AwaitsVault: pending.AwaitsVault, RequiresNewestLog: pending.RequiresNewestLog,
@@ -101,4 +101,14 @@ func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
 // canSeedShard reports whether this store is, or may become, the seed of a shard whose voters have all answered that it is not seeded.
 func (m *Manager) canSeedShard(group uint32, placed *nodepb.GroupPlacement, answers inventory) bool {
 	return group != placement.MetadataGroup && (m.isPendingSeed(placed) || m.mayReplaceSeed(group, placed)) && answers.canSeed(group, placed)
+}
+
+// isSeeding reports whether an approval is replacing this store's replica, or has done so. An inventory from that moment lacks the replica.
+func (m *Manager) isSeeding(group uint32, placed *nodepb.GroupPlacement) bool {
+	if !m.groupMutexes[group].TryLock() {
+		return true
+	}
+	defer m.groupMutexes[group].Unlock()
+	replica := m.options.Store.Host().Replica(group)
+	return replica != nil && replica.Inspect().AppliedIndex >= placed.Epoch
 }
