@@ -96,10 +96,13 @@ func (c *testCluster) requireNeverValid(gateway, secret string) {
 	require.False(c.t, c.pollForCheckResult(gateway, secret, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout), "gateway=%s: a revoked token is valid", gateway)
 }
 
-// saveAllStores restarts every store. rollBack returns them to that moment with the marks of their runtime directories,
+// saveStores restarts the named stores, or all. rollBack returns them to that moment with the marks of their runtime directories,
 // as snapshots of the machines with their memory would.
-func (c *testCluster) saveAllStores() (rollBack func()) {
-	stores, marks := devcluster.ListNames(c.ListNodes(devcluster.RoleStore)), map[string][]byte{}
+func (c *testCluster) saveStores(stores ...string) (rollBack func()) {
+	if len(stores) == 0 {
+		stores = devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
+	}
+	marks := map[string][]byte{}
 	require.NoError(c.t, c.KillNodes(stores...))
 	for _, name := range stores {
 		require.NoError(c.t, c.SaveData(name))
@@ -128,7 +131,7 @@ func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {
 	const witness, restarted = "gateway-a1", "gateway-b1"
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, GatewaysPerZone: 1, ShardCount: 1})
 	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
-	rollBack := c.saveAllStores()
+	rollBack := c.saveStores()
 	revocation := c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
 	c.requireInvalid(subject.Token, reasonRevoked)
 
@@ -154,7 +157,7 @@ func TestGatewayRefusesRolledBackStoresWithATruncatedLog(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, GatewaysPerZone: 1, ShardCount: 1, ConfigOverrides: buildShortLogOverrides()})
 	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
 	subject := c.createAccountWithToken(ledgerAccount)
-	rollBack := c.saveAllStores()
+	rollBack := c.saveStores()
 	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
 	c.requireInvalid(subject.Token, reasonRevoked)
 	require.NoError(t, errors.Join(c.PauseNode(witness), c.KillNodes("gateway-b1", "gateway-c1")))
@@ -178,10 +181,35 @@ func TestGatewayRefusesRolledBackStoresWithATruncatedLog(t *testing.T) {
 	c.waitUntilNodesReport(contradictedProblem, witness, "gateway-b1")
 }
 
+// By Raft's rule the rolled-back stores have the newer log, so the recovery continues from them.
+func TestIntactStoreSendsTheRevocationsThatARollbackLost(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	rollBack := c.saveStores("a1", "b1")
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.requireInvalid(subject.Token, reasonRevoked)
+	lostTerm := c.getReplica("c1", ledgerAccount).GetTerm()
+	require.NoError(t, c.PauseNode("c1"))
+	rollBack()
+	for c.getReplica("a1", ledgerAccount).GetTerm() <= lostTerm+1 {
+		leader := c.waitForLeader(ledgerAccount, "a1", "b1")
+		require.NoError(t, c.KillNodes(leader))
+		c.startNodes(leader)
+	}
+	require.NoError(t, c.WaitUntilReady(c.ctx, "a1", "b1"))
+
+	require.NoError(t, c.ResumeNode("c1"))
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.waitUntilLost(1)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
+	c.requireInvalid(subject.Token, reasonRevoked)
+}
+
 func TestVaultStopsTheChecksOfRolledBackStoresUntilARecovery(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
-	rollBack := c.saveAllStores()
+	rollBack := c.saveStores()
 	revocation := c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount})
 	c.waitForArchive(revocation.CommitTime)
 	rollBack()
@@ -201,7 +229,7 @@ func TestRolledBackStoresWithATruncatedLogRaiseAForkAlarm(t *testing.T) {
 	overrides["vault.backlog_budget"] = "1MiB"
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, ConfigOverrides: overrides})
 	c.commitWrite(client.CreateAccount{Name: versionedAccount})
-	rollBack := c.saveAllStores()
+	rollBack := c.saveStores()
 	c.waitForCompleteHistory(c.writeVersion("rolled back").CommitTime)
 	var archivedSequence uint64
 	for _, status := range c.runVaultCommand(exitSuccess, "status") {

@@ -68,12 +68,18 @@ func TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived(t *testing.T) {
 	require.NoError(t, errors.Join(c.KillNodes("b1", "c1"), c.ClearRuntimeDirectory("b1")))
 	c.startNodes("b1")
 	c.trustOneShard("--without-vault")
-	c.requireForkUntilAnEpochIsOpened(c.writeVersion("second epoch").CommitTime)
+	unopened := c.writeVersion("second epoch")
+	c.writeVersion("last")
+	c.requireForkUntilAnEpochIsOpened(unopened.CommitTime)
 	c.startNodes("c1")
 	c.waitUntilSafeToStopAZone()
 
-	err := pollBriefly(func() error {
-		return c.vaultRunner.buildCommand("restore", "plan", "--all", "--to", formatTime(backlog.CommitTime)).Run()
-	})
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	for _, target := range []time.Time{backlog.CommitTime, unopened.CommitTime} {
+		c.waitUntil(func() error {
+			return c.vaultRunner.buildCommand("restore", "plan", "--all", "--to", formatTime(target)).Run()
+		})
+	}
+	c.requireRestoredVersion(backlog.CommitTime, "in the backlog")
+	c.requireRestoredVersion(unopened.CommitTime, "second epoch")
+	c.runVaultCommand(exitSuccess, "verify")
 }

@@ -8,7 +8,8 @@ func (s *Store) DescribeBacklogs() map[uint32]*nodepb.ArchiveBacklog {
 		return nil
 	}
 	backlogs := map[uint32]*nodepb.ArchiveBacklog{}
-	for _, replica := range s.listReplicas() {
+	replicas := s.listReplicas()
+	for _, replica := range replicas {
 		if !replica.raft.Status().HasHistory() {
 			continue
 		}
@@ -22,7 +23,7 @@ func (s *Store) DescribeBacklogs() map[uint32]*nodepb.ArchiveBacklog {
 			FirstSequence: first, LastSequence: last,
 		}
 	}
-	for _, saved := range s.describeSavedShards() {
+	for _, saved := range s.describeSavedShards(replicas) {
 		backlogs[GetGroup(saved.GetShard())] = &nodepb.ArchiveBacklog{HasEntries: s.HasUnarchivedLog(saved.GetShard()), LacksNextEntry: true}
 	}
 	return backlogs

@@ -24,6 +24,7 @@ type copyReports struct {
 	// isAwaited is the result of HasAwaitedVault. waitDeadline is the monotonic time at which that sets it, or zero.
 	isAwaited    atomic.Bool
 	waitDeadline atomic.Int64
+	evidence     vaultEvidence
 
 	mutex   sync.Mutex
 	reports []*copyReport
@@ -51,22 +52,6 @@ func (c *copyReports) recordContact(name string, now time.Duration, heads map[ui
 		// The decoded hash aliases the request.
 		c.reports[index].heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
 	}
-}
-
-// recordContradictions takes a vault node's evidence. It ignores a later epoch that begins in the future, since no recovery
-// could start a yet later one and so end the stop.
-func (s *Store) recordContradictions(witness string, reported []*nodepb.Contradiction) {
-	now := s.options.MajorityTime.Read().Latest
-	reported = slices.DeleteFunc(reported, func(listed *nodepb.Contradiction) bool {
-		return !listed.GetProvisional() && listed.GetCommitTime() > now
-	})
-	for _, listed := range reported {
-		listed.Witness = witness
-	}
-	if err := s.options.Topology.RecordContradictions(witness, reported); err != nil {
-		s.options.Logger.Error("the evidence against a shard's history was not stored", "witness", witness, "error", err)
-	}
-	s.copyReports.isAwaited.Store(true)
 }
 
 // HasAwaitedVault is true for good once a vault node has compared its history with this store's, isUnneeded has held, or

@@ -42,16 +42,21 @@ func (l *leader) recordDiscontinuity(reader registry.Reader, previous *logentry.
 	return err
 }
 
-// findMissingSince returns the time from which a source that ends at end may lack writes. The store's own history may have
-// continued after the writes that a witness has and it lacks.
-func (b *epochBuilder) findMissingSince(end *logentry.HistoryEnd) (int64, error) {
-	if b.ContradictedTime == 0 || end.GetCommittedTime() < b.ContradictedTime {
-		return end.GetCommittedTime(), nil
+// recordDivergence starts the recovery's missing interval where the store's history may have left that of a witness. It may
+// have continued long after the writes that it lacks.
+func (b *epochBuilder) recordDivergence() error {
+	end := b.recovery.GetSourceEnd()
+	if b.ContradictedTime == 0 {
+		return nil
+	} else if end.DivergedSequence = end.GetCommittedSequence() + 1; end.GetCommittedTime() < b.ContradictedTime {
+		return nil
 	}
 	value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	row, err := decodeDiscontinuities(value)
-	return row.FindTimeBefore(b.ContradictedTime), err
+	shared := row.FindPositionBefore(b.ContradictedTime)
+	b.recovery.MissingSince, end.DivergedSequence = shared.GetCommitTime(), shared.GetSequence()+1
+	return err
 }

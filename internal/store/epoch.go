@@ -244,7 +244,7 @@ func (b *epochBuilder) installOwnState(end *logentry.HistoryEnd) error {
 	if err != nil {
 		return err
 	}
-	if b.recovery.MissingSince, err = b.findMissingSince(end); err != nil {
+	if err := b.recordDivergence(); err != nil {
 		return err
 	}
 	first := new(logentry.Entry)

@@ -41,9 +41,10 @@ func (s *feedService) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRe
 			response.Stores = append(response.Stores, &nodepb.FeedStore{Name: node.GetName(), Zone: node.GetZone(), NodeAddress: node.GetNodeAddress()})
 		}
 	}
-	for _, replica := range s.store.listReplicas() {
+	replicas := s.store.listReplicas()
+	for _, replica := range replicas {
 		if !replica.canServe() {
-			if !replica.raft.IsVerified() && !replica.raft.IsRetired() {
+			if !replica.raft.IsVerified() || s.store.savedLog.getLastSequence(replica.shard) > 0 {
 				response.UnverifiedShards = append(response.UnverifiedShards, replica.shard)
 			}
 			continue
@@ -63,7 +64,7 @@ func (s *feedService) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRe
 			Epoch:         s.store.options.Topology.GetShardEpoch(replica.shard),
 		})
 	}
-	response.Replicas = append(response.Replicas, s.store.describeSavedShards()...)
+	response.Replicas = append(response.Replicas, s.store.describeSavedShards(replicas)...)
 	return response, nil
 }
 
@@ -93,7 +94,7 @@ func (s *feedService) AcknowledgeArchive(ctx context.Context, request *nodepb.Ac
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	identity, _ := s.store.options.IdentifyCaller(ctx) // identifyCopy has checked it.
-	s.store.recordContradictions("vault:"+identity.Name, request.GetContradictions())
+	s.store.recordContradictions("vault:"+identity.Name, request)
 	s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), request.GetHeads())
 	s.store.vaultNodes.recordReport(s.store.options.Clock.Monotonic(), identity, request)
 	return &nodepb.AcknowledgeArchiveResponse{}, nil

@@ -11,10 +11,10 @@ import (
 
 // A recovery removes the replicas of the stores outside the new placement. Their saved entries stay until the vault has them.
 
-// describeSavedShards lists the shards that have saved entries and no replica.
-func (s *Store) describeSavedShards() (replicas []*nodepb.FeedReplica) {
+// describeSavedShards lists the shards that have saved entries and are not among listed.
+func (s *Store) describeSavedShards(listed []*replica) (replicas []*nodepb.FeedReplica) {
 	for _, shard := range s.savedLog.listShards() {
-		if files := s.savedLog.listFiles(shard); len(files) > 0 && s.getReplica(shard) == nil {
+		if files := s.savedLog.listFiles(shard); len(files) > 0 && !slices.ContainsFunc(listed, func(r *replica) bool { return r.shard == shard }) {
 			replicas = append(replicas, &nodepb.FeedReplica{Shard: shard, FirstSequence: files[0].firstSequence})
 		}
 	}

@@ -16,6 +16,9 @@ type membershipService struct {
 
 func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeRequest) (*nodepb.ProbeResponse, error) {
 	options := &s.manager.options
+	_ = options.Topology.RecordContradictions("", request.Contradictions) // The next probe repeats a failed write.
+	// In this order, a response that omits evidence because of a new epoch has that epoch.
+	contradictions := options.Topology.ListReportableContradictions()
 	current := options.Topology.Get()
 	response := &nodepb.ProbeResponse{Node: options.Self, TopologyVersion: current.GetVersion()}
 	options.Monitor.DescribeClocks(response)
@@ -23,8 +26,7 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 		response.ConfiguredMembers = options.ConfiguredMembers
 		return response, nil
 	}
-	_ = options.Topology.RecordContradictions("", request.Contradictions) // The next probe repeats a failed write.
-	response.Contradictions = options.Topology.ListReportableContradictions()
+	response.Contradictions = contradictions
 	if current.Version > request.TopologyVersion {
 		response.Topology = current
 	}

@@ -35,13 +35,13 @@ func (p *Position) Excludes(other *Position) bool {
 	return p.GetSequence() <= other.GetSequence() && p.GetCommitTime() > other.GetCommitTime()
 }
 
-// FindTimeBefore returns the latest commit time in the row that precedes commitTime, or zero.
-func (r *DiscontinuitiesRow) FindTimeBefore(commitTime int64) (latest int64) {
+// FindPositionBefore returns, without a hash, the latest position in the row that precedes commitTime, or nil.
+func (r *DiscontinuitiesRow) FindPositionBefore(commitTime int64) (latest *Position) {
 	for _, listed := range r.GetDiscontinuities() {
-		for _, candidate := range [...]int64{listed.GetPreviousCommitTime(), listed.GetCommitTime()} {
-			if candidate < commitTime {
-				latest = max(latest, candidate)
-			}
+		if listed.GetCommitTime() < commitTime {
+			latest = &Position{Sequence: listed.GetSequence(), CommitTime: listed.GetCommitTime()}
+		} else if listed.GetPreviousCommitTime() < commitTime {
+			latest = &Position{Sequence: listed.GetSequence() - 1, CommitTime: listed.GetPreviousCommitTime()}
 		}
 	}
 	return latest

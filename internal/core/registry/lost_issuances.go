@@ -70,7 +70,8 @@ func mayAnyHaveLost(row *logentry.RecoveryRow, sequence uint64) bool {
 }
 
 func getLastSurvivingSequence(recovery *logentry.RecoveryRow) uint64 {
-	return max(recovery.GetSourceEnd().GetCommittedSequence(), importedSequence)
+	source := recovery.GetSourceEnd()
+	return max(cmp.Or(source.GetDivergedSequence(), source.GetCommittedSequence()+1)-1, importedSequence)
 }
 
 // visitDeletedTokens adds the deleted tokens of the revoked names. Their sequences are unknown, but none of them was valid in the end.

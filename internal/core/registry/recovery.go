@@ -73,6 +73,10 @@ func IncludesHistory(row *logentry.RecoveryRow, replica *logentry.HistoryEnd) bo
 		if source == nil || source.GetEpoch() != replica.GetEpoch() {
 			return false
 		}
+		// Raft's order of logs holds only within one history.
+		if source.GetDivergedSequence() != 0 {
+			return slices.Equal(replica.GetPosition().GetHash(), source.GetPosition().GetHash())
+		}
 		if replica.GetLastTerm() == 0 || source.GetLastTerm() == 0 {
 			return replica.GetPosition().GetCommitTime() <= source.GetCommittedTime()
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -42,15 +43,27 @@ func (r *Reader) ReadArchivedEpoch(ctx context.Context) (*ArchivedEpoch, error) 
 	return nil, nil
 }
 
-// SetUnmergedRecovery records that a recovery's epoch lacks an archived revocation and refuses it, or with nil that none does.
-func (s *Shard) SetUnmergedRecovery(recovery *logentry.RecoveryRow) {
-	s.unmergedRecovery.Store(recovery)
+// MergeResult is the outcome of comparing the archived revocations with those of a recovered shard. It is immutable.
+type MergeResult struct {
+	Recovery *logentry.RecoveryRow
+	// IsRefused means that the shard lacks one, and no longer hears this copy.
+	IsRefused bool
 }
 
-// GetUnmergedSince returns the start of the missing interval if SetUnmergedRecovery has named epoch, and otherwise zero.
-func (s *Shard) GetUnmergedSince(epoch uint64) int64 {
-	if recovery := s.unmergedRecovery.Load(); recovery != nil && recovery.GetEpoch() == epoch {
-		return max(recovery.GetMissingSince(), 1)
+// SetMergeResult replaces the result of GetMergeResult.
+func (s *Shard) SetMergeResult(result MergeResult) { s.mergeResult.Store(&result) }
+
+// GetMergeResult returns the zero value until this process has completed a comparison.
+func (s *Shard) GetMergeResult() MergeResult { return *cmp.Or(s.mergeResult.Load(), new(MergeResult)) }
+
+// GetEpochOpenTime returns when an operator last opened an epoch on this copy, in Unix nanoseconds, or zero.
+func (r *Reader) GetEpochOpenTime() int64 {
+	state := r.GetState()
+	latest := state.GetPendingEpoch().GetOpenTime()
+	for _, epoch := range state.GetEpochs() {
+		if epoch.GetOperator() != "" {
+			latest = max(latest, epoch.GetOpenTime())
+		}
 	}
-	return 0
+	return latest
 }

@@ -38,11 +38,17 @@ func (s *Shard) Backfill(ctx context.Context, afterSequence uint64, batches iter
 	return err
 }
 
-// BackfillEnd is Backfill for entries that start anywhere in the gap. It keeps them only if they reach its end. No
+// BackfillEnd is Backfill for entries that start anywhere in the gap. It keeps them only if they reach end, which is the
+// gap's or a position inside it whose hash the caller vouches for. No
 // image precedes them, so they add to the record of who wrote what, but to no restorable interval. After a
 // StagingLimitError the caller must offer a shorter run.
-func (s *Shard) BackfillEnd(ctx context.Context, afterSequence uint64, batches iter.Seq2[[][]byte, error]) error {
-	return s.fillGap(ctx, afterSequence, (*gapFiller).receiveEnd, batches)
+func (s *Shard) BackfillEnd(ctx context.Context, afterSequence uint64, end *logentry.Position, batches iter.Seq2[[][]byte, error]) error {
+	return s.fillGap(ctx, afterSequence, func(filler *gapFiller, batches iter.Seq2[[][]byte, error]) error {
+		if afterSequence < end.GetSequence() && end.GetSequence() < filler.end.GetSequence() {
+			filler.end = end
+		}
+		return filler.receiveEnd(batches)
+	}, batches)
 }
 
 func (s *Shard) fillGap(ctx context.Context, afterSequence uint64, receive func(*gapFiller, iter.Seq2[[][]byte, error]) error, batches iter.Seq2[[][]byte, error]) error {

@@ -36,8 +36,7 @@ type Shard struct {
 	// hasUnsignedFork is set if the stores contradict the head and that could not be signed, as on a full disk.
 	// The next entry from a store clears it.
 	hasUnsignedFork atomic.Bool
-	// unmergedRecovery is set by SetUnmergedRecovery.
-	unmergedRecovery atomic.Pointer[logentry.RecoveryRow]
+	mergeResult     atomic.Pointer[MergeResult]
 	// releasedHolds has, as keys, the names of the holds that an operator has released in this process.
 	releasedHolds sync.Map
 }

@@ -52,48 +52,64 @@ func (k *knownEpochs) observeEpoch(epoch uint64, now time.Time) {
 	}
 }
 
-// listContradictions returns this node's evidence that the described store's histories lack committed writes.
-func (g *Ingester) listContradictions(description *nodepb.DescribeFeedResponse) (contradictions []*nodepb.Contradiction) {
-	for _, f := range g.listFollowers() {
-		if shard := f.shard.GetNumber(); int(shard) < len(description.GetShardEpochs()) {
-			var replica *nodepb.FeedReplica
-			if index := slices.IndexFunc(description.GetReplicas(), func(listed *nodepb.FeedReplica) bool { return listed.GetShard() == shard }); index >= 0 {
-				replica = description.GetReplicas()[index]
-			}
-			if found := f.findContradiction(description.GetShardEpochs()[shard], replica); found != nil {
-				contradictions = append(contradictions, found)
-			}
+// addEvidence completes request with this node's evidence that the described store's histories lack committed writes.
+func (g *Ingester) addEvidence(request *nodepb.AcknowledgeArchiveRequest, description *nodepb.DescribeFeedResponse) *nodepb.AcknowledgeArchiveRequest {
+	request.EpochOpenTimes = map[uint32]int64{}
+	followers := g.listFollowers()
+	for shard := range request.GetHeads() {
+		if int(shard) >= len(description.GetShardEpochs()) {
+			continue
+		}
+		var found *nodepb.Contradiction
+		var replica *nodepb.FeedReplica
+		if index := slices.IndexFunc(description.GetReplicas(), func(listed *nodepb.FeedReplica) bool { return listed.GetShard() == shard }); index >= 0 {
+			replica = description.GetReplicas()[index]
+		}
+		isCompared := false
+		if index := slices.IndexFunc(followers, func(f *follower) bool { return f.shard.GetNumber() == shard }); index >= 0 {
+			found, isCompared = followers[index].findContradiction(description.GetShardEpochs()[shard], replica)
+			request.EpochOpenTimes[shard] = followers[index].shard.GetEpochOpenTime()
+		}
+		if found != nil {
+			request.Contradictions = append(request.Contradictions, found)
+		} else if !isCompared {
+			request.UncomparedShards = append(request.UncomparedShards, shard)
 		}
 	}
-	return contradictions
+	return request
 }
 
-// findContradiction judges a store that has the shard in epoch. replica may be nil.
-func (f *follower) findContradiction(epoch uint64, replica *nodepb.FeedReplica) *nodepb.Contradiction {
+// findContradiction judges a store that has the shard in epoch. replica may be nil. isCompared is false if an earlier process
+// may have found evidence that this one has not looked for yet.
+func (f *follower) findContradiction(epoch uint64, replica *nodepb.FeedReplica) (found *nodepb.Contradiction, isCompared bool) {
 	f.epochs.observeEpoch(replica.GetEpoch(), f.options.Clock.Now())
 	archived, latestStart := f.epochs.getEpochs()
 	if archived == nil {
-		return nil
+		return nil, false
 	}
 	if archived.Epoch != epoch {
 		// An epoch is a time, but that of the stores' clocks. It cannot have started after this node archived it.
 		latestStart = max(latestStart, min(archived.Epoch, uint64(archived.ReceiveTime.UnixMicro())))
 	}
-	found := &nodepb.Contradiction{Shard: f.shard.GetNumber(), Epoch: epoch}
+	found = &nodepb.Contradiction{Shard: f.shard.GetNumber(), Epoch: epoch}
 	if latestStart > epoch {
 		found.CommitTime = time.UnixMicro(int64(latestStart)).UnixNano()
-		return found
+		return found, true
 	}
-	found.Provisional = true
-	if found.CommitTime = f.shard.GetUnmergedSince(epoch); found.CommitTime != 0 {
-		return found
+	merge, head := f.shard.GetMergeResult(), f.shard.GetHead()
+	if found.Provisional, isCompared = true, epoch == 0 || merge.Recovery.GetEpoch() == epoch; merge.IsRefused && merge.Recovery.GetEpoch() == epoch {
+		found.CommitTime = max(merge.Recovery.GetMissingSince(), 1)
+		return found, true
 	}
-	// A follower's position proves only that one replica has diverged. The state is read last, so that an epoch which
-	// starts meanwhile does not pass for a fork.
-	isLeaderForked := replica.GetLeading() && replica.GetEpoch() == epoch && f.shard.CheckReplicaPosition(replica.GetApplied()) != nil
-	found.CommitTime = f.shard.GetHead().GetCommitTime()
-	if state := f.shard.GetState(); (isLeaderForked || state.GetHeadForked()) && state.GetPendingEpoch() == nil && archived.Epoch == epoch && archived.Describes(state) {
-		return found
+	// A follower's position proves only that one replica has diverged. The leader's proves nothing once it has passed the head.
+	if replica.GetLeading() && replica.GetEpoch() == archived.Epoch && f.shard.CheckReplicaPosition(replica.GetApplied()) != nil {
+		f.forkedSequence.Store(head.GetSequence())
 	}
-	return nil
+	// The state is read last, so that an epoch which starts meanwhile does not pass for a fork.
+	state := f.shard.GetState()
+	found.CommitTime, found.Fork = head.GetCommitTime(), f.forkedSequence.Load() == head.GetSequence() || state.GetHeadForked()
+	if found.Fork && state.GetPendingEpoch() == nil && archived.Epoch == epoch && archived.Describes(state) {
+		return found, true
+	}
+	return nil, isCompared
 }

@@ -25,7 +25,7 @@ func (f *follower) crossEpochBoundary(ctx context.Context) error {
 	recoveries := registry.ListRecoveries(latest)
 	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return f.canDeriveEpoch(ctx, recovery) })
 	if index < 0 {
-		return f.takeStoreImage(ctx)
+		return f.takeEpochImage(ctx)
 	}
 	operator, recovery := f.shard.GetState().GetPendingEpoch().GetOperator(), recoveries[index]
 	if err := f.shard.AddHeadImage(ctx, logentry.ComputeEpochStart(recovery), f.readEpochRows(ctx, recoveries[:index+1])); err != nil {
@@ -70,9 +70,14 @@ func (f *follower) readLiveRecovery(ctx context.Context) (row *logentry.Recovery
 }
 
 func (f *follower) canDeriveEpoch(ctx context.Context, recovery *logentry.RecoveryRow) bool {
-	source, head := recovery.GetSourceEnd().GetPosition(), f.shard.GetHead()
-	return source != nil && recovery.GetStartSequence() > head.GetSequence() && recovery.GetStartTime() > head.GetCommitTime() &&
-		f.shard.IsRestorable(source.GetSequence()) && f.shard.CheckPosition(ctx, source) == nil
+	head := f.shard.GetHead()
+	return recovery.GetStartSequence() > head.GetSequence() && recovery.GetStartTime() > head.GetCommitTime() && f.hasSource(ctx, recovery)
+}
+
+// hasSource reports whether the archive has the state that a recovery continues from.
+func (f *follower) hasSource(ctx context.Context, recovery *logentry.RecoveryRow) bool {
+	source := recovery.GetSourceEnd().GetPosition()
+	return source != nil && f.shard.IsRestorable(source.GetSequence()) && f.shard.CheckPosition(ctx, source) == nil
 }
 
 // readEpochRows returns the first state of the last of recoveries: the archived rows of its source, with its recovery row.

@@ -28,6 +28,10 @@ type follower struct {
 	// needsImage is set when damage has left the head without a base, and no other copy can supply one.
 	needsImage atomic.Bool
 	epochs     knownEpochs
+	// forkedSequence is the last head that a leader's position has contradicted, or zero.
+	forkedSequence atomic.Uint64
+	// isCrossingEpoch is set during takeEpochImage.
+	isCrossingEpoch atomic.Bool
 	// nextPermanentRetry and lastGapCount belong to the repair task.
 	nextPermanentRetry time.Duration
 	lastGapCount       int

@@ -172,7 +172,7 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		heads[shard.GetNumber()] = shard.GetHead()
 		// A sequence of another history would let the stores truncate entries that no copy has.
 		state, replica := shard.GetState(), replicas[shard.GetNumber()]
-		if state.GetHeadForked() || state.GetPendingEpoch() != nil || shard.CheckReplicaPosition(replica.GetApplied()) != nil {
+		if state.GetHeadForked() || state.GetPendingEpoch() != nil || g.isCrossingEpoch(shard) || shard.CheckReplicaPosition(replica.GetApplied()) != nil {
 			continue
 		}
 		// The head is read before the gaps, so none below it is missed.
@@ -184,9 +184,9 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		}
 		archived[shard.GetNumber()] = sequence
 	}
-	return &nodepb.AcknowledgeArchiveRequest{
-		Sequences: archived, Heads: heads, Space: g.options.MeasureSpace(), OnlyCopy: len(g.options.Peers) == 0, Contradictions: g.listContradictions(description),
-	}
+	return g.addEvidence(&nodepb.AcknowledgeArchiveRequest{
+		Sequences: archived, Heads: heads, Space: g.options.MeasureSpace(), OnlyCopy: len(g.options.Peers) == 0,
+	}, description)
 }
 
 func (g *Ingester) listFollowers() []*follower {

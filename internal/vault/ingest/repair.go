@@ -46,6 +46,9 @@ func (f *follower) repair(ctx context.Context) error {
 	}
 	for _, extent := range f.shard.ListUnbasedExtents() {
 		last := extent.GetLast().GetSequence()
+		if isAdded, err := f.deriveEpochImage(ctx, extent.GetAfter(), last); isAdded || err != nil {
+			return err
+		}
 		if f.shard.IsRestorable(last) {
 			last--
 		}
@@ -142,7 +145,7 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 // So a long gap is filled backwards, in parts that each end at an archived hash.
 func (f *follower) backfillEnd(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) error {
 	for {
-		err := f.shard.BackfillEnd(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
+		err := f.shard.BackfillEnd(ctx, gap.After.GetSequence(), gap.Last, pullFrames(ctx, source, request, f.options.FlushInterval, nil))
 		limit, isLimit := errors.AsType[*history.StagingLimitError](err)
 		if !isLimit {
 			return err

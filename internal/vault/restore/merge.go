@@ -76,10 +76,10 @@ func (m *Manager) completeRecovery(ctx context.Context, shard *history.Shard, ep
 	}
 	switch err = m.mergeShard(ctx, shard, recovery); {
 	case err == nil:
-		shard.SetUnmergedRecovery(nil)
+		shard.SetMergeResult(history.MergeResult{Recovery: recovery})
 		m.options.Logger.Info("the recovered shard has this copy's revocations", "shard", number, "epoch", epoch)
 	case status.Code(err) == codes.FailedPrecondition && !m.mayMerge(recovery):
-		shard.SetUnmergedRecovery(recovery)
+		shard.SetMergeResult(history.MergeResult{Recovery: recovery, IsRefused: true})
 	}
 	return errors.Join(err, m.cancelEarlierJobs(ctx, shard, recovery))
 }

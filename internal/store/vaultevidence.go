@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tessaly/registry/internal/cluster/topology"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// vaultEvidence holds what the vault nodes have reported against this store's histories. The zero value is ready to use, and
+// it is safe for concurrent use.
+type vaultEvidence struct {
+	mutex     sync.Mutex
+	byWitness map[string][]*nodepb.Contradiction
+	// openTimes has the latest of nodepb.AcknowledgeArchiveRequest.EpochOpenTimes.
+	openTimes map[uint32]int64
+}
+
+func (s *Store) recordContradictions(witness string, request *nodepb.AcknowledgeArchiveRequest) {
+	if err := s.copyReports.evidence.recordReport(s.options.Topology, witness, request, s.options.MajorityTime.Read().Latest); err != nil {
+		s.options.Logger.Error("the evidence against a shard's history was not stored", "witness", witness, "error", err)
+	}
+	if len(request.GetUncomparedShards()) == 0 {
+		s.copyReports.isAwaited.Store(true)
+	}
+}
+
+// recordReport replaces the evidence of one witness, and passes that of all to cache. It ignores a later epoch that begins after
+// now, since no recovery could start a yet later one and so end the stop.
+func (e *vaultEvidence) recordReport(cache *topology.Cache, witness string, request *nodepb.AcknowledgeArchiveRequest, now int64) (err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.byWitness == nil {
+		e.byWitness, e.openTimes = map[string][]*nodepb.Contradiction{}, map[uint32]int64{}
+	}
+	for shard, openTime := range request.GetEpochOpenTimes() {
+		if shard < cache.Get().GetShardCount() && openTime <= now {
+			e.openTimes[shard] = max(e.openTimes[shard], openTime)
+		}
+	}
+	reported := slices.Clone(request.GetContradictions())
+	for _, earlier := range e.byWitness[witness] {
+		hasShard := func(listed *nodepb.Contradiction) bool { return listed.GetShard() == earlier.GetShard() }
+		if slices.Contains(request.GetUncomparedShards(), earlier.GetShard()) && !slices.ContainsFunc(reported, hasShard) {
+			reported = append(reported, earlier)
+		}
+	}
+	for _, listed := range reported {
+		listed.Witness = witness
+	}
+	e.byWitness[witness] = reported
+	for name, contradictions := range e.byWitness {
+		contradictions = slices.DeleteFunc(contradictions, func(listed *nodepb.Contradiction) bool {
+			return !listed.GetProvisional() && listed.GetCommitTime() > now || listed.GetFork() && listed.GetCommitTime() < e.openTimes[listed.GetShard()]
+		})
+		if e.byWitness[name] = contradictions; len(contradictions) == 0 {
+			delete(e.byWitness, name)
+		}
+		err = errors.Join(err, cache.RecordContradictions(name, contradictions))
+	}
+	return err
+}
