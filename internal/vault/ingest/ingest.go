@@ -152,9 +152,13 @@ func (g *Ingester) IsInitialized() bool {
 
 func (g *Ingester) pollStores(ctx context.Context) error {
 	_, pinnedCount := g.options.Archive.GetIdentity()
+	startTime := g.options.Clock.Now()
 	shardCount, err := g.options.Stores.poll(ctx, pinnedCount, g.computeAcknowledgements)
 	if err != nil {
 		return err
+	}
+	if clusterClock, isKnown := g.options.Stores.compareClock(startTime); isKnown {
+		g.options.Archive.SetClusterClock(clusterClock)
 	}
 	return g.options.Archive.Initialize(ctx, g.options.Stores.credentials.Identity().ClusterID, shardCount)
 }
