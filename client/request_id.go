@@ -19,7 +19,7 @@ const (
 	credentialTagLength = 8
 )
 
-// unsettledWrites has the request IDs of the client's recent writes with an unknown outcome. The zero value is ready to use,
+// unsettledWrites has the request IDs of the client's recent writes that a caller may repeat. The zero value is ready to use,
 // and it is safe for concurrent use.
 type unsettledWrites struct {
 	mutex          sync.Mutex
@@ -53,6 +53,8 @@ type writeIdentity struct {
 	requestID string
 	// adminToken is nil for a certificate.
 	adminToken *string
+	// isSupplied is false if this call has generated the request ID.
+	isSupplied bool
 	// isRepeat is set if an earlier call is known to have used the request ID.
 	isRepeat bool
 	// mayHaveArrived is set once an attempt of this call or an earlier one may have reached a gateway.
@@ -65,7 +67,7 @@ func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, ope
 	identity := writeIdentity{requestID: getSuppliedRequestID(options), adminToken: getPinnedToken(c.pinAdminToken(context.Background()))}
 	// The revocation of one token is idempotent, and must not fail because the first admin token has been revoked.
 	needsSamePrincipal := slices.ContainsFunc(operations, func(operation *tessalyv1.Operation) bool { return operation.GetRevokeToken() == nil })
-	if identity.requestID == "" {
+	if identity.isSupplied = identity.requestID != ""; !identity.isSupplied {
 		if identity.requestID = requestid.Generate(operations...); hasSuppliedToken {
 			identity.requestID = requestid.RemoveTime(identity.requestID)
 		}
@@ -109,9 +111,9 @@ func (i writeIdentity) pinAdminToken(ctx context.Context) context.Context {
 	return context.WithValue(ctx, pinnedTokenKey{}, i.adminToken)
 }
 
-// recordOutcome remembers a write whose outcome is unknown.
+// recordOutcome remembers a write whose outcome is unknown, or which has committed with an admin token and an ID that its caller knows.
 func (c *Client) recordOutcome(identity writeIdentity, err error) {
-	if OutcomeOf(err) == OutcomeUnknown {
+	if OutcomeOf(err) == OutcomeUnknown || err == nil && identity.isSupplied && identity.adminToken != nil {
 		c.unsettledWrites.addWrite(c.readElapsed(), identity)
 	}
 }

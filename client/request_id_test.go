@@ -86,14 +86,18 @@ func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
 		}
 		return committed, nil
 	})
+	_, err = writer.Write(t.Context(), deletion, client.WithRequestID("committed"))
+	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, []byte(renewed), 0o600))
 	for ; lastAuthorization.Load() != "Bearer "+renewed; time.Sleep(pollInterval) {
 		_, err := writer.GetAccount(t.Context(), "a")
 		require.Equal(t, client.ReasonNotFound, client.ReasonOf(err))
 	}
-	_, err = writer.Write(t.Context(), deletion, client.WithRequestID(generatedID))
-	require.NoError(t, err)
-	require.Equal(t, "Bearer "+first, lastAuthorization.Load())
+	for _, requestID := range []string{generatedID, "committed"} {
+		_, err = writer.Write(t.Context(), deletion, client.WithRequestID(requestID))
+		require.NoError(t, err)
+		require.Equal(t, "Bearer "+first, lastAuthorization.Load())
+	}
 
 	otherProcess := cluster.openClient(t, func(options *client.Options) { options.AdminToken = renewed })
 	_, err = otherProcess.Write(t.Context(), deletion, client.WithRequestID(generatedID))

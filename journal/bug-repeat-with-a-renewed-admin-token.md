@@ -21,5 +21,8 @@ Storing request IDs by the admin token's account would cover every caller. But t
 
 An independent model-run test of the clients showed that such an ID was still applied twice, by another process or after a partly refused batch: only a generated ID names its token.
 
-The shard now writes the row of an admin token's request a second time, under the token's account and the request's fingerprint. Keying the only row by the account would reject the different requests of two tokens that happen to choose one ID.
-It costs a second row and look-up for those requests. `TestRepeatWithAnotherTokenOfTheSameAccountTakesEffectOnce`, on processes, failed before the fix.
+The client now also remembers the token of each committed write with such an ID (`TestRepeatIsNeverSentWithAnotherAdminToken`).
+
+**Failed attempt.** The shard shared the row among the tokens of an account, if the content was equal. An independent model-run test then showed a job whose runs each get a token and number their requests: the second run's
+revocation was acknowledged and revoked nothing. That request has the same bytes as a repeat after a renewal, so the attempt was undone, and another process still applies the write again.
+`TestRepeatWithAnotherTokenOfTheSameAccountTakesEffectOnce` is marked as expected to fail.

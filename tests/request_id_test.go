@@ -300,20 +300,24 @@ func TestRepeatIsRecognizedAfterTheLimitOnLifetimesIsLowered(t *testing.T) {
 	require.Equal(t, first, repeated)
 }
 
+// The next run of a job and a repeat after a renewal send the same bytes.
 func TestRepeatWithAnotherTokenOfTheSameAccountTakesEffectOnce(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 2})
-	scopes, deletion := []string{"tessaly:write"}, client.DeleteAccount{Name: ledgerAccount}
+	scopes := []string{"tessaly:revoke", "tessaly:write"}
 	c.commitWrite(client.CreateAccount{Name: "admin", Scopes: scopes})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	writeWithNewToken := func(operation client.Operation) client.WriteResult {
 		admin := c.openAdminClient("a1", c.commitWrite(client.IssueToken{Account: "admin", Scopes: scopes}).Token)
-		result, err := admin.Write(c.ctx, operation, client.WithRequestID("message-17"))
+		result, err := admin.Write(c.ctx, operation, client.WithRequestID("step-1"))
 		require.NoError(t, err)
 		return result
 	}
-	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
-	first := writeWithNewToken(deletion)
-	secret := c.createAccountWithToken(ledgerAccount).Token
-	require.Equal(t, first, writeWithNewToken(deletion))
-	c.requireValid(secret)
-	require.NotEqual(t, first, writeWithNewToken(client.CreateAccount{Name: "other"}))
+	for range 2 {
+		secret := c.commitWrite(client.IssueToken{Account: ledgerAccount}).Token
+		writeWithNewToken(client.RevokeAccountTokens{Account: ledgerAccount})
+		c.requireInvalid(secret, client.InvalidRevoked)
+	}
+	update := client.UpdateAccount{Name: ledgerAccount, Disabled: new(true)}
+	first, repeated := writeWithNewToken(update), writeWithNewToken(update)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, first, repeated) })
 }

@@ -23,7 +23,9 @@ func TestSnapshotLeavesAQuarterOfTheReserve(t *testing.T) {
 	const reserveBytes = 1 << 30
 	var freeBytes atomic.Uint64
 	freeBytes.Store(100 * reserveBytes)
-	cluster := startCluster(t, func(options *Options) { options.FS, options.ReserveBytes = sizedDisk{options.FS, &freeBytes}, reserveBytes })
+	cluster := startCluster(t, func(options *Options) {
+		options.FS, options.ReserveBytes = sizedDisk{options.FS, &freeBytes}, reserveBytes
+	})
 	source := cluster.waitForLeader(0)
 	target := cluster.listOtherNodes(source)[0]
 	freeBytes.Store(reserveBytes / 2)

@@ -3,7 +3,6 @@ package registry
 import (
 	"crypto/sha256"
 	"slices"
-	"strings"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -54,33 +53,6 @@ func (t *transaction) findRequestRow(retained requestBuckets, commitTime int64, 
 	return key, row
 }
 
-// findEarlierAttempt returns the request's row, or nil, and each key under which it belongs.
-//
-// An admin token may be renewed between two attempts, and only a generated ID tells the client so. The row of any other ID therefore
-// has a copy that every token of the account finds, if it sends the same content.
-func (e *evaluator) findEarlierAttempt(retained requestBuckets, request *nodepb.WriteRequest) (keys [][]byte, row *logentry.RequestRow) {
-	principal, requestID := request.GetPrincipal(), request.GetRequestId()
-	key, row := e.findRequestRow(retained, e.CommitTime, principal.GetName(), requestID)
-	if callerID, _, _ := strings.Cut(requestID, " "); principal.GetAccount() == "" || requestid.IsGenerated(callerID) {
-		return [][]byte{key}, row
-	}
-	sharedKey, shared := e.findRequestRow(retained, e.CommitTime, appendFingerprint("account:"+principal.GetAccount(), request), requestID)
-	// A leader of an earlier release updates only the principal's row.
-	if (row == nil || isRowOf(row, request)) && countDecided(shared) > countDecided(row) {
-		row = shared
-	}
-	return [][]byte{key, sharedKey}, row
-}
-
-func countDecided(row *logentry.RequestRow) (count int) {
-	for _, stored := range row.GetResults() {
-		if isDecided(stored) {
-			count++
-		}
-	}
-	return count
-}
-
 // MarkReusedRequestIDs calls mark for each row that has the request ID of lookups[index] with another fingerprint. commitTime is that
 // of the last entry that reader shows.
 func MarkReusedRequestIDs(reader Reader, commitTime int64, lookups []*nodepb.RequestLookup, mark func(index int, row *logentry.RequestRow)) error {
@@ -105,7 +77,7 @@ func NewRequestIDReusedError(requestID string) error {
 // nothing, except for the attempts that the gateway itself has sent for the same call, of which the caller does not know.
 func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nodepb.WriteRequest) Outcome {
 	retained := e.getRequestBuckets()
-	keys, row := e.findEarlierAttempt(retained, request)
+	key, row := e.findRequestRow(retained, e.CommitTime, request.GetPrincipal().GetName(), request.GetRequestId())
 	repeat, err := e.findRepeat(retained, request, row, laterParts)
 	var markerKey []byte
 	if err == nil && !slices.ContainsFunc(row.GetResults(), isDecided) {
@@ -131,9 +103,7 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 		row.RefusedThrough, needsRow = request.GetArrivalTime(), true
 	}
 	if outcome.NeedsNoEntry = !needsRow; needsRow {
-		for _, key := range keys {
-			e.putRow(key, row)
-		}
+		e.putRow(key, row)
 		e.retainRequestBucket(retained, computeBucket(e.CommitTime, requestBucketWidth))
 	}
 	return outcome
