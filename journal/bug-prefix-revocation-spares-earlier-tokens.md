@@ -34,4 +34,4 @@ The error that remains revokes too much. `TestInterruptedPrefixRevocationSparesT
 
 **Tests.** `TestPrefixRevocationIsExactAcrossASlowLink`, on processes, failed before the fix. `TestPrefixRevocationCoversExactlyTheTokensBeforeItsCommitTime` has lost its marker.
 
-**Cost.** A prefix revocation takes a second entry on each shard, and twice as long. If it is interrupted, issuances under it and the rest of their batches wait for up to 5 s. An issuance reads one more row, and one for each length of a revoked prefix.
+**Cost.** A prefix revocation takes a second entry on each shard, and a median of 28 to 30 ms instead of 15 to 17, in three alternating runs on a saturated machine. If it is interrupted, issuances under it and the rest of their batches wait for up to 5 s. An issuance reads one more row, and one for each length of a revoked prefix.

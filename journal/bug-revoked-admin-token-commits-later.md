@@ -36,8 +36,11 @@ A shard marks each result that may withdraw access from an account with a scope 
 released. A fenced write goes back to its gateway, which checks the token again. The fence compares both the time at which the write arrived, on the store's monotonic clock, and that of its check. So a write passes only if it is delayed in the network
 *and* its gateway's clock is wrong. A new leader has no fence, so a gateway also checks again when it has learned of a leader since the last check.
 
-A client certificate's writes now have the deadline too. An operator is authenticated again after a wait, but has no deadline, so that wrong clocks cannot lock it out. A token that expires, or that a restore removes, still has the 2 s.
+A client certificate's writes now have the deadline too. An operator is authenticated again after a wait, but has no deadline, so that wrong clocks cannot lock it out. A token that expires, or that a restore removes, still has the deadline, which is now 1.5 s.
+
+The first version fenced the whole account for any of its tokens. An independent model-run test showed that 12 revocations per second then starved the account's valid token. A fence now names only the tokens that lose a permission
+(`TestWithdrawalsOfOtherTokensDoNotStarveAnAdminToken`). The same test showed that a fallback of 2.1 s outlasted the Go client's first attempt, so that the wait began again.
 
 **Tests.** `TestNoWriteCommitsAfterTheWithdrawalOfItsAdminTokenReturns` and `TestAdminTokenCanBeRevokedWhileAnotherShardIsUnreachable`, on processes, failed before the fix. `TestWriteThatWasAuthorizedBeforeARevocationIsNotEvaluated` covers the leader.
 
-**Cost.** Such a request takes two more round trips between zones, or 2.1 s if a leader is unreachable. The account's other tokens wait about 100 ms. Each revocation or deletion of a token reads its account's row.
+**Cost.** Such a request takes two more round trips between zones, or 1.6 s if a leader is unreachable. In three alternating runs on a saturated machine, the median revocation of an admin token went from 7, 11 and 8 ms to 17, 21 and 19 ms. After a withdrawal from a whole account, its new tokens wait about 100 ms. Each revocation of a token reads its row.

@@ -113,3 +113,24 @@ func TestAdminTokenCanBeRevokedWhileAnotherShardIsUnreachable(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, time.Since(result.CommitTime), registry.AuthorizationLifetime)
 }
+
+func TestWithdrawalsOfOtherTokensDoNotStarveAnAdminToken(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	scopes := []string{"tessaly:write"}
+	admin := c.openAdminClient("a1", c.createAccountWithToken("admin", scopes...).Token)
+	other := c.commitWrite(client.IssueToken{Account: "admin", Scopes: scopes})
+	withdrawOther := func() {
+		_, err := c.operator.WriteBatch(c.ctx, []client.Operation{client.RevokeToken{TokenID: other.TokenID}, client.UpdateAccount{Name: "admin", Scopes: &scopes}})
+		require.NoError(t, err)
+	}
+	withdrawOther()
+	finished := make(chan error, 1)
+	go func() {
+		_, err := admin.Write(c.ctx, client.CreateAccount{Name: ledgerAccount})
+		finished <- err
+	}()
+	for len(finished) == 0 {
+		withdrawOther()
+	}
+	require.NoError(t, <-finished)
+}

@@ -1183,7 +1183,7 @@ type CompleteRevocationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The leader evaluates no further write whose admin token was checked before this call, and belongs to one of these
-	// accounts or to one under the prefix.
+	// accounts or to one under the prefix. An element may also be the name of a principal.
 	Accounts []string `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Prefix   string   `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// With prefix: the revocation's commit time on this shard, and the one that its caller gets, in Unix nanoseconds.

@@ -46,8 +46,8 @@ func (f *authorizationFences) addFences(now time.Duration, latestTime int64, req
 	}
 }
 
-// isFenced takes the account of a write's admin token, its authorization deadline, and the monotonic time at which it reached the store.
-func (f *authorizationFences) isFenced(now time.Duration, account string, deadline int64, receiveTime time.Duration) bool {
+// isFenced takes a write's principal, its authorization deadline, and the monotonic time at which it reached the store.
+func (f *authorizationFences) isFenced(now time.Duration, principal *nodepb.Principal, deadline int64, receiveTime time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.entries.expire(now, fenceLifetime, math.MaxInt); f.entries.isEmpty() {
@@ -57,19 +57,20 @@ func (f *authorizationFences) isFenced(now time.Duration, account string, deadli
 		fence, found := f.entries.getEntry(name)
 		return found && (receiveTime <= fence.receiveTime || deadline-int64(registry.AuthorizationLifetime) <= fence.checkTime)
 	}
+	account := principal.GetAccount()
 	for index := range len(account) {
 		if isRefusedBy(fencedName{name: account[:index+1], isPrefix: true}) {
 			return true
 		}
 	}
-	return isRefusedBy(fencedName{name: account})
+	return isRefusedBy(fencedName{name: account}) || isRefusedBy(fencedName{name: principal.GetName()})
 }
 
 // isAuthorizationStale reports whether the gateway must check the credential of a write again.
 func (s *Store) isAuthorizationStale(request *nodepb.WriteRequest, receiveTime time.Duration) bool {
 	deadline := request.GetAuthorizationDeadline()
 	return deadline != 0 && (s.options.MajorityTime.Read().Earliest > deadline ||
-		s.authorizationFences.isFenced(s.options.Clock.Monotonic(), request.GetPrincipal().GetAccount(), deadline, receiveTime))
+		s.authorizationFences.isFenced(s.options.Clock.Monotonic(), request.GetPrincipal(), deadline, receiveTime))
 }
 
 func (s *shardService) CompleteRevocation(ctx context.Context, request *nodepb.CompleteRevocationRequest) (*nodepb.CompleteRevocationResponse, error) {

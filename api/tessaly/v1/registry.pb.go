@@ -1396,7 +1396,7 @@ type WriteResult struct {
 	ImportOutcome ImportOutcome `protobuf:"varint,7,opt,name=import_outcome,json=importOutcome,proto3,enum=tessaly.v1.ImportOutcome" json:"import_outcome,omitempty"`
 	// Set only between a store and a gateway.
 	ImportStep *ImportStepResult `protobuf:"bytes,8,opt,name=import_step,json=importStep,proto3" json:"import_step,omitempty"`
-	// Set only between a store and a gateway: the account whose admin tokens may have lost a permission to write.
+	// Set only between a store and a gateway: the account whose admin tokens may have lost a permission to write, or "token:ID" for one of them.
 	WithdrawnAccount string `protobuf:"bytes,9,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
