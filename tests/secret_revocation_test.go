@@ -97,7 +97,9 @@ func TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows(t *testing.T) {
 
 func TestRevocationByTheDigestOfANativeTokenTakesEffectOrFails(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
-	secrets := c.issueTokenOnEach(c.createAccountOnEveryShard())
+	names := c.createAccountOnEveryShard()
+	secrets := c.issueTokenOnEach(names)
+	require.NoError(t, c.importToken(describeImport(names[1], secrets[1])).Err)
 	revoker := c.openWriter("other/", client.IssueToken{})
 	_, err := callUntilAnswered(c, func() (client.WriteResult, error) {
 		return revoker.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secrets[0])})

@@ -1,20 +1,18 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tessaly/registry/internal/core/token"
 )
 
-// digestSearcher finds native tokens by their digests, which select no shard. That takes a pass over every index, so it
-// runs one pass at a time, for all waiting requests. The zero value is ready to use, and it is safe for concurrent use. See
+// digestSearcher finds the native tokens of one shard by their digests. That takes a pass over its index, so it runs one pass at
+// a time, for all waiting requests. The zero value is ready to use, and it is safe for concurrent use. See
 // journal/bug-native-token-revoked-by-digest.md.
 type digestSearcher struct {
 	mutex     sync.Mutex
@@ -24,30 +22,34 @@ type digestSearcher struct {
 
 // digestPass is one pass. Admission bounds its size.
 type digestPass struct {
-	// matches has a key for each searched digest. Its values and err are set before finished is closed.
-	matches  map[token.Digest][]token.ID
+	digestLists [][]token.Digest
+	// matches and err are set before finished is closed.
+	matches  []token.ID
 	err      error
 	finished chan struct{}
 }
 
-// findTokens returns the tokens that have the digests and exist throughout the call. With an error, some may be missing.
-func (s *digestSearcher) findTokens(ctx context.Context, r *router, digests []token.Digest) (map[token.Digest][]token.ID, error) {
+// queueDigestSearch does not wait. The pass finds the tokens that have the digests and exist throughout it.
+func (g *Gateway) queueDigestSearch(target *shard, digests []token.Digest) *digestPass {
+	s := &target.digestSearcher
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.next == nil {
-		s.next = &digestPass{matches: make(map[token.Digest][]token.ID), finished: make(chan struct{})}
+		s.next = &digestPass{finished: make(chan struct{})}
 	}
-	pass := s.next
-	for _, digest := range digests {
-		pass.matches[digest] = nil
-	}
+	s.next.digestLists = append(s.next.digestLists, digests)
 	if !s.isRunning {
 		s.isRunning = true
-		go s.runPasses(r)
+		go g.runDigestPasses(target)
 	}
-	s.mutex.Unlock()
+	return s.next
+}
+
+// waitForMatches returns those of all of the pass's digests. With an error, some may be missing.
+func (p *digestPass) waitForMatches(ctx context.Context) ([]token.ID, error) {
 	select {
-	case <-pass.finished:
-		return pass.matches, pass.err
+	case <-p.finished:
+		return p.matches, p.err
 	case <-ctx.Done():
 		return nil, errNotFresh
 	}
@@ -61,41 +63,33 @@ func (s *digestSearcher) takePass() (pass *digestPass) {
 	return pass
 }
 
-// runPasses uses at most half of one core.
-func (s *digestSearcher) runPasses(r *router) {
-	for pass := s.takePass(); pass != nil; pass = s.takePass() {
-		pass.err = r.waitForCurrentIndexes()
-		startTime, digests := time.Now(), slices.Collect(maps.Keys(pass.matches))
-		for _, target := range r.getShards() {
-			matches, err := target.findDigests(digests)
-			for _, match := range matches {
-				pass.matches[match.Digest()] = append(pass.matches[match.Digest()], match)
-			}
-			pass.err = cmp.Or(pass.err, err)
-		}
+// runDigestPasses uses at most half of one core, together with the calls for the other shards.
+func (g *Gateway) runDigestPasses(target *shard) {
+	for pass := target.digestSearcher.takePass(); pass != nil; pass = target.digestSearcher.takePass() {
+		freshnessErr := g.waitForCurrentIndex(target)
+		g.digestScanSlot <- struct{}{}
+		startTime, digests := time.Now(), slices.Concat(pass.digestLists...)
+		slices.SortFunc(digests, func(left, right token.Digest) int { return bytes.Compare(left[:], right[:]) })
+		matches, err := target.findDigests(slices.Compact(digests))
+		pass.matches, pass.err = matches, cmp.Or(freshnessErr, err)
 		close(pass.finished)
 		time.Sleep(min(time.Since(startTime), time.Second))
+		<-g.digestScanSlot
 	}
 }
 
-// waitForCurrentIndexes returns once each index has every write that was acknowledged before the call, or cannot prove that.
-func (r *router) waitForCurrentIndexes() error {
+// waitForCurrentIndex returns once the index has every write that was acknowledged before the call, or cannot prove that.
+func (r *router) waitForCurrentIndex(target *shard) error {
 	ctx, cancel := context.WithTimeout(context.Background(), leaderTimeout)
 	defer cancel()
-	var group errgroup.Group
-	for _, target := range r.getShards() {
-		group.Go(func() error {
-			barrier, release := make(sequenceQuery, 1), make(sequenceQuery, 1)
-			target.submitBarrier(r.readClocks(), barrier)
-			floor, err := barrier.wait(ctx)
-			if err == nil {
-				target.awaitRelease(r.readClocks(), floor, release)
-				_, err = release.wait(ctx)
-			}
-			return err
-		})
+	barrier, release := make(sequenceQuery, 1), make(sequenceQuery, 1)
+	target.submitBarrier(r.readClocks(), barrier)
+	floor, err := barrier.wait(ctx)
+	if err == nil {
+		target.awaitRelease(r.readClocks(), floor, release)
+		_, err = release.wait(ctx)
 	}
-	return group.Wait()
+	return err
 }
 
 // findDigests holds the shard's lock for one partition at a time. It fails if the index is replaced meanwhile.

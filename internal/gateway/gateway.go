@@ -73,11 +73,12 @@ type Gateway struct {
 	revocations revocationLimiter
 	prober      prober
 
-	metrics        *metrics
-	health         *healthPublisher
-	writeWorkers   workerPool
-	accessCache    accessCache
-	digestSearcher digestSearcher
+	metrics      *metrics
+	health       *healthPublisher
+	writeWorkers workerPool
+	accessCache  accessCache
+	// digestScanSlot has an element while a digestPass scans an index.
+	digestScanSlot chan struct{}
 	// draining is closed by DrainWriteStreams.
 	draining chan struct{}
 }
@@ -85,12 +86,13 @@ type Gateway struct {
 // New returns a gateway that refuses every request until Run has loaded the index.
 func New(options Options) *Gateway {
 	gateway := &Gateway{
-		router:     router{options: options, stopped: make(chan struct{})},
-		writeClock: writeClock{majorityTime: options.MajorityTime},
-		health:     newHealthPublisher(),
-		prober:     prober{signal: make(chan struct{}, 1)},
-		admission:  newAdmission(),
-		draining:   make(chan struct{}),
+		router:         router{options: options, stopped: make(chan struct{})},
+		writeClock:     writeClock{majorityTime: options.MajorityTime},
+		health:         newHealthPublisher(),
+		prober:         prober{signal: make(chan struct{}, 1)},
+		admission:      newAdmission(),
+		digestScanSlot: make(chan struct{}, 1),
+		draining:       make(chan struct{}),
 	}
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))

@@ -46,11 +46,7 @@ func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []*se
 // resolveSecrets rewrites each revocation to name the imported token's ID, if the secret has an alias, and otherwise
 // its digest ID. It returns the latter. A stale alias may be one that a recovery lost, so each needs a proof.
 func (g *Gateway) resolveSecrets(ctx context.Context, revocations []*secretRevocation) (unresolved []*secretRevocation, err error) {
-	digests := make([]token.Digest, len(revocations))
-	for position, revocation := range revocations {
-		digests[position] = revocation.digestID.Digest()
-	}
-	aliases, err := g.proveAliases(ctx, digests)
+	aliases, err := g.proveAliases(ctx, listDigests(revocations))
 	for position, alias := range aliases {
 		revocation, id := revocations[position], alias.ID
 		if !alias.Exists || alias.HasTombstone {
@@ -166,41 +162,6 @@ func (c *writeCall) revokeIDs(ids ...token.ID) ([]*tessalyv1.WriteResult, error)
 	return c.sendIdempotent(c.ctx, operations, prepared)
 }
 
-// revokeNativeTokens revokes every token whose digest has a tombstone of this request, which the check of a native token
-// does not read. A failure affects only the operations that it concerns.
-func (c *writeCall) revokeNativeTokens() {
-	var revocations []*secretRevocation
-	var digests []token.Digest
-	for _, revocation := range c.secrets {
-		if revocation.hasTombstone && revocation.mayBeNative {
-			revocations, digests = append(revocations, revocation), append(digests, revocation.digestID.Digest())
-		}
-	}
-	if len(digests) == 0 {
-		return
-	}
-	matches, searchErr := c.gateway.digestSearcher.findTokens(c.ctx, &c.gateway.router, digests)
-	var ids []token.ID
-	firstPositions := make(map[token.Digest]int)
-	for _, digest := range digests {
-		if _, isRepeated := firstPositions[digest]; !isRepeated {
-			firstPositions[digest], ids = len(ids), append(ids, matches[digest]...)
-		}
-	}
-	results, err := c.revokeIDs(ids...)
-	if err != nil {
-		results = buildFailedResults(err, len(ids))
-	}
-	for position, revocation := range revocations {
-		digest := digests[position]
-		revocation.nativeErr = searchErr
-		for _, result := range results[firstPositions[digest]:][:len(matches[digest])] {
-			revocation.nativeUID = max(revocation.nativeUID, result.GetAccountUid())
-			revocation.nativeErr = cmp.Or(revocation.nativeErr, apierror.FromProto(result.GetError()))
-		}
-	}
-}
-
 // reportSecrets accounts for what has happened ahead of the request. It reports no commit that the request's own row lacks,
 // because a repeat would then return another result.
 func (c *writeCall) reportSecrets(results []*tessalyv1.WriteResult, err error) error {
@@ -214,7 +175,7 @@ func (c *writeCall) reportSecrets(results []*tessalyv1.WriteResult, err error) e
 		switch failure := cmp.Or(apierror.FromProto(results[revocation.index].GetError()), revocation.nativeErr); {
 		case failure == nil:
 			results[revocation.index].AccountUid = cmp.Or(results[revocation.index].GetAccountUid(), revocation.nativeUID)
-		case revocation.hasEffect():
+		case revocation.hasEffect() || !revocation.hasTombstone && revocation.nativeErr != nil:
 			results[revocation.index] = &tessalyv1.WriteResult{Error: apierror.ToProto(newIncompleteRevocationError(failure))}
 		default:
 			results[revocation.index] = &tessalyv1.WriteResult{Error: apierror.ToProto(failure)}

@@ -85,7 +85,7 @@ type writeCall struct {
 
 var writeSteps = [...]func(*writeCall) error{
 	(*writeCall).classifyRequest, (*writeCall).admitRequest, (*writeCall).resolveReferences, (*writeCall).prepareParts,
-	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets,
+	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets, (*writeCall).revokeNativeTokens,
 }
 
 func (c *writeCall) run() {
@@ -191,7 +191,6 @@ func (c *writeCall) resolveReferences() error {
 		if err := c.settleSecrets(unresolved); err != nil {
 			return err
 		}
-		c.revokeNativeTokens()
 	}
 	c.fingerprint, c.unresolvedSecrets = registry.ComputeFingerprint(c.operations), encodeUnresolvedSecrets(revocations)
 	return c.fillRotationLifetimes(rotations)
