@@ -31,7 +31,7 @@ func TestOAuthRevokesAnImportedSecretWithTextAroundIt(t *testing.T) {
 	revokeToken := func(text string) (statusCode int) {
 		return caller.sendUntilAnswered(http.MethodPost, "/oauth2/revoke", encodeTokenForm(text), "Content-Type", formContentType).statusCode
 	}
-	for secret, text := range map[string]string{"first": " first", "second": "\ufeffsecond ", "third": `"third"`, "fourth": "Bearer fourth", "'fifth'": "'fifth'"} {
+	for secret, text := range map[string]string{"first": " first", "second": "\ufeffsecond ", "third": `"third"`, "fourth": `bearer  "fourth"`, "'fifth'": "'fifth'"} {
 		c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
 		assert.Equal(t, http.StatusOK, revokeToken(text))
 		c.requireInvalid(secret, client.InvalidRevoked)

@@ -52,10 +52,17 @@ func IdentifySecret(text string) (id ID, isPossible bool) {
 
 // UnwrapSecret removes what surrounds a secret that was copied from a configuration file or a header.
 func UnwrapSecret(text string) string {
-	if len(text) >= 2 && text[0] == text[len(text)-1] && strings.ContainsAny(text[:1], "\"'`") {
-		text = text[1 : len(text)-1]
+	const scheme = "Bearer "
+	for {
+		switch {
+		case len(text) >= 2 && text[0] == text[len(text)-1] && strings.ContainsAny(text[:1], "\"'`"):
+			text = text[1 : len(text)-1]
+		case len(text) >= len(scheme) && strings.EqualFold(text[:len(scheme)], scheme):
+			text = strings.TrimLeft(text[len(scheme):], " ")
+		default:
+			return text
+		}
 	}
-	return strings.TrimPrefix(text, "Bearer ")
 }
 
 func hasImportedForm(text string) bool {
