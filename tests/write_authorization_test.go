@@ -1,11 +1,15 @@
 package tests
 
 import (
+	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -119,18 +123,21 @@ func TestWithdrawalsOfOtherTokensDoNotStarveAnAdminToken(t *testing.T) {
 	scopes := []string{"tessaly:write"}
 	admin := c.openAdminClient("a1", c.createAccountWithToken("admin", scopes...).Token)
 	other := c.commitWrite(client.IssueToken{Account: "admin", Scopes: scopes})
-	withdrawOther := func() {
-		_, err := c.operator.WriteBatch(c.ctx, []client.Operation{client.RevokeToken{TokenID: other.TokenID}, client.UpdateAccount{Name: "admin", Scopes: &scopes}})
-		require.NoError(t, err)
+	var isFinished atomic.Bool
+	var withdrawals errgroup.Group
+	for range 8 {
+		withdrawals.Go(func() (err error) {
+			for err == nil && !isFinished.Load() {
+				_, err = c.operator.WriteBatch(c.ctx, []client.Operation{client.RevokeToken{TokenID: other.TokenID}, client.UpdateAccount{Name: "admin", Scopes: &scopes}})
+			}
+			return err
+		})
+		time.Sleep(25 * time.Millisecond)
 	}
-	withdrawOther()
-	finished := make(chan error, 1)
-	go func() {
-		_, err := admin.Write(c.ctx, client.CreateAccount{Name: ledgerAccount})
-		finished <- err
-	}()
-	for len(finished) == 0 {
-		withdrawOther()
+	var err error
+	for index := 0; index < 10 && err == nil; index++ {
+		_, err = admin.Write(c.ctx, client.CreateAccount{Name: fmt.Sprint("app/", index)})
 	}
-	require.NoError(t, <-finished)
+	isFinished.Store(true)
+	require.NoError(t, errors.Join(err, withdrawals.Wait()))
 }
