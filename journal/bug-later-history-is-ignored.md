@@ -32,11 +32,21 @@ after 3 s without one, adds its position to a row of at most 64. A rollback is f
 | Let one divergent replica stop the others | One damaged disk would stop a shard. The vault or a gateway has the same writes. |
 | Require two copies | The copy with the lost writes may be the only one that runs. |
 
+An independent model-run test of this fix found five faults in it:
+
+| Fault | Correction |
+|---|---|
+| A restarted copy reported no evidence before it had compared, which withdrew it. So did a leader that passed the copy's head. | A report names the shards that it has not compared, and a fork holds until the head moves. |
+| A dead or returning copy kept the stop after `vault epoch open`. | Any copy's later opening settles a fork. |
+| An intact store sent no revocations, because the rolled-back ones had a higher term. | The recovery records where the histories diverged, and then only an equal hash counts as included. |
+| Lost rotations and issuances were searched only above the source's end. | They are searched from that divergence. |
+| A stopped shard rotated a token whose revocation it lacked. | It refuses rotations. |
+
 ## What remains
 
 Two stores that reach nobody else see the same whether the third is down or recovered, and must serve in the first case. For the same reason rolled-back stores serve until a witness reaches them.
 A rollback of every witness is an earlier moment. If the clocks are rolled back too, only the hashes show it, and so not after a truncation.
 
-**Test.** `tests/later_history_test.go`.
+**Test.** `tests/later_history_test.go`, `TestVaultEvidenceLastsUntilItIsWithdrawnOrSettled`.
 
 **Cost.** A vault node's key can stop a shard. A store that starts while another store and the vault are down serves 2 s later. Each election writes up to 2 KB. Each check loads one more pointer.

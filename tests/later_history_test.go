@@ -210,11 +210,21 @@ func TestVaultStopsTheChecksOfRolledBackStoresUntilARecovery(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
 	rollBack := c.saveStores()
+	// The vault's history stays the longer one.
+	for range 200 {
+		c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	}
 	revocation := c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount})
 	c.waitForArchive(revocation.CommitTime)
 	rollBack()
 	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 	c.watchNeverValid(subject.Token)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_, err := c.operator.Write(ctx, client.RotateToken{TokenID: subject.TokenID, TTL: time.Hour})
+	require.Error(t, err)
+	abandoned := c.createAccountWithToken("abandoned")
+	c.commitWrite(client.RevokeAccountTokens{Account: "abandoned"})
 
 	c.waitUntilLost(1)
 	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
@@ -222,6 +232,9 @@ func TestVaultStopsTheChecksOfRolledBackStoresUntilARecovery(t *testing.T) {
 	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
 	c.requireInvalid(subject.Token, reasonRevoked)
 	c.requireValid(other.Token)
+	c.commitWrite(client.CreateAccount{Name: "abandoned"})
+	_, err = c.operator.Write(c.ctx, client.IssueToken{Account: "abandoned", TokenID: abandoned.TokenID})
+	require.ErrorContains(t, err, "was revoked")
 }
 
 func TestRolledBackStoresWithATruncatedLogRaiseAForkAlarm(t *testing.T) {

@@ -27,9 +27,15 @@ func TestLostRevocationOfASecretCoversItsSecondImport(t *testing.T) {
 		c.commitWrite(client.CreateAccount{Name: account})
 	}
 	c.stopC1WithEveryWrite()
-	c.requireImport(client.ImportImported, describeImport(ledgerAccount, "unrevoked"))
+	// An attempt that a change of leader interrupts makes the next one find the token.
+	importToken := func(imported client.ImportedToken) string {
+		result := c.importToken(imported)
+		require.Contains(t, []client.ImportOutcome{client.ImportImported, client.ImportExisting}, result.Outcome, "error=%v", result.Err)
+		return result.TokenID
+	}
+	importToken(describeImport(ledgerAccount, "unrevoked"))
 	for _, account := range accounts {
-		c.commitWrite(client.RevokeToken{TokenID: c.requireImport(client.ImportImported, describeImport(ledgerAccount, "secret-"+account)).TokenID})
+		c.commitWrite(client.RevokeToken{TokenID: importToken(describeImport(ledgerAccount, "secret-"+account))})
 	}
 	c.waitForArchive(time.Now())
 	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
@@ -42,7 +48,7 @@ func TestLostRevocationOfASecretCoversItsSecondImport(t *testing.T) {
 	importAgain := func(account, secret string) string {
 		imported := describeImport(account, secret)
 		imported.ExpireTime = time.Now().Add(3 * day)
-		return c.requireImport(client.ImportImported, imported).TokenID
+		return importToken(imported)
 	}
 	importAgain(ledgerAccount, "unrevoked")
 	tokenIDs := []string{importAgain(accounts[0], "secret-"+accounts[0]), importAgain(accounts[1], "secret-"+accounts[1])}

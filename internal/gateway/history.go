@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"fmt"
-
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -25,21 +23,25 @@ func (s *shard) getWitnessedHistory() (witnessedHistory, uint64) {
 	return s.witnessed, s.epoch
 }
 
-// checkHistory fails if the stores lack an entry that the gateway knows to be committed, and then stops the shard on every
-// node. It also fails if first, the first chunk of a snapshot or nil, comes from a replica that has not applied that entry yet.
-func (l *snapshotLoader) checkHistory(target *shard, first *nodepb.SnapshotChunk) error {
-	witnessed, epoch := target.getWitnessedHistory()
-	known := &logentry.Position{Sequence: witnessed.sequence, CommitTime: witnessed.latestCommitTime}
-	if witnessed.isContradicted || first.GetPosition().Excludes(known) || first.GetDiscontinuities().Excludes(known) {
-		l.reportContradiction(target.number, epoch, known)
-		return fmt.Errorf("the stores' history lacks committed sequence=%d", known.Sequence)
-	}
-	if sequence := first.GetPosition().GetSequence(); first != nil && sequence < known.Sequence {
-		return fmt.Errorf("snapshot has sequence=%d, expected at least %d", sequence, known.Sequence)
-	}
-	return nil
+func (w witnessedHistory) getPosition() *logentry.Position {
+	return &logentry.Position{Sequence: w.sequence, CommitTime: w.latestCommitTime}
 }
 
+// isExcludedBy takes the first chunk of a snapshot. Only a snapshot of the same epoch is evidence.
+func (w witnessedHistory) isExcludedBy(first *nodepb.SnapshotChunk) bool {
+	return first.GetPosition().Excludes(w.getPosition()) || first.GetDiscontinuities().Excludes(w.getPosition())
+}
+
+// isStopped reports whether the shard needs a recovery, and passes on a leader's report that it does.
+func (l *snapshotLoader) isStopped(target *shard) bool {
+	witnessed, epoch := target.getWitnessedHistory()
+	if witnessed.isContradicted {
+		l.reportContradiction(target.number, epoch, witnessed.getPosition())
+	}
+	return witnessed.isContradicted || l.options.Topology.HasFinalContradiction(target.number)
+}
+
+// reportContradiction stops the shard on every node.
 func (l *snapshotLoader) reportContradiction(shard uint32, epoch uint64, known *logentry.Position) {
 	cache := l.options.Topology
 	if cache.HasFinalContradiction(shard) || cache.GetShardEpoch(shard) != epoch {

@@ -49,7 +49,7 @@ func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 		} else if attempt < sameZoneAttemptCount && l.hasReplicaInZone(target) {
 			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != l.options.Zone })
 		}
-		if l.checkHistory(target, nil) == nil && len(replicas) > 0 && !l.options.Topology.HasFinalContradiction(target.number) {
+		if !l.isStopped(target) && len(replicas) > 0 {
 			source := replicas[attempt%len(replicas)]
 			if err := l.loadSnapshot(ctx, target, source); err != nil {
 				l.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
@@ -83,7 +83,18 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 
 	start := time.Now()
 	loaded := index.New(uint32(len(l.getShards())))
-	position, err := readSnapshot(ctx, source, target.number, loaded, func(first *nodepb.SnapshotChunk) error { return l.checkHistory(target, first) })
+	witnessed, epoch := target.getWitnessedHistory()
+	isExcluded := false
+	position, err := readSnapshot(ctx, source, target.number, loaded, func(first *nodepb.SnapshotChunk) error {
+		if isExcluded = witnessed.isExcludedBy(first); !isExcluded && first.GetPosition().GetSequence() < witnessed.sequence {
+			return fmt.Errorf("snapshot has sequence=%d, expected at least %d", first.GetPosition().GetSequence(), witnessed.sequence)
+		}
+		return nil
+	})
+	if err == nil && isExcluded && loaded.GetEpoch() == epoch {
+		l.reportContradiction(target.number, epoch, witnessed.getPosition())
+		err = fmt.Errorf("the stores' history lacks committed sequence=%d", witnessed.sequence)
+	}
 	if err != nil {
 		loaded.Free()
 		return err

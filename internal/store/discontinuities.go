@@ -42,21 +42,24 @@ func (l *leader) recordDiscontinuity(reader registry.Reader, previous *logentry.
 	return err
 }
 
-// recordDivergence starts the recovery's missing interval where the store's history may have left that of a witness. It may
-// have continued long after the writes that it lacks.
-func (b *epochBuilder) recordDivergence() error {
-	end := b.recovery.GetSourceEnd()
+// recordDivergence notes in the recovery where the store's history, which ends at own, may have left that of a witness. It returns
+// the time of the last entry that both are known to have.
+func (b *epochBuilder) recordDivergence(own *logentry.HistoryEnd) (sharedTime int64, err error) {
+	shared := &logentry.Position{Sequence: own.GetCommittedSequence(), CommitTime: own.GetCommittedTime()}
 	if b.ContradictedTime == 0 {
-		return nil
-	} else if end.DivergedSequence = end.GetCommittedSequence() + 1; end.GetCommittedTime() < b.ContradictedTime {
-		return nil
+		return shared.GetCommitTime(), nil
 	}
-	value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
-	if err != nil {
-		return err
+	if shared.GetCommitTime() >= b.ContradictedTime {
+		value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
+		if err != nil {
+			return 0, err
+		}
+		row, err := decodeDiscontinuities(value)
+		if err != nil {
+			return 0, err
+		}
+		shared = row.FindPositionBefore(b.ContradictedTime)
 	}
-	row, err := decodeDiscontinuities(value)
-	shared := row.FindPositionBefore(b.ContradictedTime)
-	b.recovery.MissingSince, end.DivergedSequence = shared.GetCommitTime(), shared.GetSequence()+1
-	return err
+	b.recovery.SourceEnd.DivergedSequence = shared.GetSequence() + 1
+	return shared.GetCommitTime(), nil
 }

@@ -107,7 +107,7 @@ func (b *epochBuilder) installNewestState() error {
 	case err != nil:
 		return err
 	case isArchivedNewer:
-		return b.installArchivedState()
+		return b.installArchivedState(own)
 	case b.own.last.GetSequence() == 0:
 		return ErrNoSurvivingState
 	}
@@ -244,7 +244,7 @@ func (b *epochBuilder) installOwnState(end *logentry.HistoryEnd) error {
 	if err != nil {
 		return err
 	}
-	if err := b.recordDivergence(); err != nil {
+	if b.recovery.MissingSince, err = b.recordDivergence(end); err != nil {
 		return err
 	}
 	first := new(logentry.Entry)
@@ -302,11 +302,16 @@ func (b *epochBuilder) readOwnRow(key []byte) ([]byte, error) {
 	return value, err
 }
 
-func (b *epochBuilder) installArchivedState() (err error) {
+func (b *epochBuilder) installArchivedState(own *logentry.HistoryEnd) (err error) {
 	position := b.Archived.Position
 	state, err := b.buildState("vault:"+b.Archived.Copy, &logentry.HistoryEnd{Position: position, CommittedTime: position.GetCommitTime(), CommittedSequence: position.GetSequence()})
 	if err != nil {
 		return err
+	}
+	if epoch := b.Archived.Epoch; epoch != nil && *epoch == own.GetEpoch() {
+		if _, err := b.recordDivergence(own); err != nil {
+			return err
+		}
 	}
 	staged, err := b.store.db.NewImport(b.Shard, state)
 	if err != nil {

@@ -39,13 +39,21 @@ func applyChange(view *clusterView, change *nodepb.TopologyChange) (*nodepb.Topo
 	if err != nil {
 		return nil, err
 	}
-	if expected, actual := min(topology.ComputeFormatLevel(view.topology), logentry.AliasFormatLevel), topology.ComputeFormatLevel(next); actual < expected {
-		return nil, apierror.New(reasonPrecondition, "the node has format_level=%d, expected at least %d: upgrade it first", actual, expected)
+	if err := checkFormatLevel(view.topology, next); err != nil {
+		return nil, err
 	}
 	if err := ValidateLayout(next.Nodes, next.ShardCount); err != nil {
 		return nil, apierror.New(reasonPrecondition, "after this change, %v", err)
 	}
 	return next, nil
+}
+
+// checkFormatLevel refuses a node that would misread the imported tokens that the cluster may have.
+func checkFormatLevel(current, next *nodepb.Topology) error {
+	if expected, actual := min(topology.ComputeFormatLevel(current), logentry.AliasFormatLevel), topology.ComputeFormatLevel(next); actual < expected {
+		return apierror.New(reasonPrecondition, "the node has format_level=%d, expected at least %d: upgrade it first", actual, expected)
+	}
+	return nil
 }
 
 func addNode(next *nodepb.Topology, added *nodepb.Node) error {

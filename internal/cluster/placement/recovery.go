@@ -55,6 +55,9 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 	if err != nil {
 		return nil, err
 	}
+	if err := checkFormatLevel(current, next); err != nil {
+		return nil, err
+	}
 	if err := ValidateLayout(reachable, next.ShardCount); err != nil && !recovery.KeepsPlacement {
 		return nil, apierror.New(reasonPrecondition, "among the reachable nodes, %v; start replacements first", err)
 	}

@@ -135,8 +135,21 @@ func (m *Manager) describeUnmergedShards(current *nodepb.Topology) map[uint32]st
 	return reasons
 }
 
-// checkMerged fails unless every store that answered has sent the revocations that it has of the shards' earlier epochs.
-func (s inventory) checkMerged(epochs map[uint32]uint64) error {
+// listProbedStores returns the member stores whose last probe has succeeded.
+func (m *Manager) listProbedStores() []*nodepb.Node {
+	peers := m.options.Monitor.Peers()
+	return slices.DeleteFunc(slices.Clone(m.options.Topology.Get().GetNodes()), func(node *nodepb.Node) bool {
+		return node.StoreId == 0 || peers[node.Name].Report.GetNode().GetStoreId() != node.StoreId
+	})
+}
+
+// checkMerged fails unless every reachable store has answered, and has sent the revocations that it has of the shards' earlier epochs.
+func (s inventory) checkMerged(epochs map[uint32]uint64, reachable []*nodepb.Node) error {
+	for _, node := range reachable {
+		if s.findStore(node.StoreId) == nil {
+			return apierror.New(reasonUnavailable, "store %q runs, but has not listed its abandoned replicas within %s", node.Name, peerTimeout)
+		}
+	}
 	for _, answer := range s {
 		for _, shard := range slices.Sorted(maps.Keys(epochs)) {
 			switch name, reason := answer.Node.GetName(), answer.UnmergedShards[shard]; {

@@ -115,7 +115,7 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 			return nil, apierror.New(reasonPrecondition, "shard=%d has no recovery with epoch=%d; its latest has epoch=%d", shard, epoch, current)
 		}
 	}
-	if err := m.inspectStores(ctx).answers.checkMerged(request.Epochs); err != nil {
+	if err := m.inspectStores(ctx).answers.checkMerged(request.Epochs, m.listProbedStores()); err != nil {
 		return nil, err
 	}
 	response := new(tessalyv1.RecoveryStatus)

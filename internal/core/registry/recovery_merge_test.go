@@ -63,6 +63,22 @@ func TestCopyRevokesOnlyEarlierTokensAndOnlyOnceInAnEpoch(t *testing.T) {
 	require.Equal(t, stateActive, f.getToken(other).GetState())
 }
 
+func TestMergeOmitsARevocationThatAnImportOfTheEpochDisregarded(t *testing.T) {
+	f := newFixture(t)
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	f.write(createAccount("a"))
+	idText := f.issue("a", time.Hour)
+	id, err := registry.ParseTokenID("token_id", idText)
+	require.NoError(t, err)
+	marker := &logentry.TokenMarkerRow{Account: "a", AccountUid: f.getAccount("a").GetUid(), UnauthorizedRevocationSequence: f.Sequence}
+	value, err := marker.MarshalVT()
+	require.NoError(t, err)
+	f.Commit([]*logentry.Mutation{{Key: logentry.IDKey(logentry.KindTokenMarker, id), Value: value}})
+	revocation := buildRevocation(t, logentry.IDKey(logentry.KindTokenRevocation, id), marker.GetUnauthorizedRevocationSequence())
+	f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{revocation}})
+	require.Equal(t, stateActive, f.getToken(idText).GetState())
+}
+
 func TestReplacedStorageLeavesOneMergeToTheFormerOne(t *testing.T) {
 	f := newFixture(t)
 	f.write(createAccount("a"), createAccount("b"))

@@ -166,7 +166,7 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		marker := r.getMarker(id)
 		if marker == nil {
 			r.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
-		} else if removed := marker.GetUnauthorizedRevocationSequence(); removed != 0 && removed == revocation.sequence {
+		} else if r.isDisregarded(revocation) {
 			return ""
 		}
 		row.Reapplied = true
@@ -192,6 +192,12 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 	default:
 	}
 	return name
+}
+
+// isDisregarded reports whether an import has removed the revocation of an ID, which must have its original sequence.
+func (r *restorer) isDisregarded(revocation lostRevocation) bool {
+	return revocation.key.Kind == logentry.KindTokenRevocation && revocation.sequence != 0 &&
+		r.getMarker(revocation.key.TokenID).GetUnauthorizedRevocationSequence() == revocation.sequence
 }
 
 func (l lostRevocation) buildRow() *logentry.RevocationRow {
