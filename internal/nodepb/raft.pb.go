@@ -987,10 +987,8 @@ type DepositSealRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *RaftHeader            `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// The caller's replicas of these groups have stopped.
-	Groups []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	Nonce  uint64   `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// If set, the caller still runs, and the seal ends promiseDuration after this DepositSealResponse.witness_time.
-	WitnessTime   int64 `protobuf:"varint,4,opt,name=witness_time,json=witnessTime,proto3" json:"witness_time,omitempty"`
+	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Nonce         uint64   `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,18 +1044,10 @@ func (x *DepositSealRequest) GetNonce() uint64 {
 	return 0
 }
 
-func (x *DepositSealRequest) GetWitnessTime() int64 {
-	if x != nil {
-		return x.WitnessTime
-	}
-	return 0
-}
-
 type DepositSealResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requested groups for which the called store has kept the nonce.
 	AcceptedGroups []uint32 `protobuf:"varint,1,rep,packed,name=accepted_groups,json=acceptedGroups,proto3" json:"accepted_groups,omitempty"`
-	WitnessTime    int64    `protobuf:"varint,2,opt,name=witness_time,json=witnessTime,proto3" json:"witness_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1097,13 +1087,6 @@ func (x *DepositSealResponse) GetAcceptedGroups() []uint32 {
 		return x.AcceptedGroups
 	}
 	return nil
-}
-
-func (x *DepositSealResponse) GetWitnessTime() int64 {
-	if x != nil {
-		return x.WitnessTime
-	}
-	return 0
 }
 
 // ReadLogRequest asks for the entries that follow one position of the caller's log.
@@ -1601,9 +1584,7 @@ type Seal struct {
 	// The replica's term. A recovery raises that, which voids the nonce.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Zero until the other fields are durable and covered by the high-water mark.
-	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The replica has gone on with the witness alone, so it needs that store's log.
-	Timed         bool `protobuf:"varint,5,opt,name=timed,proto3" json:"timed,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,13 +1645,6 @@ func (x *Seal) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
-}
-
-func (x *Seal) GetTimed() bool {
-	if x != nil {
-		return x.Timed
-	}
-	return false
 }
 
 var File_internal_nodepb_raft_proto protoreflect.FileDescriptor
@@ -1758,15 +1732,13 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x12known_incarnations\x18\x03 \x03(\v2?.tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"w\n" +
 	"\x12DepositSealRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
-	"\fwitness_time\x18\x04 \x01(\x03R\vwitnessTime\"a\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\">\n" +
 	"\x13DepositSealResponse\x12'\n" +
-	"\x0faccepted_groups\x18\x01 \x03(\rR\x0eacceptedGroups\x12!\n" +
-	"\fwitness_time\x18\x02 \x01(\x03R\vwitnessTime\"\x9b\x01\n" +
+	"\x0faccepted_groups\x18\x01 \x03(\rR\x0eacceptedGroups\"\x9b\x01\n" +
 	"\x0eReadLogRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -1820,13 +1792,12 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x04seal\x18\r \x01(\v2\x15.tessaly.node.v1.SealR\x04seal\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
 	"\x04Seal\x12(\n" +
 	"\x10witness_store_id\x18\x01 \x01(\x06R\x0ewitnessStoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05timed\x18\x05 \x01(\bR\x05timed*\x92\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce*\x92\x01\n" +
 	"\x10ReplicaLifecycle\x12!\n" +
 	"\x1dREPLICA_LIFECYCLE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_LIFECYCLE_ACTIVE\x10\x01\x12\x1e\n" +

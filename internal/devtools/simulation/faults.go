@@ -54,8 +54,6 @@ var faults = []fault{
 	{"older-disk", scopeSafety, (*run).rollBackDisk},
 	{"older-majority", scopeSafety, (*run).rollBackMajority},
 	{"sealed-disk", scopeSafety, (*run).reuseSeal},
-	{"paused-witness", scopeSafety, func(r *run, target *server) func() { return r.pauseWitness(target, r.pauseProcess) }},
-	{"frozen-witness", scopeSafety, func(r *run, target *server) func() { return r.pauseWitness(target, r.freezeMachine) }},
 	{"power-cycle", scopeSafety, (*run).cutAllPower},
 	{"cut-transfers", scopeSafety, (*run).transferDuringCuts},
 	{"failovers", scopeSafety, (*run).deposeLeaders},

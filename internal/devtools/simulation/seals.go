@@ -56,8 +56,7 @@ func (r *run) rebootDuringOutage() bool {
 	absent := pick(zones)
 	defer r.startOutage(r.selectStores(absent))()
 	for range 1 + rand.IntN(3) {
-		time.Sleep(2 * outageTime)
-		restart := r.reboot(r.selectStores(pick(listOtherZones(absent))))
+		restart := r.rebootInOrder(r.selectStores(pick(listOtherZones(absent)))[0])
 		pauseBriefly()
 		restart()
 		isVerified := r.recordWait(history.AwaitAvailability, serviceBound, func(ctx context.Context) error { return r.waitUntilVoting(ctx, listOtherZones(absent), nil) })
@@ -164,27 +163,4 @@ func (r *run) returnAfterBootstrap(late *server) bool {
 	r.startServers(late)
 	// The store's replicas may be moving to a spare one.
 	return len(r.selectStores(late.Zone)) > 1 || r.requireServiceWithout(others[0])
-}
-
-// pauseWitness lets the target commit with the returning voter once its promise to a paused witness has ended. The target then
-// reboots on a disk from the time of that promise.
-func (r *run) pauseWitness(target *server, pause func(*server) func()) func() {
-	if len(r.selectReplaceableStores()) > 0 || !r.claimDiskLoss() {
-		return doNothing
-	}
-	others := shuffle(listOtherZones(target.Zone))
-	older, absent, witness := r.selectStores(target.Zone), r.selectStores(others[0]), r.selectStores(others[1])
-	bringBack := r.takeDown(absent, (*server).Kill)
-	time.Sleep(2 * outageTime)
-	rollBack := takeSnapshots(older)
-	resume := combine(cutLinks(r.listServerLinks(witness[0])), pause(witness[0]))
-	time.Sleep(2 * outageTime)
-	bringBack()
-	time.Sleep(2 * outageTime)
-	bringBack = r.takeDown(absent, (*server).Kill)
-	rollBack()
-	r.startServers(older...)
-	resume()
-	time.Sleep(2 * outageTime)
-	return bringBack
 }

@@ -62,7 +62,7 @@ func (q *verification) canResume() bool {
 
 // isSealConfirmed reports whether the witness has confirmed that no replica has started from this disk or another copy since the seal.
 func (q *verification) isSealConfirmed() bool {
-	return q.seal.GetNonce() != 0 && !q.seal.Timed && q.reports[q.seal.WitnessStoreId].GetSealNonce() == q.seal.Nonce && q.reports[q.storeID].Term == q.seal.Term
+	return q.seal.GetNonce() != 0 && q.reports[q.seal.WitnessStoreId].GetSealNonce() == q.seal.Nonce && q.reports[q.storeID].Term == q.seal.Term
 }
 
 // addReport records a reply to a request that was sent while q.round was requestRound.
@@ -103,8 +103,7 @@ func (q *verification) listVoters() []uint64 {
 // listAwaitedStores returns the other voters that have not replied in this round, or may have entries to copy.
 func (q *verification) listAwaitedStores() []uint64 {
 	return slices.DeleteFunc(q.listVoters(), func(storeID uint64) bool {
-		isExcluded := q.seal.GetTimed() && storeID != q.seal.WitnessStoreId && q.reports[q.seal.WitnessStoreId].GetSealNonce() == q.seal.Nonce
-		return isExcluded || storeID == q.storeID || q.replied[storeID] || q.tail != nil && q.tail.isUnable[storeID]
+		return storeID == q.storeID || q.replied[storeID] || q.tail != nil && q.tail.isUnable[storeID]
 	})
 }
 

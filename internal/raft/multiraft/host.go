@@ -128,7 +128,7 @@ func Open(options Options) (*Host, error) {
 // Run operates the groups until ctx ends or Close is called, and then returns nil, or until the disk
 // or a state machine fails. It closes the host before it returns, and may be called once. Only the end of ctx writes seals.
 func (h *Host) Run(ctx context.Context) error {
-	for _, loop := range []func(){h.runTicker, h.runMaintenance, h.runVerifier, h.runPromises, h.runReplicaCreator, h.runFlusher, h.confirmer.runExpiry} {
+	for _, loop := range []func(){h.runTicker, h.runMaintenance, h.runVerifier, h.runReplicaCreator, h.runFlusher, h.confirmer.runExpiry} {
 		h.startTask(loop)
 	}
 	close(h.started)

@@ -33,8 +33,6 @@ const sealTimeout = 1500 * time.Millisecond
 type heldSeal struct {
 	nonce              uint64
 	configurationIndex uint64
-	// deadline, unless zero, is a duration since clockOrigin.
-	deadline time.Duration
 	// claimant is the incarnation that has first asked for a report, if isClaimed is set.
 	claimant  uint64
 	isClaimed bool
@@ -139,9 +137,9 @@ func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRe
 	if h.isStalled(h.health.Load()) {
 		return nil, status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", h.options.StoreID)
 	}
-	response := &nodepb.DepositSealResponse{WitnessTime: int64(time.Since(clockOrigin))}
+	response := new(nodepb.DepositSealResponse)
 	for _, group := range request.Groups {
-		if r := h.Replica(group); r != nil && !h.options.IsStopping() && r.holdSeal(request.Header, request.Nonce, time.Duration(request.WitnessTime)) {
+		if r := h.Replica(group); r != nil && !h.options.IsStopping() && r.holdSeal(request.Header, request.Nonce) {
 			response.AcceptedGroups = append(response.AcceptedGroups, group)
 		}
 	}
@@ -150,16 +148,13 @@ func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRe
 
 // holdSeal reports whether the replica can be the witness. A verification records its incarnation before it calls claimSeal, so
 // either it is seen here, or it claims the seal.
-func (r *Replica) holdSeal(header *nodepb.RaftHeader, nonce uint64, witnessTime time.Duration) bool {
+func (r *Replica) holdSeal(header *nodepb.RaftHeader, nonce uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.node == nil || !r.canShareSeal(header.FromStoreId) || r.host.checkIncarnation(header) != nil {
 		return false
 	}
 	r.heldSeals[header.FromStoreId] = &heldSeal{nonce: nonce, configurationIndex: r.getConfigurationIndex()}
-	if witnessTime != 0 {
-		r.heldSeals[header.FromStoreId].deadline = witnessTime + promiseDuration*3/4
-	}
 	return true
 }
 
@@ -172,7 +167,7 @@ func (r *Replica) claimSeal(header *nodepb.RaftHeader) uint64 {
 	if held == nil {
 		return 0
 	}
-	if r.node == nil || held.deadline != 0 && time.Since(clockOrigin) > held.deadline || held.isClaimed && held.claimant != header.Incarnation ||
+	if r.node == nil || held.isClaimed && held.claimant != header.Incarnation ||
 		!r.canShareSeal(header.FromStoreId) || held.configurationIndex != r.getConfigurationIndex() {
 		delete(r.heldSeals, header.FromStoreId)
 		return 0

@@ -28,7 +28,7 @@ func (r *Replica) receiveMessage(message *raftpb.Message) {
 }
 
 func (r *Replica) mayStep(message *raftpb.Message) bool {
-	return r.node != nil && (!r.record.Seal.GetTimed() || message.GetFrom() == r.record.Seal.WitnessStoreId) && !r.detectDivergence(message) && r.admitMessage(message)
+	return r.node != nil && !r.detectDivergence(message) && r.admitMessage(message)
 }
 
 func (r *Replica) flushLocking() {
