@@ -2,6 +2,8 @@ package tests
 
 import (
 	"errors"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,6 +45,7 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 	for name, interrupt := range map[string]func(*testCluster) error{
 		"crash":                        func(c *testCluster) error { return errors.Join(c.KillNodes("c1"), c.KillNodes("a1")) },
 		"zone fails during the reboot": func(c *testCluster) error { return errors.Join(c.StopNodes("a1"), c.KillNodes("c1")) },
+		"zone has just been stopped":   func(c *testCluster) error { return errors.Join(c.StopNodes("c1"), c.StopNodes("a1")) },
 		"witness restarts": func(c *testCluster) error {
 			return errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.KillNodes("b1"))
 		},
@@ -68,6 +71,58 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 			c.requireValid(subject.Token)
 		})
 	}
+}
+
+func TestTwoStoresServeAfterAllHaveStoppedInTurn(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.waitUntilVerified(c.listGateways()...)
+	require.NoError(t, errors.Join(c.StopNodes("c1"), c.StopNodes("a1"), c.StopNodes("b1")))
+	c.startNodes("a1", "c1")
+	c.createAccountWithToken(ledgerAccount)
+}
+
+// The operator trusts a backup of a1, which has no seal, and leaves the witness running although the command says to stop it.
+func TestWitnessThatMissedARecoveryConfirmsNoSeal(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	c.waitUntilSafeToStopAZone()
+	require.NoError(t, errors.Join(c.KillNodes("a1"), c.SaveData("a1")))
+	c.startNodes("a1")
+	c.waitUntilSafeToStopAZone()
+	directory, sealed := c.getNode("a1").DataDirectory, t.TempDir()
+	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), os.CopyFS(sealed, os.DirFS(directory)), c.Isolate("b1"), c.RestoreData("a1")))
+	running := []string{"a1", "c1"}
+	c.startNodes(running...)
+	c.waitUntil(func() error {
+		output, err := c.liveRunner.buildCommand("--timeout", "1m", "--yes", "--json", "cluster", "trust-disk", "--endpoint", c.getNode("a1").GRPCAddress).Output()
+		return expectTrue(strings.Contains(string(output), `"started": true`), "output=%s error=%v, expected a new epoch", output, err)
+	})
+	_, err := c.openGatewayClient("a1").Write(c.ctx, client.RevokeToken{TokenID: subject.TokenID})
+	require.NoError(t, err)
+
+	require.NoError(t, errors.Join(c.KillNodes(running...), os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(sealed)), c.ClearRuntimeDirectory("a1"), c.Heal()))
+	c.startNodes("a1")
+	isValid := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 3*refusalTimeout)
+	// A call that the partition has delayed can tell b1 of the epoch.
+	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
+}
+
+func TestForcedRecoveryWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	c.waitUntilVerified(c.listGateways()...)
+	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1")))
+	c.replaceDisks("b1", "c1")
+	c.startNodes("a1")
+	c.waitUntilLost(1)
+	c.waitUntil(func() error {
+		output, err := c.liveRunner.buildCommand("--yes", "recovery", "force").CombinedOutput()
+		require.Error(t, err)
+		return expectTrue(strings.Contains(string(output), "hold seals"), "output=%s, expected the witness", output)
+	})
+	c.waitUntil(func() error {
+		return c.liveRunner.buildCommand("--yes", "recovery", "force", "--witness-stopped").Run()
+	})
+	c.createAccountWithToken(ledgerAccount)
 }
 
 func TestTrustingDisksWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {

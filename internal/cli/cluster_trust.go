@@ -55,8 +55,20 @@ further writes, or until 'tessaly recovery accept'. Writes and revocations work 
 	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
 	command.Flags().BoolVar(&request.FromVault, "from-vault", false, "where the vault has more than the disks, wait for 'tessaly recovery approve' and use its state")
 	command.Flags().BoolVar(&request.WithoutVault, "without-vault", false, "continue although no vault copy has been compared with the disks")
-	command.Flags().BoolVar(&request.WitnessStopped, "witness-stopped", false, "continue without an unreachable store that holds a seal, whose process has ended")
+	addWitnessFlag(command, &request.WitnessStopped)
 	return command
+}
+
+func addWitnessFlag(command *cobra.Command, isStopped *bool) {
+	command.Flags().BoolVar(isStopped, "witness-stopped", false, "continue without an unreachable store that holds a seal, whose process has ended")
+}
+
+// describeRequiredStops returns the start of the question that confirms a new epoch.
+func describeRequiredStops(unreachableNodes []string) string {
+	if len(unreachableNodes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The processes of the unreachable nodes %v must be stopped. ", unreachableNodes)
 }
 
 func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientConnInterface, request *tessalyv1.ForceVerificationRequest) error {
@@ -72,8 +84,8 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 	if plan.VaultUnknown && len(plan.Shards) > 0 && !request.WithoutVault {
 		return errors.New("no vault copy has reported to these stores, so an older disk could go unnoticed; nothing changed. Start a copy, or pass --without-vault")
 	}
-	if err := app.confirm(ctx, "Start a new epoch, in quarantine, for %d shards, of which %d are known to lack writes?",
-		len(result.Shards), result.countContradicted()); err != nil {
+	if err := app.confirm(ctx, "%sStart a new epoch, in quarantine, for %d shards, of which %d are known to lack writes?",
+		describeRequiredStops(plan.UnreachableNodes), len(result.Shards), result.countContradicted()); err != nil {
 		return err
 	}
 	request.ValidateOnly = false

@@ -101,6 +101,7 @@ wait for them instead, which loses nothing.`,
 	}
 	command.Flags().StringToStringVar(&request.NewNodes, "new-node", nil, "make a running node a member, as `NAME=NODE_ADDRESS` (repeatable)")
 	command.Flags().BoolVar(&request.WithoutVault, "without-vault", false, "use the surviving replicas alone, although the vault may have a newer state")
+	addWitnessFlag(command, &request.WitnessStopped)
 	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
 	return command
 }
@@ -122,8 +123,8 @@ func runRecoveryStart(ctx context.Context, app *application, request *tessalyv1.
 		}
 		if !isDryRun {
 			request.ValidateOnly, request.ConfirmedShards = false, convertAll(plan.Shards, (*tessalyv1.LostShard).GetShard)
-			if err := app.confirm(ctx, "Abandon the history of shards %v on the lost stores (unreachable now: %s)? Acknowledged writes may be lost.",
-				request.ConfirmedShards, cmp.Or(strings.Join(plan.UnreachableNodes, ", "), "none")); err != nil {
+			if err := app.confirm(ctx, "%sAbandon the history of shards %v on the lost stores (unreachable now: %s)? Acknowledged writes may be lost.",
+				describeRequiredStops(plan.UnreachableNodes), request.ConfirmedShards, cmp.Or(strings.Join(plan.UnreachableNodes, ", "), "none")); err != nil {
 				return err
 			}
 			if _, err := recovery.StartRecovery(ctx, request); err != nil {

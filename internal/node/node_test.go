@@ -181,9 +181,16 @@ func TestDiskFromBeforeTheBootstrapCatchesUp(t *testing.T) {
 func TestRebootDuringOutageWaitsForOperator(t *testing.T) {
 	c := startTestCluster(t)
 	expected := c.issueTokens("first")
-	// The outage begins after b1 has stopped, so b1 has no seal.
+	// b1 reboots on an older copy of its disk.
+	directory, backup := c.loadConfig("b1").DataDirectory, t.TempDir()
 	c.stopNode("b1")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	c.startNode("b1")
+	c.waitForStatus("the restart", clusterStatus.isSettled)
 	c.stopNode("c1")
+	c.stopNode("b1")
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(backup)))
 	require.NoError(t, os.RemoveAll(c.loadConfig("b1").RuntimeDirectory))
 	c.startNode("b1")
 	c.waitForStatus("b1 to name the store that it waits for", func(s clusterStatus) bool {

@@ -92,8 +92,10 @@ type StartRecoveryRequest struct {
 	ValidateOnly bool `protobuf:"varint,4,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
 	// The shards of the plan that the operator saw. The call fails if another shard is lost.
 	ConfirmedShards []uint32 `protobuf:"varint,5,rep,packed,name=confirmed_shards,json=confirmedShards,proto3" json:"confirmed_shards,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The operator has ended the process of each unreachable store that holds a reachable store's seal.
+	WitnessStopped bool `protobuf:"varint,10,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartRecoveryRequest) Reset() {
@@ -159,6 +161,13 @@ func (x *StartRecoveryRequest) GetConfirmedShards() []uint32 {
 		return x.ConfirmedShards
 	}
 	return nil
+}
+
+func (x *StartRecoveryRequest) GetWitnessStopped() bool {
+	if x != nil {
+		return x.WitnessStopped
+	}
+	return false
 }
 
 type RecoveryPlan struct {
@@ -578,14 +587,16 @@ var File_api_tessaly_v1_recovery_proto protoreflect.FileDescriptor
 const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/tessaly/v1/recovery.proto\x12\n" +
-	"tessaly.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x02\n" +
+	"tessaly.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\x02\n" +
 	"\x14StartRecoveryRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12K\n" +
 	"\tnew_nodes\x18\x02 \x03(\v2..tessaly.v1.StartRecoveryRequest.NewNodesEntryR\bnewNodes\x12#\n" +
 	"\rwithout_vault\x18\x03 \x01(\bR\fwithoutVault\x12#\n" +
 	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12)\n" +
-	"\x10confirmed_shards\x18\x05 \x03(\rR\x0fconfirmedShards\x1a;\n" +
+	"\x10confirmed_shards\x18\x05 \x03(\rR\x0fconfirmedShards\x12'\n" +
+	"\x0fwitness_stopped\x18\n" +
+	" \x01(\bR\x0ewitnessStopped\x1a;\n" +
 	"\rNewNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +

@@ -80,23 +80,10 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	if response.VaultUnknown && len(response.Shards) > 0 && !request.WithoutVault {
 		return nil, apierror.New(reasonPrecondition, "no vault copy has reported to the stores, so an older disk could go unnoticed; start a copy, or set without_vault")
 	}
-	if witnessIDs := a.answers.listAbsentWitnesses(response.Groups); len(witnessIDs) > 0 && !request.WitnessStopped {
-		return nil, apierror.New(reasonPrecondition, "the unreachable stores %v hold seals, with which a copy of a disk could resume the abandoned history; "+
-			"reconnect them, or make sure that their processes have ended and set witness_stopped (--witness-stopped)", placement.NameStores(m.options.Topology, witnessIDs))
+	if err := m.requireWitnesses(a.answers, response.Groups); err != nil && !request.WitnessStopped {
+		return nil, err
 	}
 	return response, m.startEpoch(ctx, a, next, "operator", operator, "trusted", response.String())
-}
-
-// listAbsentWitnesses returns the stores that have not answered, and that the seal of a replica of the groups names.
-func (s inventory) listAbsentWitnesses(groups []uint32) (storeIDs []uint64) {
-	for _, answer := range s {
-		for _, group := range groups {
-			if storeID := answer.Replicas[group].GetSealWitnessId(); storeID != 0 && s.findStore(storeID) == nil && !slices.Contains(storeIDs, storeID) {
-				storeIDs = append(storeIDs, storeID)
-			}
-		}
-	}
-	return storeIDs
 }
 
 // compareShard lists who contradicts the newest reachable log of a shard's group.

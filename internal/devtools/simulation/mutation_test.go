@@ -69,11 +69,11 @@ var mutants = []mutant{
 		replace("raft/multiraft/seal.go", "held.isClaimed && held.claimant != header.Incarnation", "false"),
 	},
 	{
-		"a sealed disk resumes without its witness", "sealed-disk", checker.Linearizability,
+		"a sealed disk resumes without its witness", "sealed-first-host", checker.Linearizability,
 		replace("raft/multiraft/evidence.go", "(q.seal == nil ||", "(true ||"),
 	},
 	{
-		"a sealed disk continues another copy's incarnation", "sealed-disk", checker.Linearizability,
+		"a sealed disk continues another copy's incarnation", "sealed-backup", checker.Linearizability,
 		replace("raft/multiraft/mark.go", "advanceUnusedIncarnation(stored)", "stored"),
 	},
 	{

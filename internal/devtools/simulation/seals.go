@@ -47,10 +47,18 @@ func (r *run) requireServiceWithout(zone string) bool {
 	})
 }
 
+// restartTwoZones stops every store in turn, and reports whether any two zones serve after their restart.
+func (r *run) restartTwoZones() bool {
+	defer r.takeDown(shuffle(filter(r.servers, (*server).isStore)), func(store *server) { store.stopWithin(recoveryBound) })()
+	absent := pick(zones)
+	r.startServers(r.selectOthers(r.selectStores(absent))...)
+	return r.requireServiceWithout(absent)
+}
+
 // rebootDuringOutage reports whether two zones serve after each orderly reboot of one of their stores. The cluster must have no
 // spare store, because a move would void a seal.
 func (r *run) rebootDuringOutage() bool {
-	if !r.waitForRecovery() {
+	if !r.waitForRecovery() || hasChance(30) && (!r.restartTwoZones() || !r.waitForRecovery()) {
 		return false
 	}
 	absent := pick(zones)
@@ -67,8 +75,13 @@ func (r *run) rebootDuringOutage() bool {
 	return true
 }
 
+// buildSealFault returns the fault that runs reuseSeal with one of the variants.
+func buildSealFault(variants ...string) func(*run, *server) func() {
+	return func(r *run, target *server) func() { return r.reuseSeal(target, pick(variants)) }
+}
+
 // reuseSeal lets a store seal its disk, start again and commit. It or its witness then returns on a disk from the time of the seal.
-func (r *run) reuseSeal(target *server) func() {
+func (r *run) reuseSeal(target *server, variant string) func() {
 	if !r.claimDiskLoss() {
 		return doNothing
 	}
@@ -78,8 +91,7 @@ func (r *run) reuseSeal(target *server) func() {
 	absentZone, witnessZone := others[0], others[1]
 	sealed, witnesses := pick(r.selectStores(target.Zone)), r.selectStores(witnessZone)
 	endOutage := r.startOutage(r.selectStores(absentZone))
-	older, variant := []*server{sealed}, pick([]string{"unchanged", "backup", "first-host", "crash", "witness-restart", "witness-rollback", "drain"})
-	restoreBackup := sealed.Disk.TakeSnapshot()
+	older, restoreBackup := []*server{sealed}, sealed.Disk.TakeSnapshot()
 	if pauseBriefly(); variant == "backup" {
 		// The backup then catches up in fewer frames than the sealed disk has written, so its high-water mark stays lower.
 		time.Sleep(3 * outageTime)

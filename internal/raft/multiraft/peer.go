@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,6 +35,8 @@ type peer struct {
 	incomingStreamCount atomic.Int32
 	// wasConnected is set if there was such a call at the last tick.
 	wasConnected atomic.Bool
+	// stopTime is set from the peer's orderly stop until it verifies its disk.
+	stopTime atomic.Pointer[time.Time]
 	// pendingAcknowledgementCount counts the running log writes whose acknowledgement the peer waits for.
 	pendingAcknowledgementCount atomic.Int32
 	// isInspecting is set while an InspectReplicas call to the peer is running.

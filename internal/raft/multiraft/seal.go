@@ -26,16 +26,29 @@ import (
 // therefore logs any configuration change, after which a verification might not ask it. A new epoch does not ask it either, so
 // an operator who starts one without the witness must end that process.
 
-// sealTimeout bounds the wait for a peer during a stop. A peer that has not answered by then counts as down.
-const sealTimeout = 1500 * time.Millisecond
+const (
+	// sealTimeout bounds the wait for a peer during a stop. A peer that has not answered by then counts as down.
+	sealTimeout = 1500 * time.Millisecond
+	// clusterStopDuration is how long after a peer's orderly stop this store's own counts as part of a stop of the whole cluster.
+	// That leaves no seal, so any two voters can resume within their boots.
+	clusterStopDuration = 5 * time.Minute
+	// maxSealAge exceeds a reboot. It limits the time in which a witness that has missed a recovery can confirm a seal.
+	maxSealAge = 20 * time.Minute
+)
 
 // heldSeal is the witness's side of a seal.
 type heldSeal struct {
 	nonce              uint64
 	configurationIndex uint64
+	depositTime        time.Time
 	// claimant is the incarnation that has first asked for a report, if isClaimed is set.
 	claimant  uint64
 	isClaimed bool
+}
+
+// isExpired uses both clocks, because a paused machine's monotonic one can stop.
+func (s *heldSeal) isExpired() bool {
+	return max(time.Since(s.depositTime), time.Since(s.depositTime.Round(0))) > maxSealAge
 }
 
 // canShareSeal reports whether no configuration change is in progress, and none can commit without this store or peerID. It
@@ -52,7 +65,7 @@ func (r *Replica) getConfigurationIndex() uint64 {
 	return max(r.record.AppliedVoters.GetIndex(), r.snapshotReceiver.restoredIndex)
 }
 
-// sealReplicas seals each stopped replica of which a voter is down. The others get no seal, so that they can resume within
+// sealReplicas seals each stopped replica of which a voter has failed. The others get no seal, so that they can resume within
 // this boot with any one voter.
 func (h *Host) sealReplicas(replicas []*Replica) error {
 	if err := h.log.WaitDurable(); err != nil {
@@ -62,24 +75,34 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 	groupsByPeer, peersByGroup := map[uint64][]uint32{}, map[uint32][]uint64{}
 	for _, r := range replicas {
 		r.mutex.Lock()
-		for _, storeID := range r.configuration.Voters {
-			if !r.isSelf(storeID) && r.isIntactIn(incarnation) && r.canShareSeal(storeID) {
-				groupsByPeer[storeID], peersByGroup[r.group] = append(groupsByPeer[storeID], r.group), append(peersByGroup[r.group], storeID)
+		for _, storeID := range slices.DeleteFunc(r.configuration.listVoters(), r.isSelf) {
+			// A call without groups still announces the stop.
+			groups := groupsByPeer[storeID]
+			if r.isIntactIn(incarnation) && r.canShareSeal(storeID) {
+				groups, peersByGroup[r.group] = append(groups, r.group), append(peersByGroup[r.group], storeID)
 			}
+			groupsByPeer[storeID] = groups
 		}
 		r.mutex.Unlock()
 	}
 	responses := h.depositSeals(groupsByPeer, nonce)
+	hasFailed := func(storeID uint64) bool {
+		stopTime := h.getPeer(storeID).stopTime.Load()
+		return responses[storeID] == nil && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
+	}
+	witnessIDs := map[*Replica]uint64{}
+	for _, r := range replicas {
+		for _, storeID := range peersByGroup[r.group] {
+			if slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) && slices.ContainsFunc(peersByGroup[r.group], hasFailed) {
+				witnessIDs[r] = storeID
+			}
+		}
+	}
 	// A crash can fall between a frame and its mark. The nonce follows in a later frame, so that a copy of the disk from before
 	// the seal cannot resume on that mark.
 	for _, loggedNonce := range []uint64{0, nonce} {
-		for _, r := range replicas {
-			peerIDs := peersByGroup[r.group]
-			index := slices.IndexFunc(peerIDs, func(storeID uint64) bool { return slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) })
-			if index < 0 || !slices.ContainsFunc(peerIDs, func(storeID uint64) bool { return responses[storeID] == nil }) {
-				continue
-			}
-			if err := r.storeSeal(&nodepb.Seal{WitnessStoreId: peerIDs[index], Incarnation: incarnation, Term: r.log.HardState().Term, Nonce: loggedNonce}); err != nil {
+		for r, witnessID := range witnessIDs {
+			if err := r.storeSeal(&nodepb.Seal{WitnessStoreId: witnessID, Incarnation: incarnation, Term: r.log.HardState().Term, Nonce: loggedNonce}); err != nil {
 				return err
 			}
 		}
@@ -134,6 +157,7 @@ func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRe
 	if err := h.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
+	h.getPeer(request.Header.FromStoreId).stopTime.Store(new(time.Now()))
 	if h.isStalled(h.health.Load()) {
 		return nil, status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", h.options.StoreID)
 	}
@@ -154,7 +178,7 @@ func (r *Replica) holdSeal(header *nodepb.RaftHeader, nonce uint64) bool {
 	if r.node == nil || !r.canShareSeal(header.FromStoreId) || r.host.checkIncarnation(header) != nil {
 		return false
 	}
-	r.heldSeals[header.FromStoreId] = &heldSeal{nonce: nonce, configurationIndex: r.getConfigurationIndex()}
+	r.heldSeals[header.FromStoreId] = &heldSeal{nonce: nonce, configurationIndex: r.getConfigurationIndex(), depositTime: time.Now()}
 	return true
 }
 
@@ -167,7 +191,7 @@ func (r *Replica) claimSeal(header *nodepb.RaftHeader) uint64 {
 	if held == nil {
 		return 0
 	}
-	if r.node == nil || held.isClaimed && held.claimant != header.Incarnation ||
+	if r.node == nil || held.isExpired() || held.isClaimed && held.claimant != header.Incarnation ||
 		!r.canShareSeal(header.FromStoreId) || held.configurationIndex != r.getConfigurationIndex() {
 		delete(r.heldSeals, header.FromStoreId)
 		return 0

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -50,6 +51,43 @@ func TestOrderlyStopAmongRunningVotersLeavesNoSeal(t *testing.T) {
 		c.stores[2].start()
 		c.waitForConvergence(testGroup, 2, remainingID)
 	}
+}
+
+func TestAnyTwoVotersResumeAfterAllHaveStoppedInTurn(t *testing.T) {
+	t.Parallel()
+	for _, restartedIDs := range [][]uint64{{1, 2}, {1, 3}, {2, 3}} {
+		c := startGroup(t, 3, nil)
+		for storeID := range uint64(3) {
+			c.stores[storeID+1].shutDownInOrder()
+		}
+		for _, storeID := range restartedIDs {
+			c.stores[storeID].start()
+		}
+		c.waitForConvergence(testGroup, restartedIDs...)
+	}
+}
+
+func TestVoterThatStoppedLongAgoCountsAsFailed(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.stores[1].shutDownInOrder()
+	c.stores[2].host.getPeer(1).stopTime.Store(new(time.Now().Add(-clusterStopDuration)))
+	c.stores[2].shutDownInOrder()
+	c.stores[2].bootCount++
+	c.stores[2].start()
+	c.waitForConvergence(testGroup, 2, 3)
+}
+
+func TestWitnessDropsAnOldSeal(t *testing.T) {
+	t.Parallel()
+	c := sealStore2(t, 3)
+	witness := c.stores[3].getReplica()
+	witness.mutex.Lock()
+	witness.heldSeals[2].depositTime = time.Now().Add(-maxSealAge)
+	witness.mutex.Unlock()
+	c.stores[2].bootCount++
+	c.stores[2].start()
+	c.requireWaitingForStore1()
 }
 
 func TestCopyOfASealedDiskCannotUseTheSealAgain(t *testing.T) {

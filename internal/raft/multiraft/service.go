@@ -184,6 +184,7 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	if err := s.host.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
+	s.host.getPeer(request.Header.FromStoreId).stopTime.Store(nil)
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)
