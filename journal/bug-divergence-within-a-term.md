@@ -10,6 +10,6 @@
 
 **Other options.** The first attempt started the append at the preceding proposal instead. A rejection then named another index than Raft had asked about, Raft dropped it as stale, and no learner caught up. The second acknowledged an empty append below the commit index, which the test with a shorter log found; that is now rejected.
 
-**Tests.** `TestDivergenceWithinOneTermStopsTheReplica`, with a shorter log, a longer one, and a later term. The simulation has no such fault, because it loses acknowledged writes by construction.
+**Tests.** `TestDivergenceWithinOneTermStopsTheReplica`, with a shorter log, a longer one, and a later term. The simulation's fault `divergence` loses acknowledged writes by construction, so it follows the last recorded request. Its first seed fails without the comparison.
 
 **Cost.** One entry is read on each side per follower and term. An entry that either side has truncated cannot be compared; the hash chain then finds the difference when the next proposal is applied.

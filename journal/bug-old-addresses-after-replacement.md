@@ -8,7 +8,6 @@ c1 was down while a1 and b1 were replaced. The topology spread only in the answe
 
 A store now sends its topology to a store whose probe answer is still behind one interval later. It uses the existing `ReplaceTopology` call, so older versions accept it.
 The receiver's store ID must be in that topology. Otherwise a forgotten machine could overwrite a new cluster that has the same names and CA.
-A node that is only a gateway has no store ID, so its `[peers]` must still keep a node that runs; the guide says so.
 
 Test: `TestStoreRejoinsAfterAllOfItsPeersWereReplaced`. Cost: one call per probe to a store that is behind.
 
@@ -33,5 +32,11 @@ The vault keeps this in memory only, so a vault node that restarts with the old 
 
 Test: `TestOnlyAConfiguredAddressThatWasAdvertisedFollowsAChange`, a unit test; the finder's scenario on processes passes too. Cost: every second attempt to connect goes to the old address.
 
+## Empty disks and uneven lists
+
 An independent model-run test of the fix found two more cases. A store whose peers were all replaced does not rejoin with an empty disk, and a rebuild is refused if only the gateways' `[peers]` gain the new node.
-The guide now has the operator update every node's list. That procedure was not run again.
+
+The metadata leader now probes one member after another, and sends the topology to one that has none, and to a gateway with an earlier one. It has a quorum, so it is no forgotten machine.
+The decider now comes from the nodes that every member lists directly or through others. That set is the only strongly connected component without an outgoing entry, so calls with a common member still agree.
+
+Tests: `TestNodeWithoutPeersRejoinsWithAnEmptyDirectory`, `TestNodesWithUnevenPeersHaveADecider`, and `TestCallsWithACommonMemberSelectOneDecider`, which tries every set of lists of four nodes. Both of the finder's scenarios pass. Cost: two probes a second.

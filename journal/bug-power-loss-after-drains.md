@@ -10,6 +10,6 @@
 
 **Other options.** Waiting for all new voters needs no pre-vote field, but one stalled disk would then block every drain. Letting deleted replicas vote does not help once their machines are gone.
 
-**Tests.** `TestNewVotersElectALeaderAfterARestartWithoutTheOldOnes`, `TestVoterWithTheLongestLogLearnsTheConfigurationFromAPreVote`, `TestVotersAreNotDurableBeforeTheirRecordIs` and `TestEarlierVoterStaysUntilAMajorityHasRecordedTheChange`. `TestPowerLossAfterTwoDrainsNeedsNoOperator` runs it on processes, where it races with the shard's next entry and can pass without the fix. Without the fix, the simulation's fault `drain-power-loss` failed 5 of 32 seeds. A shard that release 3c33107 had left without a leader served 2 s after the upgrade.
+**Tests.** `TestNewVotersElectALeaderAfterARestartWithoutTheOldOnes`, `TestVoterWithTheLongestLogLearnsTheConfigurationFromAPreVote`, `TestVotersAreNotDurableBeforeTheirRecordIs` and `TestEarlierVoterStaysUntilAMajorityHasRecordedTheChange`. `TestPowerLossAfterTwoDrainsNeedsNoOperator` runs it on processes. It first waited for the deletion, by when the shard's next idle entry had often stored the commit index. It now stops the nodes as soon as the new voters have applied the change, and failed 5 of 6 runs without the first part of the fix. Without the fix, the simulation's fault `drain-power-loss` failed 5 of 32 seeds. A shard that release 3c33107 had left without a leader served 2 s after the upgrade.
 
 **Cost.** A deletion waits for one more fsync and probe.

@@ -13,3 +13,6 @@
 **Tests.** `TestRepeatedRebootsDoNotMakeAnIntactDiskOlder` and `TestEvidenceOfAnOlderDiskSurvivesReboots`.
 
 **Cost.** One fsync at the first start after a boot.
+
+**The quarantine remains.** The finder expected tokens to be valid right after `trust-disk`. The plan no longer names the disk as older, but the command [always quarantines](bug-trusted-disk-without-quarantine.md).
+It cannot safely do otherwise after a crash: a1 sees the same if b1 and c1 had committed a revocation while it was cut off, and b1 returned on a copy from before. Orderly reboots during an outage [need no command](bug-two-zones-do-not-serve.md).

@@ -14,4 +14,4 @@ An independent model-run test of the first fix found three more ways to a gap. I
 
 **Tests.** `TestStoreWithTheOnlyUnarchivedLogIsNotRemoved` on processes, and `TestStoreThatMayHaveTheOnlyUnarchivedLogIsNotRemoved` and `TestUnverifiedReplicaReportsItsDurableCommitIndex`.
 
-**Cost.** One probe of every store, of at most 1 s. A dead store cannot be removed while an expected vault is behind the voters' logs.
+**Cost.** One probe of every store, of at most 1 s. A dead store cannot be removed while an expected vault is behind the voters' logs, unless a forced recovery has given it up.

@@ -12,4 +12,17 @@
 
 **Tests.** `TestReplacedMachineDoesNotEvictItsReplacement` on processes, with the old disk and an empty one, and `TestFormerStoreIsAdmittedOnlyByARecovery`. Without the fix, the simulation's fault `replaced-machine` failed 19 of 20 seeds. A cluster that release 3c33107 had left without a quorum served again after the upgrade and a forced recovery.
 
-**Cost.** A store that has once joined with an empty directory cannot go back to its earlier one. A registration waits up to 1 s for the probe. An old machine with an empty disk still takes the name if it boots while its replacement is down, because that is what a replacement looks like.
+**Cost.** A store that has once joined with an empty directory cannot go back to its earlier one. A registration waits up to 1 s for the probe.
+
+## An empty disk while the replacement is down
+
+No process answered at the member's address, so the old machine took the name, although nobody could reach it, and the intact replacement was refused from then on.
+A new data directory must now itself answer at the address that the metadata leader will dial. Without an entry in `[peers]` that is the one that it advertises, so the topology also lists the addresses of replaced machines, and refuses those.
+An empty machine that answers at the member's current address is the documented replacement of a disk, and nothing can tell it from one.
+
+Tests: `TestEmptyReplacedMachineDoesNotEvictAReplacementThatIsDown` and `TestEmptyMachineAtAFormerAddressDoesNotTakeTheName`. Cost: a replacement at another address joins only after the stores' `[peers]` entries for it are corrected.
+
+## `trust-disk` admitted a former directory
+
+An independent model-run test booted c1 from its replaced disk, and trusted the other two. The command admitted every store that answered, which evicted c1's current disk. It now admits a former store only if that has a shard's newest log
+or is needed as the second voter. Test: `TestTrustedDisksAdmitAFormerStoreOnlyIfItIsNeeded`.

@@ -1,26 +1,71 @@
 # A shard stops although two zones run
 
-State: **open**. No fix was attempted.
+State: fixed for an orderly reboot during an outage and for a missed bootstrap. **Open** for a crash and four other orders of events, each of which looks like an older disk.
 
-Seen in the project's fault tests, and by an independent model-run test. In each case on processes, checks are refused until the third store returns, and are right afterwards.
+**Found by** the project's fault tests, and an independent model-run test. Below, A reboots, B keeps running and C is down.
 
-| Case | Test |
+**How it showed.** Checks and writes were refused until C returned.
+
+**Cause.** A replica without a mark of its incarnation may be on an older disk, so it waited for every other voter. A reboot clears the mark, and a new replica had
+never been verified. B cannot tell "A rebooted" from "A committed with C while I was cut off, and returned on an older disk". So A and B may resume only if A could not start without B.
+
+## Fix
+
+**Missed bootstrap.** The incarnation that created the store ID has lost nothing while its mark holds, so a bootstrapped replica resumes in it on one reply. An empty Raft log
+is not enough, since a store can lose `raft/` and keep its ID.
+
+**Seal.** A store that stops in order while a voter has failed deposits a nonce with the remaining one, the witness, and then logs it. The witness returns the nonce only to the first incarnation that asks.
+
+| Threat | Rule |
 |---|---|
-| c1 is down, and a1 reboots, after SIGTERM or after a crash | `TestRebootWhileAZoneIsDownNeedsNoOperator` |
-| c1 stops during the bootstrap, before it has verified its replicas, and returns while a1 is down | `TestVoterThatMissedTheBootstrapServesWithOnePeer` |
+| A copy of the sealed disk; a crash just after the witness's reply | Every start without the mark draws another incarnation, and a second claimant voids the seal. |
+| A restarts within its boot, with C alone, and later returns to the sealed copy | A sealed replica needs the witness's reply even with its mark. |
+| A crash between the seal's frame and the mark | The witness is logged one frame before the nonce. |
+| The witness restarts, is rolled back or runs an earlier release | It keeps the nonce only in memory. An earlier release accepts none. |
+| A membership change takes the witness out of later verifications | The two form a quorum, so the witness logs the change, which voids the seal. |
+| A recovery starts an epoch without the witness | Both commands refuse without `--witness-stopped`. A seal also ends after 20 minutes on either clock, and when the witness retires its replica. |
 
-Without the reboot, or with c1 verified first, the same tests get their answers. A first version of the second test paused c1 before it had the topology.
-a1 and b1 then elected no leader at all, because their own verification needs c1's reply.
+An independent model-run test of the first version (8df0148) found three faults that 1,500 simulated seeds had not:
 
-## Cause
+- A booted from a backup, which claimed the seal and committed with C. The sealed disk, mounted in the same boot, took that incarnation from the mark, and a revocation was lost for good.
+  A disk now continues only an incarnation that it has logged itself.
+- A seal survived `trust-disk` and `recovery force`; see the last row above.
+- After SIGTERM of C, A and B in turn, A and C no longer resumed. A stopping store now tells its peers, and for 5 minutes they leave no seal on its account.
 
-A replica without a mark of its incarnation may be on an older disk, so it waits for a report from every other voter (`internal/raft/multiraft/evidence.go`).
-A reboot clears the mark. b1 cannot tell "a1 rebooted" from "a1 committed with c1, and returned on an older disk".
+**Rejected.** Two witnesses: each would confirm a seal that was used with the other. Releasing a sealed replica once its witness has left the topology: the witness may have been drained after A ran on another host, and C knows of neither.
 
-## Planned fix
+## The attempt for a crash
 
-- A store that stops in order writes a random seal as its last frame and leaves it with one peer, which honors it once.
-- The incarnation that created the data directory needs only one reply.
-- For a crash, a1 would have to promise b1 beforehand to commit nothing without it for some minutes. That delays writes in another order of failures, and assumes clock rates.
+Commit 35b0224 lets A promise B, while C is silent, to exchange no message with C until D after their last contact. B confirms that within 3/4 D on its monotonic clock, and A then copies B's log. D was 3 s in the simulation.
 
-The fault tests that wait for verified voters before a second fault still do so.
+| Scenario | Result |
+|---|---|
+| A or B loses power while C is down | 20 of 20 seeds serve. |
+| B is paused and cut off. After D, A commits with C. C fails, A reboots on a disk from before, and B resumes. | 20 of 20 are safe. |
+| The same, and B's clocks stop during the pause | **12 of 20 fail**, with lost acknowledged writes or histories without a linearization. |
+| No expiry, and so no clock; only partitions, kills and pauses | **19 of 30 fail** availability: if B fails as C returns, A and C wait for B. |
+
+Adding A's wall clock would only require a second wrong clock, and a restored machine often starts with the time of its snapshot. The next commit removed the attempt.
+
+## What cannot be fixed
+
+In each row, the stores that run have the same disks, memory and messages in both histories.
+
+| They wait although | Because it looks like |
+|---|---|
+| A crashed, and has its current disk. | B was cut off, A and C committed as they must, and A returned on an older disk. |
+| C failed during A's reboot, or had stopped in order less than 5 minutes before it. | A restarted within its boot while B was cut off, committed with C as it must, and then booted from a copy. Sealing at every stop would move the wait to those far more common restarts. |
+| B restarted during A's reboot. | Not the same history: B's disk could record the seal. But its mark cannot see a run on another host, and only A, the store in question, is there to vouch for it. Not built. |
+| A has a seal and its mark, C is back, and B is down. **This served before.** | B is only cut off. If A went on with C, B would later confirm a copy of the sealed disk. |
+| A missed the bootstrap and has rebooted. | A resumed with C, committed, and returned on a disk from before the bootstrap. |
+
+One wrong answer is new. A stops with a seal, B is cut off and keeps running, and the operator trusts a *backup* of A, which has no seal, together with C. Within 20 minutes of the stop, C fails, A boots from
+the sealed disk, and A and B reach each other but no node or vault copy that knows of the epoch. They serve the abandoned history. To both that is an orderly reboot during C's outage, and neither store of the recovery knew of the seal.
+Both recovery commands therefore say that the unreachable stores must be stopped.
+
+## Tests
+
+On processes: `TestOrderlyRebootWhileAZoneIsDownNeedsNoOperator`, `TestVoterThatMissedTheBootstrapServesWithOnePeer`, `TestTwoStoresServeAfterAllHaveStoppedInTurn` and the two of `--witness-stopped`.
+`TestRebootWhileAZoneIsDownNeedsNoOperator` and `TestWitnessThatMissedARecoveryConfirmsNoSeal` are expected to fail. `multiraft/seal_test.go` has the threats. The simulation has six new faults, and a mutant for four of the rules; it cannot run an earlier release.
+
+**Cost.** The fourth row above. A stop takes one round trip more, up to 1.5 s while a voter is cut off, and two fsyncs if it seals.

@@ -91,7 +91,12 @@ because `select` adds and removes its timers in the order of the channels' addre
 
 ## Seeds after the correctness fixes
 
-About 4,500 seeds from 700000 ran at 3420516, and three failed. None lost a write or gave a wrong answer. Two [needed a forced recovery](bug-trust-reported-false-success.md) that the simulated operator lacks.
+About 4,500 seeds from 700000 ran at 3420516, and three failed. None lost a write or gave a wrong answer.
 
-Seed 703527 stops at 7 s of virtual time, also in a replay. One goroutine was in gRPC's retry loop for a new stream, called by a gateway's report of its index usage, while about 100 others were runnable. That loop has no
-wait, and the simulator has no preemption, so this is probably not possible on real processes. It was not confirmed or fixed.
+In 700790 and 701906, a shard moved between the two stores of the zone that was then rolled back, so two of its disks were older, and the new voter had no state. `trust-disk` rightly refused that shard and asked for the absent store;
+the scenario wrongly required service without it. In exactly that case the operator now starts the store, and all three zones must serve without any loss.
+
+In 703527, one goroutine spun in gRPC's retry loop for a new stream, which ends once the broken connection's reader has run. That seed had no yields, and the simulator had no preemption. A goroutine now yields after 20,000 mutex acquisitions.
+With only that change, the seed at 3420516 has the same log up to that point, and passes.
+
+A disk may be rolled back during another store's verification again. Nothing may be lost then; the operator runs `trust-disk` only if a voter reports that it waits for the removed entries.
