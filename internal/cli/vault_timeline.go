@@ -157,13 +157,10 @@ func queryNewestCopy[Answer interface{ GetArchivedThrough() *timestamppb.Timesta
 	}
 	isNewestComplete := false
 	for index, result := range callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (rankedAnswer, error) {
-		status, err := vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, new(vaultv1.GetStatusRequest))
-		if err != nil {
-			return rankedAnswer{}, err
-		}
+		status, statusErr := vaultv1.NewVaultServiceClient(connection).GetStatus(ctx, new(vaultv1.GetStatusRequest))
 		answer, err := query(ctx, vaultv1.NewAuditServiceClient(connection))
 		// A gap without an end is lag, which the answer reports.
-		return rankedAnswer{answer, !slices.ContainsFunc(status.GetGaps(), func(gap *vaultv1.Gap) bool { return !gap.GetPermanent() && gap.GetEnd() != nil })}, err
+		return rankedAnswer{answer, statusErr == nil && !slices.ContainsFunc(status.GetGaps(), func(gap *vaultv1.Gap) bool { return !gap.GetPermanent() && gap.GetEnd() != nil })}, err
 	}) {
 		isBetter := result.value.isComplete
 		lead := result.value.answer.GetArchivedThrough().AsTime().Sub(newest.value.GetArchivedThrough().AsTime())

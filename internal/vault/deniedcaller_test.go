@@ -10,6 +10,7 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/vault"
 )
 
 func TestRejectedCertificateIsAlwaysReportedByItsAlert(t *testing.T) {
@@ -18,7 +19,11 @@ func TestRejectedCertificateIsAlwaysReportedByItsAlert(t *testing.T) {
 	h.waitUntilArchived("a1")
 	rejected := h.certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "a"})
 	for range 300 {
-		_, err := vaultv1.NewVaultServiceClient(h.dial(rejected, "a1")).GetStatus(t.Context(), new(vaultv1.GetStatusRequest))
+		connection, err := vault.Dial(rejected, "a1", h.configs["a1"].Listen.GRPCAddress)
+		require.NoError(t, err)
+		_, err = vaultv1.NewVaultServiceClient(connection).GetStatus(t.Context(), new(vaultv1.GetStatusRequest))
+		// An open connection would keep repeating its handshake.
+		require.NoError(t, connection.Close())
 		require.Error(t, err)
 		require.NotRegexp(t, "broken pipe|connection reset|closed network", err.Error())
 	}
