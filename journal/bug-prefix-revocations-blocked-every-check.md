@@ -8,6 +8,8 @@
 
 **Fix.** Such a change is also listed under a hash of its prefix. With more than 32 of them, a check looks up each prefix of its account's name instead, so its work is bounded by that name's length.
 
+The first version passed its tests and failed the finder's script: a wrapper of waiting checks hid the new optional method, and the test's checks had a lease and never waited.
+
 Rejected: the finder's suggestion to compare the strings beyond the bound. That is cheaper than a look-up, but still waiters times changes under the shard's lock.
 
 **Tests.** `TestUnreleasedPrefixRevocationsBlockOnlyTheirOwnChecksWithoutALeader`, on processes, and `TestManyUnrelatedChangesOfOneKeyBlockNoQuery`, which also counts the comparisons.

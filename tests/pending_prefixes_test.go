@@ -51,7 +51,9 @@ func TestUnreleasedPrefixRevocationsBlockOnlyTheirOwnChecksWithoutALeader(t *tes
 
 	for _, gateway := range survivors {
 		c.waitForProblem(gateway, "cannot prove that it is fresh")
-		registryClient := c.openGatewayClient(gateway)
+		registryClient := c.openClient(func(options *client.Options) {
+			options.Endpoints, options.OmitSendTime = []client.Endpoint{{Address: c.getNode(gateway).GRPCAddress}}, true
+		})
 		require.True(t, c.checkUntilAnswered(registryClient, unrelated.Token).Valid)
 		require.True(t, c.checkUntilAnswered(registryClient, importedSecret).Valid)
 		_, err := sendCheck(c.ctx, c.dialGateway(gateway), covered.Token)

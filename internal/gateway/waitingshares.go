@@ -1,12 +1,25 @@
 package gateway
 
-import "github.com/tessaly/registry/internal/core/registry"
+import (
+	"iter"
+
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
+)
 
 // countedQuery holds one of its principal's waiting slots of a shard until it has a result.
 type countedQuery struct {
 	query
 	shard     *shard
 	principal string
+}
+
+// ListSubkeys implements freshness.SubkeyQuery.
+func (q *countedQuery) ListSubkeys(key freshness.Key) iter.Seq[freshness.Key] {
+	if divided, ok := q.query.(freshness.SubkeyQuery); ok {
+		return divided.ListSubkeys(key)
+	}
+	return nil
 }
 
 // Answer implements freshness.Query.
