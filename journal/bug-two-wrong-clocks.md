@@ -17,7 +17,7 @@ The time was the median of the zones, which forgets that all three agreed a mome
 ## Fix
 
 **The agreed time.** Each node keeps the last time on which three zones agreed, on its monotonic clock, and stores report theirs in probes. While the median is within 200 ms of it, the dissenter is the clock that moved, and nothing changes.
-Otherwise the bounds span every clock, and checks, reads and rotations refuse the tokens that expire between them. Commit times and the sweep take the lower bound, so two fast clocks no longer move either.
+Otherwise the bounds span every clock, and checks, reads and rotations refuse the tokens that expire between them. The sweep takes the lower bound, and commit times the agreed time, so two stepped clocks move neither.
 
 - Following the agreed time instead of spanning would be wrong if all three clocks were wrong and two have just been corrected.
 - The agreed time follows the median by at most 200 parts per million while a zone dissents. Taking each median that is near it would let two clocks walk away in steps of 50 ms.
@@ -28,6 +28,15 @@ Otherwise the bounds span every clock, and checks, reads and rotations refuse th
 **Restores.** An entry records the span if it exceeds 1 s. The vault signs a `clock_mismatch` if its receipt time is that late too, so two fast clocks cost no history while the vault keeps up.
 Stores also report their time in `DescribeFeed`, and that round trip tells lag from a slow clock. It opens a mismatch if the stores have no agreed time, and keeps one open that a step of all three zones has opened.
 It opens none against three agreeing zones: one fast vault clock would then refuse restores.
+
+## Regressions of the first version
+
+Independent model-run tests of the fix found these, each after a reboot of every store.
+
+| Finding | Cause and fix |
+|---|---|
+| One slow clock set every commit time. Tokens were issued already expired, and a restore was wrong by a second or refused. | Writes took the lower bound of the span. They now take the most likely time. `TestOneSlowClockWithoutAnAgreedTimeSetsNoCommitTime` |
+| With two slow clocks, an expired token became valid when the third zone failed. | An outvoted reading was dropped with its node. It now stays while the time is disputed, and the saved time widens the bounds too. |
 
 ## What cannot be fixed
 
@@ -46,5 +55,5 @@ are now rightly reported as a day early, so it accepts the commit times. `TestAg
 
 ## Cost
 
-One field in a probe, and two small files written once a minute. Correcting two zones while the third is down leaves a span until it returns. A token that a gateway generates during a span gets its expiry from the lower bound, so it may be unavailable at once.
+One field in a probe, and two small files written once a minute. Correcting two zones while the third is down leaves a span until it returns. What the vault receives late during a span is a `clock_mismatch`, even if it was right.
 Earlier releases ignore the new fields; their vault does not see the marks.

@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +12,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
@@ -67,13 +67,12 @@ func TestTokenThatExpiresUnderTwoSlowClocksIsNotRotated(t *testing.T) {
 	for _, name := range c.listGateways() {
 		c.waitForProblem(name, "do not establish the time")
 	}
-	// Commit times now stand still, before the expiry unless the machine is slow.
 	time.Sleep(time.Until(subject.CommitTime.Add(5 * time.Second)))
 
 	// Without a TTL the gateway would read the token first, and refuse that.
 	request := &tessalyv1.RotateTokenRequest{TokenId: subject.TokenID, Ttl: durationpb.New(day)}
 	_, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).RotateToken(c.ctx, request)
-	require.Regexp(t, "may have expired|reason=EXPIRED", fmt.Sprint(err))
+	require.ErrorContains(t, err, "may have expired")
 	c.requireValid(longLived.Token)
 	c.commitWrite(client.RevokeToken{TokenID: longLived.TokenID})
 	c.requireInvalid(longLived.Token, reasonRevoked)
@@ -123,13 +122,45 @@ func TestOneWrongClockRefusesNothingAfterEveryNodeRestarts(t *testing.T) {
 	}
 }
 
+func TestOneSlowClockWithoutAnAgreedTimeSetsNoCommitTime(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: versionedAccount})
+	require.NoError(t, c.KillNodes(c.listGateways()...))
+	for _, name := range c.listGateways() {
+		require.NoError(t, c.ClearRuntimeDirectory(name))
+		require.NoError(t, os.RemoveAll(filepath.Join(c.getNode(name).DataDirectory, "agreed-time")))
+	}
+	require.NoError(t, c.SetStartClockOffset("c1", -day))
+	c.startNodes(c.listGateways()...)
+	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	for _, name := range c.listGateways() {
+		c.waitForProblem(name, "do not establish the time")
+	}
+
+	for _, name := range c.listGateways() {
+		service := tessalyv1.NewRegistryServiceClient(c.dialGateway(name))
+		// Until a node has reached both other zones, it has no median.
+		c.waitUntil(func() error {
+			startTime := time.Now()
+			issued, err := service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: versionedAccount})
+			if err != nil {
+				return err
+			}
+			commitTime := issued.GetCommitTime().AsTime()
+			response, err := sendCheck(c.ctx, c.dialGateway(name), issued.GetToken())
+			return expectTrue(response.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_VALID && commitTime.After(startTime.Add(-clock.MaxSkew)),
+				"commit_time=%s response=%v error=%v, expected a valid token from after %s", commitTime, response, err, startTime)
+		})
+	}
+}
+
 func TestRestoreUnderTwoWrongClocksIsExactOrRefused(t *testing.T) {
 	t.Parallel()
 	// The vault tolerates 2 s.
 	const offset, expected = 4 * time.Second, "at the target"
 	writeUnderSlowClocks := func(c *restoreCluster) time.Time {
 		c.stepClocksOfTwoZones(-offset)
-		// Commit times stand still until the clocks have reached them again, and the vault refuses that interval.
+		// If all three step, commit times stand still until the clocks have reached them again, and the vault refuses that interval.
 		resumeTime := time.Now().Add(time.Second)
 		c.waitUntil(func() error {
 			commitTime := c.writeVersion(expected).CommitTime

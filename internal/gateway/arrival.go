@@ -70,7 +70,7 @@ func (t *shardCommitTimes) replaceTime(shard uint32, commitTime int64, isOutdate
 type writeArrival struct {
 	// attemptTime is the caller's, or zero.
 	attemptTime int64
-	// clockTime and latestClockTime are the earliest and the latest time that the clocks allow.
+	// clockTime and latestClockTime are the most likely and the latest time that the clocks allow.
 	clockTime, latestClockTime int64
 	commitTimes                *commitTimeList
 	monotonicTime              time.Time
@@ -89,7 +89,7 @@ type writeClock struct {
 
 // stampWrite must precede every wait of the write.
 func (g *Gateway) stampWrite(attemptTime int64) writeArrival {
-	now := g.majorityTime.Read()
+	now := g.majorityTime.ReadForWrites()
 	return writeArrival{
 		attemptTime: attemptTime, clockTime: now.Earliest, latestClockTime: now.Latest, commitTimes: g.commitTimes.current.Load(),
 		monotonicTime: time.Now(), topologyVersion: g.options.Topology.Get().GetVersion(),
@@ -138,9 +138,9 @@ func (a writeArrival) checkAttemptTime(parts []*writePart) error {
 	return nil
 }
 
-// readWriteTime returns the time for writes. Like a commit time, it is the earliest that the clocks allow.
+// readWriteTime returns the time for writes. Commit times follow the same.
 func (c *writeClock) readWriteTime() time.Time {
-	return time.Unix(0, c.majorityTime.Read().Earliest)
+	return time.Unix(0, c.majorityTime.ReadForWrites().Earliest)
 }
 
 // observeCommitTime raises the commit times that the gateway passes with writes. observedCommitTime ignores one beyond

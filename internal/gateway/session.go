@@ -192,7 +192,7 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 		}),
 		dispatchByShard(s.gateway, message.GetUpdates(), func(target *shard, update *nodepb.ShardUpdate) error {
 			// This precedes the acknowledgement, so a later write through this gateway gets a later time.
-			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), messageTime.Earliest)
+			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), messageTime.Latest)
 			s.gateway.commitTimes.lowerTime(target.number, update.GetCommitTime())
 			return target.receiveUpdate(s, update, messageTime)
 		}),

@@ -199,7 +199,7 @@ func (b *epochBuilder) buildState(source string, end *logentry.HistoryEnd) (*sto
 	for _, each := range known {
 		commitTime = max(commitTime, each.GetCommitTime())
 	}
-	bounds := b.store.options.MajorityTime.Read()
+	bounds := b.store.options.MajorityTime.ReadForWrites()
 	now := computeStartTime(bounds, commitTime)
 	startSequence, err := computeStartSequence(known, now)
 	if err != nil {

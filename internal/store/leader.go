@@ -275,7 +275,7 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	if err != nil {
 		return registry.Outcome{}, err
 	}
-	now := l.options.MajorityTime.Read()
+	now := l.options.MajorityTime.ReadForWrites()
 	environment := registry.Environment{
 		Sequence:   proposal.position.GetSequence() + 1,
 		CommitTime: computeCommitTime(now.Earliest, proposal.position.GetCommitTime(), task.ObservedCommitTime),
@@ -289,6 +289,7 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	} else {
 		environment.ClockUncertainty = max(-lead, 0)
 	}
+	environment.MaxClockLead = max(time.Duration(now.Earliest-l.options.MajorityTime.Read().Earliest), 0)
 	if outcome, err = task.Evaluate(reader, environment); err != nil {
 		return registry.Outcome{}, err
 	} else if outcome.NeedsNoEntry {
@@ -308,8 +309,8 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 		Mutations:    outcome.Mutations,
 		Operations:   outcome.Operations,
 	}
-	if environment.ClockUncertainty > logentry.MaxCommitTimeUncertainty {
-		entry.CommitTimeUncertainty = int64(environment.ClockUncertainty)
+	if uncertainty := max(environment.ClockUncertainty, environment.MaxClockLead); uncertainty > logentry.MaxCommitTimeUncertainty {
+		entry.CommitTimeUncertainty = int64(uncertainty)
 	}
 	encoded := logentry.Encode(entry)
 	if len(encoded) > maxEntryBytes {
@@ -328,8 +329,7 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 }
 
 // computeCommitTime returns the hybrid logical timestamp that follows previous. It exceeds observed too,
-// unless that is so far ahead that it must come from a wrong clock. A commit time never goes back, so now is the
-// earliest time that the clocks allow.
+// unless that is so far ahead that it must come from a wrong clock.
 func computeCommitTime(now, previous, observed int64) int64 {
 	if observed > now+int64(clock.MaxSkew) {
 		observed = 0

@@ -100,6 +100,8 @@ func sortBounds(intervals []Interval) (earliest, latest []int64) {
 type Majority struct {
 	clock  *Clock
 	origin atomic.Pointer[Interval]
+	// likelyOrigin is the part of origin that most of the evidence supports.
+	likelyOrigin atomic.Pointer[Interval]
 	// known is closed by the first SetOrigin.
 	known    chan struct{}
 	isAgreed atomic.Bool
@@ -109,7 +111,11 @@ type Majority struct {
 func NewMajority(clock *Clock) *Majority { return &Majority{clock: clock, known: make(chan struct{})} }
 
 // SetOrigin replaces the bounds of the majority's wall time minus the monotonic time.
-func (m *Majority) SetOrigin(origin Interval) {
+func (m *Majority) SetOrigin(origin Interval) { m.SetOrigins(origin, origin) }
+
+// SetOrigins is SetOrigin for bounds of which the part likely has most of the evidence.
+func (m *Majority) SetOrigins(origin, likely Interval) {
+	m.likelyOrigin.Store(&likely)
 	if m.origin.Swap(&origin) == nil {
 		close(m.known)
 	}
@@ -140,10 +146,21 @@ func (m *Majority) Read() Interval {
 	return bounds
 }
 
+// ReadForWrites is Read, but starts at the most likely time. A write needs one time, and a single slow clock must not set it.
+func (m *Majority) ReadForWrites() Interval {
+	wall, monotonic := m.clock.UnixNano(), m.clock.Monotonic()
+	bounds, _ := m.Correct(wall, monotonic)
+	likely, _ := correctReading(m.likelyOrigin.Load(), wall, monotonic)
+	return Interval{likely.Earliest, max(likely.Earliest, bounds.Latest)}
+}
+
 // Correct is Read for a given reading of both clocks. isConfirmed reports that the wall time is within MaxSkew of
 // every time that the other clocks allow; both bounds are then the wall time.
 func (m *Majority) Correct(wall int64, monotonic time.Duration) (bounds Interval, isConfirmed bool) {
-	origin := m.origin.Load()
+	return correctReading(m.origin.Load(), wall, monotonic)
+}
+
+func correctReading(origin *Interval, wall int64, monotonic time.Duration) (bounds Interval, isConfirmed bool) {
 	if origin == nil {
 		return Interval{wall, wall}, true
 	}

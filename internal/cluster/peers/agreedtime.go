@@ -21,8 +21,9 @@ type agreement struct {
 }
 
 // applyAgreement returns majority if the dissenting clocks are known to be the wrong ones, and otherwise bounds that span
-// every clock. It updates the agreement, and requires m.mutex.
-func (m *Monitor) applyAgreement(majority clock.Interval, wallOrigins map[string][]clock.Interval, reachableZoneCount int, now time.Duration) clock.Interval {
+// every clock. Writes follow likely. It updates the agreement, and requires m.mutex.
+func (m *Monitor) applyAgreement(majority clock.Interval, wallOrigins map[string][]clock.Interval, reachableZoneCount int, now time.Duration,
+) (bounds, likely clock.Interval) {
 	agreed, isKnown := clock.SelectLaterMedian(m.collectAgreedOrigins())
 	span, common := majority, majority
 	for _, origins := range wallOrigins {
@@ -38,19 +39,25 @@ func (m *Monitor) applyAgreement(majority clock.Interval, wallOrigins map[string
 		if majority.GetWidth() <= clock.MaxSkew {
 			m.agreement.Store(&agreement{majority.GetMiddle(), now})
 		}
-		return majority
+		return majority, majority
 	}
 	switch tolerated := agreed.Widen(maxAgreementError); {
+	case !isKnown && majority.Latest < m.minOrigin:
+		return span.Span(clock.NewPoint(m.minOrigin)), majority
 	case !isKnown && isUnanimous:
-		return majority
+		return majority, majority
 	case !isKnown:
-		return span
+		return span, majority
 	case !tolerated.Overlaps(majority):
 		m.followAgreement(agreed, agreed, now)
-		return span.Span(agreed)
+		// Commit times never go back, and with two zones one monotonic clock can set agreed.
+		if reachableZoneCount < minAgreeingZones && agreed.Earliest > majority.Latest {
+			return span.Span(agreed), majority
+		}
+		return span.Span(agreed), agreed
 	default:
 		m.followAgreement(agreed, majority, now)
-		return majority
+		return majority, majority
 	}
 }
 

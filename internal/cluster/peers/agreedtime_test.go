@@ -122,6 +122,17 @@ func TestAgreedTimeTellsOneWrongClockFromTwo(t *testing.T) {
 			c.startStores(0, "c")
 			c.loadAgreements("earlier")
 		}, -hour, 0},
+		"all reboot, two slow, and the third fails": {func(c *monitorCluster) {
+			c.startStores(-hour, "a", "b")
+			c.startStores(0, "c")
+			c.exchangeProbes()
+			delete(c.running, "c")
+		}, -hour, 0},
+		"two reboot slow while the third is down": {func(c *monitorCluster) {
+			c.startStores(-hour, "a", "b")
+			delete(c.running, "c")
+			c.loadAgreements("earlier")
+		}, -hour, -time.Minute},
 		"all reboot, two fast": {func(c *monitorCluster) {
 			c.startStores(hour, "a", "b")
 			c.startStores(0, "c")

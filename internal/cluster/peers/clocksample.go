@@ -73,7 +73,9 @@ func (m *Monitor) updateMajority(now time.Duration) {
 		}
 	}
 	if isKnown {
-		m.majority.SetOrigin(m.applyAgreement(origin, wallOrigins, reachableZoneCount, now))
+		bounds, likely := m.applyAgreement(origin, wallOrigins, reachableZoneCount, now)
+		m.isDisputed = bounds != likely
+		m.majority.SetOrigins(bounds, likely)
 		m.majority.SetAgreed(m.agreement.Load() != nil)
 	}
 }
@@ -112,7 +114,7 @@ func (m *Monitor) hasOwnVote(peerOrigins map[string][]clock.Interval) bool {
 // isOutvoted reports whether the sample contradicts this node's estimate, and is therefore not worth remembering.
 func (m *Monitor) isOutvoted(sample *clockSample, now time.Duration) bool {
 	origin := m.estimatedOrigin.Load()
-	return origin != nil && !origin.Widen(clock.MaxSkew).Overlaps(sample.getWallOrigin(now))
+	return origin != nil && !m.isDisputed && !origin.Widen(clock.MaxSkew).Overlaps(sample.getWallOrigin(now))
 }
 
 // GetMajority returns the time that the probes establish.

@@ -72,6 +72,8 @@ type Monitor struct {
 	peers map[string]Peer
 	// minOrigin is the lowest origin that an earlier process's agreement allows, or zero.
 	minOrigin int64
+	// isDisputed is set while a clock that the majority outvotes may be the correct one.
+	isDisputed bool
 }
 
 // NewMonitor returns a monitor that has probed no peer yet.

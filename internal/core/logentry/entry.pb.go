@@ -176,7 +176,7 @@ type Entry struct {
 	Mutations []*Mutation `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The operations that changed rows, in order, for the audit log.
 	Operations []*OperationRecord `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
-	// The nanoseconds by which commit_time may be early, because the zones' clocks disagree. It is zero up to MaxCommitTimeUncertainty.
+	// The nanoseconds by which commit_time may be wrong, because the zones' clocks disagree. It is zero up to MaxCommitTimeUncertainty.
 	CommitTimeUncertainty int64 `protobuf:"varint,15,opt,name=commit_time_uncertainty,json=commitTimeUncertainty,proto3" json:"commit_time_uncertainty,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

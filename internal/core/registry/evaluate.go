@@ -21,6 +21,8 @@ type Environment struct {
 	CommitTimeLead time.Duration
 	// ClockUncertainty is how far the latest time that the clocks allow is ahead of CommitTime. It is zero unless they disagree.
 	ClockUncertainty time.Duration
+	// MaxClockLead is how far the time that commits follow is ahead of the earliest that the clocks allow.
+	MaxClockLead time.Duration
 	// Random returns unpredictable bits for account UIDs.
 	Random func() uint64
 	Limits Limits
@@ -33,6 +35,9 @@ type Environment struct {
 func (e Environment) getClockTime() time.Time {
 	return time.Unix(0, e.CommitTime).Add(-e.CommitTimeLead)
 }
+
+// getEarliestTime returns a time that has passed by every clock that may be right.
+func (e Environment) getEarliestTime() time.Time { return e.getClockTime().Add(-e.MaxClockLead) }
 
 // Outcome is the content of an entry, and the reply to send after its release.
 type Outcome struct {

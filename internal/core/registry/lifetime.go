@@ -18,7 +18,9 @@ func CheckNewLifetime(operation *tessalyv1.Operation, now time.Time, maxLifetime
 	return cmp.Or(err, checkLifetime(id, now, maxLifetime))
 }
 
-func (e Environment) isExpired(id token.ID) bool { return !id.Expiry().Time().After(e.getClockTime()) }
+func (e Environment) isExpired(id token.ID) bool {
+	return !id.Expiry().Time().After(e.getEarliestTime())
+}
 
 // checkLifetime rejects the ID of a new token that expires more than maxLifetime after now.
 func checkLifetime(id token.ID, now time.Time, maxLifetime time.Duration) error {

@@ -92,7 +92,7 @@ func (s *Sweeper) advanceWatermark(step *sweepStep, monotonicTime time.Duration)
 	// Time that the target leaves unused is dropped, not saved for a later jump.
 	s.accountedThrough += elapsed
 	current := int64(step.getWatermark())
-	target := min(step.getClockTime().Add(-step.Limits.WatermarkLag).Unix(), math.MaxUint32-1)
+	target := min(step.getEarliestTime().Add(-step.Limits.WatermarkLag).Unix(), math.MaxUint32-1)
 	next := min(target, current+int64(elapsed/time.Second))
 	if ledTime := time.Duration(next) * time.Second; current < minWatermarkTime && ledTime >= step.Limits.WatermarkLag {
 		next = target

@@ -151,7 +151,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	}
 	account := e.loadAccount(old.account)
 	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
-	if result, reason := Decide(facts, e.getClockTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+	if result, reason := Decide(facts, e.getEarliestTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
 		// A rejection would be wrong if an absent store or vault copy has an earlier attempt, whose revocation it sends when it returns.
 		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
 	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {

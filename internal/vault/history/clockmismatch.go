@@ -63,7 +63,7 @@ func (d *mismatchDetector) addFrame(frame decodedFrame, previous int64, earlier 
 			d.frozenSpan = receiptSpan{first: frame.ReceiptTime, last: frame.ReceiptTime}
 		}
 		isBehind := isFrozen && d.frozenSpan.extend(frame.ReceiptTime) >= minFrozenSpan && delay > maxCommitTimeError
-		// Only the part of the delay that a store's clock allows too can be an error of the commit time.
+		// A prompt receipt confirms a commit time that a store's clock disputes.
 		possibleError := min(time.Duration(entry.GetCommitTimeUncertainty()), delay)
 		isWrong := isBehind || delay < -maxCommitTimeError || possibleError > logentry.MaxCommitTimeUncertainty ||
 			delay > maxCommitTimeError && clusterClock.explainsDelay(isOpen)
