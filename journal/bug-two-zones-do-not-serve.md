@@ -1,6 +1,6 @@
 # A shard stops although two zones run
 
-State: fixed for an orderly reboot during an outage and for a missed bootstrap. **Open** for a crash and four other orders of events, each of which looks like an older disk.
+State: fixed for an orderly reboot during an outage and for a missed bootstrap. **Open** for a crash and the other orders of events under "What remains".
 
 **Found by** the project's fault tests, and an independent model-run test. Below, A reboots, B keeps running and C is down.
 
@@ -47,9 +47,9 @@ Commit 35b0224 lets A promise B, while C is silent, to exchange no message with 
 
 Adding A's wall clock would only require a second wrong clock, and a restored machine often starts with the time of its snapshot. The next commit removed the attempt.
 
-## What cannot be fixed
+## What remains
 
-In each row, the stores that run have the same disks, memory and messages in both histories.
+In each row but the third, the stores that run have the same disks, memory and messages in both histories.
 
 | They wait although | Because it looks like |
 |---|---|

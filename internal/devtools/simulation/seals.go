@@ -75,10 +75,13 @@ func (r *run) rebootDuringOutage() bool {
 	return true
 }
 
-// buildSealFault returns the fault that runs reuseSeal with one of the variants.
-func buildSealFault(variants ...string) func(*run, *server) func() {
-	return func(r *run, target *server) func() { return r.reuseSeal(target, pick(variants)) }
+func (r *run) reuseSealedDisk(target *server) func() {
+	return r.reuseSeal(target, pick([]string{"unchanged", "unchanged", "crash", "witness-restart", "witness-rollback", "drain"}))
 }
+
+func (r *run) reuseSealOnFirstHost(target *server) func() { return r.reuseSeal(target, "first-host") }
+
+func (r *run) reuseSealAfterBackup(target *server) func() { return r.reuseSeal(target, "backup") }
 
 // reuseSeal lets a store seal its disk, start again and commit. It or its witness then returns on a disk from the time of the seal.
 func (r *run) reuseSeal(target *server, variant string) func() {
