@@ -14,3 +14,7 @@ Repeating the whole read would not tell damage from a proxy that ends every long
 **Tests.** `TestObjectWhoseBodyAlwaysEndsAtOneOffsetIsUnreadable`, `TestReadContinuesAfterEachFailedConnection`.
 
 **Cost.** If part of a MinIO cluster is down while the rest accepts writes, a verification signs the objects there as lost, and backfills them.
+
+**A regression** of this fix, which an independent model-run test found: a temporary `SlowDownRead` made the node pass over a manifest, so its segment got no legal hold or longer lock, or was never deleted.
+Holds and locks now continue with the later objects, raise an alarm and try again. An expired manifest is deleted unread only while the newest one is readable
+(`TestHoldsAndLocksReachSegmentsAfterTemporaryReadErrors`, `TestTemporaryReadErrorsOrphanNoExpiredSegment`).

@@ -133,8 +133,7 @@ func (v *verifier) confirmUnreadable(ctx context.Context, damages []Damage) erro
 	if err := v.chain.commitState(ctx, func(*vaultpb.ShardState) error { return nil }); err != nil {
 		return err
 	}
-	_, written := v.chain.getCommitted()
-	if _, err := v.options.readManifest(ctx, v.number, written); err != nil {
+	if err := v.chain.checkReadable(ctx); err != nil {
 		return fmt.Errorf("the object store cannot read back a new manifest; check it, and verify again: %w", err)
 	}
 	for _, damage := range damages {
@@ -184,6 +183,11 @@ func isManifestLost(state *vaultpb.ShardState, number uint64) bool {
 	return slices.ContainsFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool {
 		return lost.GetFirst() <= number && number <= lost.GetLast()
 	})
+}
+
+// mayBeReadableLater reports whether err, from reading the manifest with number, is a failure that no verification has confirmed.
+func mayBeReadableLater(state *vaultpb.ShardState, number uint64, err error) bool {
+	return errors.Is(err, objectstore.ErrUnreadable) && !isManifestLost(state, number) && number >= state.GetFirstManifest()
 }
 
 func hasImage(state *vaultpb.ShardState, id uint64) bool {

@@ -155,6 +155,13 @@ func (c *manifestChain) getCommitted() (*vaultpb.ShardState, uint64) {
 	return c.newest.GetState(), c.nextNumber - 1
 }
 
+// checkReadable reads the newest manifest, which tells a failing object store from one unreadable object.
+func (c *manifestChain) checkReadable(ctx context.Context) error {
+	_, last := c.getCommitted()
+	_, err := c.options.readManifest(ctx, c.number, last)
+	return err
+}
+
 // visitObjects visits a manifest's segment, then the manifest.
 func (c *manifestChain) visitObjects(manifest *signedManifest, visit func(objectstore.Object) error) error {
 	if manifest.GetSegment() != nil {

@@ -117,6 +117,7 @@ func (e *expirer) extendLocks(ctx context.Context) error {
 	if e.options.Clock.Monotonic() < e.nextLockCheck && state.GetRetention() == e.lockedRetention {
 		return nil
 	}
+	var unreadableErr error
 	for number := state.GetFirstManifest(); number <= last; number++ {
 		manifest, err := e.options.readManifest(ctx, e.number, number)
 		if err == nil {
@@ -127,9 +128,14 @@ func (e *expirer) extendLocks(ctx context.Context) error {
 			}
 			err = e.chain.visitObjects(manifest, func(object objectstore.Object) error { return e.options.Store.ExtendLock(ctx, object, lockTime) })
 		}
-		if err != nil && !isDamage(err) {
+		if mayBeReadableLater(state, number, err) {
+			unreadableErr = err
+		} else if err != nil && !isDamage(err) {
 			return err
 		}
+	}
+	if unreadableErr != nil {
+		return unreadableErr
 	}
 	e.nextLockCheck, e.lockedRetention = e.options.Clock.Monotonic()+retention.LockCheckInterval, state.GetRetention()
 	return nil
@@ -162,7 +168,9 @@ func (e *expirer) deleteManifests(ctx context.Context, after, end uint64) (overd
 			return false
 		}
 		var manifest *signedManifest
-		if manifest, err = e.options.readManifest(ctx, e.number, number); isDamage(err) {
+		if manifest, err = e.options.readManifest(ctx, e.number, number); errors.Is(err, objectstore.ErrUnreadable) && e.chain.checkReadable(ctx) != nil {
+			return false
+		} else if isDamage(err) {
 			manifest = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}
 		} else if err != nil {
 			return false

@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tessaly/registry/internal/vault/objectstore"
@@ -43,17 +45,24 @@ func (h *holdApplier) ApplyLegalHolds(ctx context.Context) error {
 	if h.cursor.isHeld != isHeld {
 		h.cursor = holdCursor{isHeld: isHeld}
 	}
+	// An unreadable manifest holds back the cursor, but not the later objects.
+	var unreadableErr error
 	for number := max(h.cursor.last+1, state.GetFirstHeldManifest()); number <= last; number++ {
 		if (len(h.chain.getState().GetLegalHolds()) > 0) != isHeld {
 			return nil
 		}
 		if err := h.setObjectHolds(ctx, number, isHeld); err != nil {
-			return fmt.Errorf("apply legal hold: shard=%d manifest=%d is_held=%t: %w", h.number, number, isHeld, err)
+			err = fmt.Errorf("apply legal hold: shard=%d manifest=%d is_held=%t: %w", h.number, number, isHeld, err)
+			if !errors.Is(err, objectstore.ErrUnreadable) {
+				return err
+			}
+			unreadableErr = cmp.Or(unreadableErr, err)
+		} else if unreadableErr == nil {
+			h.cursor.last = number
 		}
-		h.cursor.last = number
 	}
-	if isHeld {
-		return nil
+	if isHeld || unreadableErr != nil {
+		return unreadableErr
 	}
 	return h.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.FirstHeldManifest = 0
@@ -64,7 +73,7 @@ func (h *holdApplier) ApplyLegalHolds(ctx context.Context) error {
 // setObjectHolds skips what is missing. A damaged manifest names no segment, but is still an object.
 func (h *holdApplier) setObjectHolds(ctx context.Context, number uint64, isHeld bool) error {
 	manifest, err := h.options.readManifest(ctx, h.number, number)
-	if isDamage(err) {
+	if isDamage(err) && !mayBeReadableLater(h.chain.getState(), number, err) {
 		manifest = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}
 	} else if err != nil {
 		return err
