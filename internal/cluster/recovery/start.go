@@ -62,7 +62,7 @@ func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRec
 func (m *Manager) planTopology(a *assessment, recovery placement.Recovery) (*nodepb.Topology, error) {
 	// No history commits an entry every microsecond, so the time exceeds every term, index and version so far,
 	// those of stores that did not answer included.
-	recovery.Epoch = uint64(m.options.Monitor.GetMajority().Read().Earliest / int64(time.Microsecond))
+	recovery.Epoch = uint64(m.options.Monitor.GetMajority().ReadForWrites().Earliest / int64(time.Microsecond))
 	if newest := a.findHighestCounter(); recovery.Epoch <= newest {
 		return nil, apierror.New(reasonPrecondition, "the clocks give epoch=%d, expected more than %d: correct the stores' clocks", recovery.Epoch, newest)
 	}
