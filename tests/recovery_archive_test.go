@@ -75,8 +75,11 @@ func TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived(t *testing.T) {
 	c.waitUntilSafeToStopAZone()
 
 	for _, target := range []time.Time{backlog.CommitTime, unopened.CommitTime} {
-		c.waitUntil(func() error {
-			return c.vaultRunner.buildCommand("restore", "plan", "--all", "--to", formatTime(target)).Run()
+		c.waitForCopies(func(status copyReport) error {
+			hasTarget := func(interval intervalReport) bool {
+				return !target.Before(interval.Start) && !target.After(interval.End)
+			}
+			return expectTrue(slices.ContainsFunc(status.RestorableIntervals, hasTarget), "expected %s to be restorable", target)
 		})
 	}
 	c.requireRestoredVersion(backlog.CommitTime, "in the backlog")

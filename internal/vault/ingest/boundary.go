@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,12 +11,13 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
-// takeEpochImage starts the pending epoch at a store's present. The shard acknowledges nothing until it has also taken the entries
+// takeEpochImage starts an epoch with the image that take may add. The shard acknowledges nothing until it has also taken the entries
 // before that image, which the stores would otherwise discard.
-func (f *follower) takeEpochImage(ctx context.Context) error {
+func (f *follower) takeEpochImage(ctx context.Context, take func(context.Context) error) error {
 	f.isCrossingEpoch.Store(true)
 	defer f.isCrossingEpoch.Store(false)
-	if err := f.takeStoreImage(ctx); err != nil {
+	before := f.shard.GetHead().GetSequence()
+	if err := take(ctx); err != nil || f.shard.GetHead().GetSequence() == before {
 		return err
 	}
 	gaps := f.shard.ListGaps()
@@ -58,14 +58,13 @@ func (f *follower) narrowEpochBoundary(ctx context.Context, boundary history.Gap
 	return nil
 }
 
-// backfillThrough takes, from the store with the oldest entries that has it, a run that leads to end in the gap after afterSequence.
+// backfillThrough takes, from the first store or copy that has it, a run that leads to end in the gap after afterSequence.
 func (f *follower) backfillThrough(ctx context.Context, afterSequence uint64, end *logentry.Position) error {
-	replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber())
-	slices.SortStableFunc(replicas, func(left, right Replica) int { return cmp.Compare(left.GetFirstSequence(), right.GetFirstSequence()) })
-	for _, replica := range replicas {
+	sources, _ := f.listSources()
+	for _, source := range sources {
 		request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: afterSequence + 1, RequiredSequence: end.GetSequence()}
 		gap := history.Gap{After: &logentry.Position{Sequence: afterSequence}, Last: end}
-		err := f.backfillEnd(ctx, gap, entrySource{name: replica.Store.Name, client: replica.Store.feed}, request)
+		err := f.backfillEnd(ctx, gap, source, request)
 		if err == nil || !isSourceFailure(err) && !errors.Is(err, history.ErrIncompleteRun) {
 			return err
 		}

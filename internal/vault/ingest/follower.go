@@ -115,7 +115,11 @@ func (f *follower) skipTruncatedEntries(ctx context.Context) error {
 	// The empty range makes a peer that does not know sequence_before_epoch answer that it has nothing.
 	request := f.buildImageRequest(1, 0)
 	request.SequenceBeforeEpoch = f.shard.GetHead().GetSequence()
-	if added, _, err := f.pullPeerImage(ctx, request, f.shard.AddAcceptedImage); added || err != nil {
+	added := false
+	if err := f.takeEpochImage(ctx, func(ctx context.Context) (err error) {
+		added, _, err = f.pullPeerImage(ctx, request, f.shard.AddAcceptedImage)
+		return err
+	}); added || err != nil {
 		return err
 	}
 	if f.shard.GetState().GetHeadForked() {
