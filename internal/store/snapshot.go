@@ -81,9 +81,6 @@ func (r *replica) CreateSnapshotSink(raftState multiraft.AppliedState) (multiraf
 	return &snapshotSink{replica: r, raftState: raftState}, nil
 }
 
-// snapshotReserveDivisor divides store.minimum_free_space into the part that a snapshot leaves free.
-const snapshotReserveDivisor = 4
-
 type snapshotSink struct {
 	replica   *replica
 	raftState multiraft.AppliedState
@@ -98,9 +95,6 @@ func (s *snapshotSink) Write(encoded []byte) error {
 	if err := decodeVersioned(encoded, snapshotFormatVersion, &chunk); err != nil {
 		return fmt.Errorf("decode snapshot chunk: %w", err)
 	}
-	if err := s.replica.store.requireSnapshotSpace(len(encoded)); err != nil {
-		return err
-	}
 	if s.staged == nil {
 		if err := s.startImport(chunk.GetPosition()); err != nil {
 			return err
@@ -113,17 +107,6 @@ func (s *snapshotSink) Write(encoded []byte) error {
 		if err := s.staged.Add(row.GetKey(), row.GetValue()); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// requireSnapshotSpace ends a transfer before it fills the disk, which would stop the store's other replicas too. The leader
-// logs the error, and tries again.
-func (s *Store) requireSnapshotSpace(chunkBytes int) error {
-	// Unknown free space is no reason to refuse.
-	usage, err := s.options.FS.GetDiskUsage(s.options.DataDirectory)
-	if requiredBytes := s.options.ReserveBytes/snapshotReserveDivisor + int64(chunkBytes); err == nil && usage.AvailBytes < uint64(requiredBytes) {
-		return fmt.Errorf("stage snapshot: free_bytes=%d, expected at least %d: add disk space", usage.AvailBytes, requiredBytes)
 	}
 	return nil
 }
