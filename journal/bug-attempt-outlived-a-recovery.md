@@ -18,20 +18,20 @@ ahead of the clocks. The vault counts from the last archived entry.
 
 ## A proxy that terminates TLS
 
-A request without an attempt time now also leaves an empty row under a digest of its principal, ID and content. An attempt that finds this marker but no request row is rejected. Markers stay for 90 to 180 days for the rare writes that
-change an account's access, and for one or two days otherwise. Keeping all for good would take 11 GB a day at 6,000 writes per second. A rebuild from the vault has none, and a forward clock step shortens their time.
+**Failed attempt.** A request without an attempt time left an empty row for up to 180 days, under a digest of its principal, ID and content, and an attempt that found only that was rejected. To spare callers that use an ID again, it applied only to ULIDs and
+IDs with a random UUID. An independent model-run test then had a second `revoke-tenant-UUID` refused, which the second release runs. An ID's form does not say whether its caller will use it again, so this was undone.
 
-**What cannot be fixed.** That applies only to a ULID, a random UUID or an ID of the Go client. A script that sends `create-ledger` again the next day, like the example in the API guide, sends the bytes of a held attempt. One of the two must run and the other
-must not, and nothing else reaches the cluster. `TestAttemptWithoutATimeTakesEffectOnceAfterAnyDelay` keeps its marker for such an ID.
+**What cannot be fixed.** A script that sends `create-ledger` again the next day, like the example in the API guide, sends the bytes of a held attempt. One of the two must run and the other must not, and nothing else reaches the cluster.
+`TestAttemptWithoutATimeTakesEffectOnceAfterAnyDelay` keeps its marker.
 
 ## Backward clock steps
 
-While commit times are ahead of the clocks they stand still, so no request ID expires. The danger is a time from *before* the step, which passes the checks of the delay for as long as the step. A leader now refuses an arrival time that is over a minute ahead,
-and a gateway takes such an attempt time as none for the marker. An attempt that is held for the length of the step, to within a minute, still passes. A gateway also forgets a commit time that a recovery has lost, which would otherwise have all its writes refused.
+While commit times are ahead of the clocks they stand still, so no request ID expires. The danger is a time from *before* the step, which passes the checks of the delay for as long as the step. A leader now refuses an arrival time that is over a minute ahead.
+An attempt that a gateway holds for the length of the step, to within a minute, still passes. A caller's attempt time from before the step is that of a fast clock, and protects that much less. A gateway also forgets a commit time that a recovery has lost, which would otherwise have all its writes refused.
 
-**Tests.** `TestAttemptWithAUniqueIDTakesEffectOnceAfterALongDelay`, `TestWriteFromBeforeABackwardClockStepIsNotEvaluated` and `TestArrivalTimeForgetsCommitTimesThatARecoveryLost`. None runs on processes, where a request ID takes 16 minutes to expire.
+**Tests.** `TestWriteFromBeforeABackwardClockStepIsNotEvaluated` and `TestArrivalTimeForgetsCommitTimesThatARecoveryLost`. Neither runs on processes, where a request ID takes 16 minutes to expire.
 
-**Cost.** Two reads and a key of 21 bytes for each such request.
+**Cost.** A write that is in progress during such a step is repeated.
 
 An attempt that waited in a paused gateway's socket got the topology version of its arrival, after the recovery. An epoch is a time, so the gateway now lowers that version to the attempt time. A caller whose clock is slow is refused for that long after a recovery.
 A write without an attempt time has nothing that dates it.

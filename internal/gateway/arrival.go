@@ -113,11 +113,6 @@ func (a writeArrival) computeTime(shard uint32) int64 {
 	return max(a.clockTime, a.commitTimes.getTime(shard))
 }
 
-// hasUsableAttemptTime is false for one that is far ahead, as after a backward step of the clocks, since that bounds no delay.
-func (a writeArrival) hasUsableAttemptTime() bool {
-	return a.attemptTime != 0 && registry.CheckWriteDelay(a.latestClockTime, a.attemptTime) == nil
-}
-
 // computeTopologyVersion returns a version below the epoch of every recovery since the attempt left its caller, which may
 // be long before its arrival if this process was paused. An epoch is a time in microseconds; one in the future says nothing.
 func (a writeArrival) computeTopologyVersion() uint64 {

@@ -107,9 +107,3 @@ func TestArrivalTimeForgetsCommitTimesThatARecoveryLost(t *testing.T) {
 	times.lowerTime(0, int64(time.Hour))
 	require.EqualValues(t, time.Hour, times.current.Load().getTime(0))
 }
-
-func TestAttemptTimeFromBeforeABackwardClockStepIsNotUsable(t *testing.T) {
-	for attemptTime, expected := range map[time.Duration]bool{0: false, time.Hour + time.Second: true, 2 * time.Hour: false} {
-		require.Equal(t, expected, writeArrival{attemptTime: int64(attemptTime), latestClockTime: int64(time.Hour)}.hasUsableAttemptTime())
-	}
-}

@@ -68,7 +68,6 @@ func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
 		AuthorizationDeadline:  p.authorization.computeDeadline(),
 		RequestId:              p.write.requestID,
 		Fingerprint:            p.write.fingerprint,
-		LacksAttemptTime:       s.lacksAttemptTime,
 		UnresolvedSecrets:      s.unresolvedSecrets,
 		Operations:             p.operations,
 		ArrivalTime:            s.arrival.computeTime(p.shard.number),

@@ -150,7 +150,6 @@ func (c *writeCall) classifyRequest() (err error) {
 		c.requestID = requestid.Generate()
 	} else {
 		c.hasSuppliedID, c.needsLookup = true, !requestid.IsGeneratedFor(c.requestID, c.operations...)
-		c.lacksAttemptTime = !c.arrival.hasUsableAttemptTime() && requestid.IsUnique(c.requestID)
 		if !c.needsLookup {
 			c.tokenGenerationTime = requestid.GetTime(c.requestID)
 		}
@@ -235,8 +234,7 @@ type writeSender struct {
 	// size is that of the request.
 	size     int
 	reserved *reservation
-	// lacksAttemptTime and unresolvedSecrets are those fields of nodepb.WriteRequest.
-	lacksAttemptTime  bool
+	// unresolvedSecrets is that field of nodepb.WriteRequest.
 	unresolvedSecrets []byte
 	// withdrawnAccounts collects that field of the results of all sends.
 	withdrawnAccounts []string

@@ -138,8 +138,6 @@ type WriteRequest struct {
 	ArrivalTopologyVersion uint64 `protobuf:"varint,15,opt,name=arrival_topology_version,json=arrivalTopologyVersion,proto3" json:"arrival_topology_version,omitempty"`
 	// A big-endian bit set of the indexes, in the caller's request, of the revocations of secrets that had no alias.
 	UnresolvedSecrets []byte `protobuf:"bytes,20,opt,name=unresolved_secrets,json=unresolvedSecrets,proto3" json:"unresolved_secrets,omitempty"`
-	// The caller chose request_id, and no attempt time bounds the delay of this attempt.
-	LacksAttemptTime bool `protobuf:"varint,21,opt,name=lacks_attempt_time,json=lacksAttemptTime,proto3" json:"lacks_attempt_time,omitempty"`
 	// When the Go client generated the request's new token IDs, in Unix nanoseconds. Zero if the caller may have used them before.
 	TokenGenerationTime int64 `protobuf:"fixed64,27,opt,name=token_generation_time,json=tokenGenerationTime,proto3" json:"token_generation_time,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -258,13 +256,6 @@ func (x *WriteRequest) GetUnresolvedSecrets() []byte {
 		return x.UnresolvedSecrets
 	}
 	return nil
-}
-
-func (x *WriteRequest) GetLacksAttemptTime() bool {
-	if x != nil {
-		return x.LacksAttemptTime
-	}
-	return false
 }
 
 func (x *WriteRequest) GetTokenGenerationTime() int64 {
@@ -2968,7 +2959,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\x123\n" +
 	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\x12\x18\n" +
 	"\aaccount\x18\n" +
-	" \x01(\tR\aaccount\"\x90\x05\n" +
+	" \x01(\tR\aaccount\"\xe2\x04\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -2985,8 +2976,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"indexUsage\x125\n" +
 	"\x16authorization_deadline\x18\f \x01(\x10R\x15authorizationDeadline\x128\n" +
 	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\x12-\n" +
-	"\x12unresolved_secrets\x18\x14 \x01(\fR\x11unresolvedSecrets\x12,\n" +
-	"\x12lacks_attempt_time\x18\x15 \x01(\bR\x10lacksAttemptTime\x122\n" +
+	"\x12unresolved_secrets\x18\x14 \x01(\fR\x11unresolvedSecrets\x122\n" +
 	"\x15token_generation_time\x18\x1b \x01(\x10R\x13tokenGenerationTime\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +

@@ -138,18 +138,6 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd9
 	}
-	if m.LacksAttemptTime {
-		i--
-		if m.LacksAttemptTime {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
 	if len(m.UnresolvedSecrets) > 0 {
 		i -= len(m.UnresolvedSecrets)
 		copy(dAtA[i:], m.UnresolvedSecrets)
@@ -2975,9 +2963,6 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LacksAttemptTime {
-		n += 3
-	}
 	if m.TokenGenerationTime != 0 {
 		n += 10
 	}
@@ -4572,26 +4557,6 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				m.UnresolvedSecrets = []byte{}
 			}
 			iNdEx = postIndex
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksAttemptTime", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksAttemptTime = bool(v != 0)
 		case 27:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenGenerationTime", wireType)
@@ -11460,26 +11425,6 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnresolvedSecrets = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksAttemptTime", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksAttemptTime = bool(v != 0)
 		case 27:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenGenerationTime", wireType)

@@ -120,7 +120,7 @@ func splitRequest(request *nodepb.WriteRequest, chunks iter.Seq[[]*tessalyv1.Ope
 		part := &nodepb.WriteRequest{
 			Shard: request.GetShard(), Principal: request.GetPrincipal(), RequestId: request.GetRequestId(),
 			Fingerprint: request.GetFingerprint(), Operations: operations, FirstAttempt: request.GetFirstAttempt(), ArrivalTime: request.GetArrivalTime(),
-			UnresolvedSecrets: request.GetUnresolvedSecrets(), LacksAttemptTime: request.GetLacksAttemptTime(),
+			UnresolvedSecrets:   request.GetUnresolvedSecrets(),
 			TokenGenerationTime: request.GetTokenGenerationTime(),
 		}
 		if len(parts) > 0 && part.GetRequestId() != "" {

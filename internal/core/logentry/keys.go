@@ -49,8 +49,7 @@ const (
 	// KindRequest is keyed by time bucket, the first bytes of the request ID and a digest of principal and
 	// request ID, and holds a RequestRow.
 	KindRequest Kind = 0x22
-	// KindQuota is keyed by time bucket and a digest of the principal, and holds a QuotaRow. With the digest of a request
-	// instead it is empty, and records that the request has run.
+	// KindQuota is keyed by time bucket and a digest of the principal, and holds a QuotaRow.
 	KindQuota Kind = 0x23
 	// KindRoster has no further key bytes and holds a RosterRow.
 	KindRoster Kind = 0x24

@@ -79,10 +79,6 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 	retained := e.getRequestBuckets()
 	key, row := e.findRequestRow(retained, e.CommitTime, request.GetPrincipal().GetName(), request.GetRequestId())
 	repeat, err := e.findRepeat(retained, request, row, laterParts)
-	var markerKey []byte
-	if err == nil && !slices.ContainsFunc(row.GetResults(), isDecided) {
-		markerKey, err = e.checkRequestMarker(request)
-	}
 	if err != nil {
 		results, rejection := allocateResults(len(request.GetOperations())), apierror.ToProto(err)
 		for _, result := range results {
@@ -96,9 +92,6 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 		row.UnresolvedSecrets = request.GetUnresolvedSecrets()
 	}
 	needsRow := recordResults(row, request, outcome.Results, e.CommitTime)
-	if needsRow && markerKey != nil {
-		e.putValue(markerKey, nil)
-	}
 	if !request.GetFirstAttempt() && slices.ContainsFunc(outcome.Results, isRefusal) && (isNew || request.GetArrivalTime() > row.GetRefusedThrough()) {
 		row.RefusedThrough, needsRow = request.GetArrivalTime(), true
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/base32"
 	"encoding/binary"
-	"regexp"
 	"strings"
 	"time"
 
@@ -105,9 +104,3 @@ func hashTargets(operations []*tessalyv1.Operation) uint32 {
 	}
 	return uint32(digest.Sum64())
 }
-
-// uniquePattern matches a ULID, a result of Generate in any release, and any text with a UUID of version 4 or 7.
-var uniquePattern = regexp.MustCompile(`^0[0-9A-Z]{25}$|^0[0-9A-V]{31}(\.|$)|(?i:[0-9a-f]{8}-[0-9a-f]{4}-[47][0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12})`)
-
-// IsUnique reports whether requestID has a format with random bits, so that no caller uses it for a second request.
-func IsUnique(requestID string) bool { return uniquePattern.MatchString(requestID) }
