@@ -19,7 +19,8 @@ multiplication by the inverse makes a match a difference below 2³². Concurrent
 
 An independent model-run test of this fix imported a native token's digest first, which gave it an alias. The shard of the alias's account is now searched too. Searching all would make every revocation of an imported token depend on them.
 
-A deleted token is in no index, so a restore reads all tombstones and recreates no native token that has one. Its plan still counts that token.
+A deleted token is in no index, so a restore reads the tombstones from after its target time, and recreates no native token that has one. At first it read all, and an independent model-run test
+showed that one of an earlier release then kept a valid token from being restored. Its plan still counts that token.
 
 OAuth and `token revoke -` have seen the secret, and know that it is not native. They send its digest ID, which needs no search.
 

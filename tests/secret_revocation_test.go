@@ -162,10 +162,14 @@ func TestRestoreRecreatesNoNativeTokenThatWasRevokedByDigest(t *testing.T) {
 	c := startRestoreCluster(t, devcluster.Options{})
 	revoked := c.createAccountWithToken(ledgerAccount)
 	kept := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	// Like a tombstone of an earlier release, this leaves the token valid.
+	keptID, _ := token.IdentifySecret(kept.Token)
+	target := c.commitWrite(client.RevokeToken{TokenID: keptID.Digest().ID().String()}).CommitTime
 	c.commitWrite(client.DeleteToken{TokenID: revoked.TokenID})
 	c.commitWrite(client.DeleteToken{TokenID: kept.TokenID})
 	c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(revoked.Token)})
-	c.restorePrefix("payments/", kept.CommitTime)
+	c.waitForArchive(time.Now())
+	c.restorePrefix("payments/", target)
 	c.requireValid(kept.Token)
 	c.requireInvalid(revoked.Token, client.InvalidUnknown)
 }

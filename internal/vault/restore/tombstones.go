@@ -18,11 +18,15 @@ type tombstoneList []token.Digest
 
 func compareDigests(left, right token.Digest) int { return bytes.Compare(left[:], right[:]) }
 
-// readTombstones returns at least the tombstones from before the job's fences.
+// readTombstones returns at least the tombstones from between the job's target time and its fences. An earlier one has
+// either revoked the token's ID, or is not that of a native token.
 func (r *runner) readTombstones(ctx context.Context) (tombstones tombstoneList, err error) {
 	for number, fenceSequence := range r.approval.GetFenceSequences() {
-		err := r.scanTombstones(ctx, uint32(number), fenceSequence, func(key []byte) {
-			if parsed, err := logentry.ParseKey(key); err == nil && parsed.TokenID.IsDigestID() {
+		targetSequence := r.findTargetSequence(ctx, uint32(number))
+		err := r.scanTombstones(ctx, uint32(number), fenceSequence, func(key, value []byte) {
+			var row logentry.RevocationRow
+			isEarlier := row.UnmarshalVT(value) == nil && row.GetSequence() <= targetSequence
+			if parsed, err := logentry.ParseKey(key); err == nil && parsed.TokenID.IsDigestID() && !isEarlier {
 				tombstones = append(tombstones, parsed.TokenID.Digest())
 			}
 		})
@@ -34,14 +38,24 @@ func (r *runner) readTombstones(ctx context.Context) (tombstones tombstoneList, 
 	return tombstones, nil
 }
 
+// findTargetSequence returns zero if this node cannot resolve the job's target time on the shard.
+func (r *runner) findTargetSequence(ctx context.Context, number uint32) uint64 {
+	if shard, err := r.manager.options.Archive.GetShard(number); err == nil {
+		if sequence, err := shard.ResolveTime(ctx, r.approval.GetSpecification().GetTargetTime().AsTime().UnixNano()); err == nil {
+			return sequence
+		}
+	}
+	return 0
+}
+
 // scanTombstones needs the shard's leader only if this node has not archived the shard through fenceSequence.
-func (r *runner) scanTombstones(ctx context.Context, number uint32, fenceSequence uint64, visit func(key []byte)) error {
+func (r *runner) scanTombstones(ctx context.Context, number uint32, fenceSequence uint64, visit func(key, value []byte)) error {
 	if shard, err := r.manager.options.Archive.GetShard(number); err == nil && shard.IsRestorable(fenceSequence) {
 		for revocation, err := range shard.ScanRevocations(ctx, logentry.KindTokenRevocation, math.MaxUint64, token.NoExpiry) {
 			if err != nil {
 				return err
 			}
-			visit(revocation.Key)
+			visit(revocation.Key, revocation.Value)
 		}
 		return nil
 	}
@@ -51,7 +65,7 @@ func (r *runner) scanTombstones(ctx context.Context, number uint32, fenceSequenc
 	stream, err := openLiveStream(ctx, r.manager.options.FindLeader,
 		&nodepb.ReadLiveRowsRequest{Shard: number, Kind: uint32(logentry.KindTokenRevocation), Start: first[:], MinimumSequence: fenceSequence})
 	for ; err == nil && stream.row != nil; err = stream.advance() {
-		visit(stream.row.GetKey())
+		visit(stream.row.GetKey(), stream.row.GetValue())
 	}
 	return err
 }
