@@ -23,6 +23,7 @@ Valid answers within 2 s, in thousands per second, over the last 5 s of three al
 
 The pair with 2 processors is within the noise in two of three runs. With one processor, useful answers resumed 5 to 7 s after the pause, and never did before.
 That gateway could not even read and refuse 450,000 checks/s, so many refusals were late. A connection with 100 unary checks/s got almost no answer in time there, before and after: the pacer admits one message per connection in turn.
+That is open, and `TestConnectionWithSingleChecksGetsItsShareOfAnOverloadedGateway` marks it. No fix was tried: equal work per turn would only move the threshold, since unary checks are not shed.
 
 **Tests.** `TestOverloadedStreamHasItsExcessRefusedAndTheRestServedInTime`, `TestBacklogIsServedAfterAPauseOrWithoutAnOverload` and `TestInputMarkFollowsWhatTheClientSentBeforeItAnsweredThePing`. A test on processes could only assert speed.
 
