@@ -6,8 +6,10 @@
 
 **Cause.** Neither knew how much space the copy needs.
 
-**Fix.** Before it starts moves, the metadata leader asks the stores for their spare space and replica sizes, and counts the moves in progress. A snapshot ends with an error when less than a quarter of the reserve is free, and is repeated.
+**Fix.** Before it starts moves, the metadata leader asks the stores for their spare space and replica sizes, and counts the moves in progress. A snapshot ends with an error before it takes the space that flushes and the log need, and is repeated.
 
-**Tests.** `TestReplicasMoveOnlyToAStoreWithSpaceForThem` and `TestSnapshotLeavesAQuarterOfTheReserve`. The finder's scenario on processes passes; a move onto a small disk was not run there.
+A first version refused every snapshot below a quarter of the reserve. An independent model-run test showed that a store with 238 MiB free then never took one of 100 KB, so that one more failure stopped revocations. The limit now depends on the snapshot's size.
+
+**Tests.** `TestReplicasMoveOnlyToAStoreWithSpaceForThem`, `TestImportLeavesHalfOfTheReserve` and `TestSmallImportPassesOnALowDisk`. The finder's scenario on processes passes; a move onto a small disk was not run there.
 
 **Cost.** One probe of every store before each batch of moves. A drain whose replicas do not fit waits, and the metadata leader logs why. A replica whose snapshot does not fit stays behind until space is added.

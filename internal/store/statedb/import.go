@@ -30,6 +30,7 @@ type Import struct {
 	key    []byte
 	// uncheckedBytes were staged since the last reading of the free space.
 	uncheckedBytes int
+	checkedBytes   int64
 }
 
 // NewImport starts an import of the rows that belong to applied. The caller must call Close.
@@ -49,8 +50,8 @@ func (db *DB) NewImport(shard uint32, applied *storepb.AppliedState) (*Import, e
 // Add stages a row. Keys must be strictly ascending.
 func (i *Import) Add(key, value []byte) error {
 	if i.uncheckedBytes += len(key) + len(value); i.uncheckedBytes >= spaceCheckBytes {
-		i.uncheckedBytes = 0
-		if err := i.db.space.checkStagingSpace(); err != nil {
+		i.checkedBytes, i.uncheckedBytes = i.checkedBytes+int64(i.uncheckedBytes), 0
+		if err := i.db.space.checkStagingSpace(i.checkedBytes); err != nil {
 			return fmt.Errorf("stage row: shard=%d: %w", i.shard, err)
 		}
 	}

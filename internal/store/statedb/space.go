@@ -19,6 +19,8 @@ const (
 	maxOutputFileBytes = 256 << 20
 	// minRemainingBytes is the free space that a compaction leaves to flushes and the Raft log.
 	minRemainingBytes = 16 << 20
+	// minStagingMarginBytes adds one segment of the Raft log to that.
+	minStagingMarginBytes = minRemainingBytes + 64<<20
 	// lowSpaceGarbageRatio is the part of the blob files that deleted documents may keep on a low disk.
 	lowSpaceGarbageRatio = 0.001
 	// compactionRetryDelay precedes a refusal, because Pebble repeats a failed compaction at once.
@@ -81,9 +83,10 @@ func (g *spaceGuard) readDiskUsage() (freeBytes, usedBytes int64) {
 	return int64(usage.AvailBytes), int64(usage.UsedBytes)
 }
 
-// checkStagingSpace fails once an import would take the space that flushes and the Raft log need.
-func (g *spaceGuard) checkStagingSpace() error {
-	requiredBytes := min(g.reserveBytes/2, maxOutputFileBytes)
+// checkStagingSpace fails once an import would take the space that flushes and the Raft log need. One that is small against the
+// free space passes on a low disk too, because a quorum may need its replica.
+func (g *spaceGuard) checkStagingSpace(stagedBytes int64) error {
+	requiredBytes := min(g.reserveBytes/2, maxOutputFileBytes, minStagingMarginBytes+stagedBytes)
 	if freeBytes, _ := g.readDiskUsage(); freeBytes < requiredBytes {
 		return fmt.Errorf("the disk has free_bytes=%d, expected at least %d", freeBytes, requiredBytes)
 	}

@@ -77,3 +77,17 @@ func TestImportLeavesHalfOfTheReserve(t *testing.T) {
 	disk.freeBytes.Store(40 << 20)
 	require.ErrorContains(t, staged.Add([]byte("b"), value), "free_bytes")
 }
+
+func TestSmallImportPassesOnALowDisk(t *testing.T) {
+	disk := &adjustableDisk{FS: vfs.NewMem()}
+	disk.freeBytes.Store(200 << 20)
+	options := buildOptions(disk)
+	options.ReserveBytes = 1 << 30
+	db, err := Open(options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	staged, err := db.NewImport(1, &storepb.AppliedState{Index: 1})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, staged.Close()) }()
+	require.NoError(t, staged.Add([]byte("a"), make([]byte, 4<<20)))
+}
