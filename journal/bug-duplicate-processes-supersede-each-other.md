@@ -12,4 +12,4 @@
 
 **Test.** `TestRestartedDuplicateDoesNotSupersedeTheProcessAtTheAddress`, on hosts in one process. It was not run under systemd.
 
-**Cost.** One call of at most 1 s for each peer, after such a restart.
+**Cost.** One call of at most 3 s for each peer, after such a restart.

@@ -32,7 +32,7 @@ An independent model-run test of the first version (8df0148) found three faults 
 - A seal survived `trust-disk` and `recovery force`; see the last row above.
 - After SIGTERM of C, A and B in turn, A and C no longer resumed. A stopping store now tells its peers, and for 5 minutes they leave no seal on its account.
 
-**Rejected.** Two witnesses: each would confirm a seal that was used with the other. Releasing a sealed replica once its witness has left the topology: the witness may have been drained after A ran on another host, and C knows of neither.
+**Rejected.** Two witnesses: each would confirm a seal that was used with the other. Releasing a sealed replica once its witness has left the topology: the witness may have been drained after A ran on another host, and C knows of neither. Counting a peer with a stalled disk as failed, with a timeout of 1.5 s: on a saturated machine, stops then often left no seal.
 
 ## The attempt for a crash
 
@@ -68,4 +68,4 @@ Both recovery commands therefore say that the unreachable stores must be stopped
 On processes: `TestOrderlyRebootWhileAZoneIsDownNeedsNoOperator`, `TestVoterThatMissedTheBootstrapServesWithOnePeer`, `TestTwoStoresServeAfterAllHaveStoppedInTurn` and the two of `--witness-stopped`.
 `TestRebootWhileAZoneIsDownNeedsNoOperator` and `TestWitnessThatMissedARecoveryConfirmsNoSeal` are expected to fail. `multiraft/seal_test.go` has the threats. The simulation has six new faults, and a mutant for four of the rules; it cannot run an earlier release.
 
-**Cost.** The fourth row above. A stop takes one round trip more, up to 1.5 s while a voter is cut off, and two fsyncs if it seals.
+**Cost.** The fourth row above. A stop takes one round trip more, up to 3 s while a voter is cut off, and two fsyncs if it seals.

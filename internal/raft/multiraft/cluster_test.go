@@ -136,7 +136,7 @@ func (s *testStore) buildOptions() Options {
 	options := Options{
 		StoreID: s.id, Directory: "log", RuntimeDirectory: "run", BootID: strconv.Itoa(s.bootCount),
 		FS: mountedFS{FS: s.disk, runtime: s.runtimeDirectory}, SegmentSize: 64 << 10,
-		Dialer: s, ElectionTimeout: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+		Dialer: s, ElectionTimeout: 100 * time.Millisecond, PeerTimeout: testTimeout / 3, Logger: slog.New(slog.DiscardHandler),
 		CanLead: func() bool { return !s.cannotLead.Load() }, IsLagging: s.isLagging.Load,
 		HasApplyBacklog: s.hasApplyBacklog.Load,
 		IsStarved: func() bool {

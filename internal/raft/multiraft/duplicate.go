@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,9 +9,6 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
-
-// duplicateProbeTimeout bounds the wait for the process at a store's address.
-const duplicateProbeTimeout = time.Second
 
 // requireNoDuplicate refuses the higher incarnation of a process that was superseded, while another process of its store answers
 // at the store's address. Each would otherwise stop the other whenever a supervisor has restarted it.
@@ -25,7 +21,7 @@ func (h *Host) requireNoDuplicate(ctx context.Context, header *nodepb.RaftHeader
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
-	probeContext, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, h.options.PeerTimeout)
 	defer cancel()
 	request := &nodepb.InspectReplicasRequest{Header: h.newHeader(storeID)}
 	request.Header.WasSuperseded = false // The called process must not call back.

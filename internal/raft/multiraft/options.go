@@ -31,6 +31,7 @@ const (
 
 	minElectionTimeout     = 10 * time.Millisecond
 	defaultSnapshotTimeout = 10 * time.Second
+	defaultPeerTimeout     = 3 * time.Second
 )
 
 // Dialer returns the shared connection of one lane to a store. It must not block.
@@ -89,6 +90,8 @@ type Options struct {
 	SnapshotBytesPerSecond int64
 	// SnapshotTimeout ends a transfer that makes no progress, apart from waits for that rate. The default is 10 s.
 	SnapshotTimeout time.Duration
+	// PeerTimeout is how long a peer may take to accept a seal, or to answer at its address, before it counts as down. The default is 3 s.
+	PeerTimeout time.Duration
 	// SegmentSize is the size of one log file. The default is raftlog.DefaultSegmentSize.
 	SegmentSize int64
 	// FS holds Directory and RuntimeDirectory. The default is vfs.Default.
@@ -108,6 +111,7 @@ func (o *Options) normalize() error {
 	}
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, DefaultRetainedLogBytes)
 	o.SnapshotTimeout = cmp.Or(o.SnapshotTimeout, defaultSnapshotTimeout)
+	o.PeerTimeout = cmp.Or(o.PeerTimeout, defaultPeerTimeout)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	if o.FS == nil {
 		o.FS = vfs.Default

@@ -27,8 +27,6 @@ import (
 // an operator who starts one without the witness must end that process.
 
 const (
-	// sealTimeout bounds the wait for a peer during a stop. A peer that has not answered by then counts as down.
-	sealTimeout = 1500 * time.Millisecond
 	// clusterStopDuration is how long after a peer's orderly stop this store's own counts as part of a stop of the whole cluster.
 	// That leaves no seal, so any two voters can resume within their boots.
 	clusterStopDuration = 5 * time.Minute
@@ -124,9 +122,9 @@ func (r *Replica) storeSeal(seal *nodepb.Seal) error {
 	return r.log.Stage(raftlog.Write{Metadata: metadata}, func(error) {}) // The caller's WaitDurable reports a failure.
 }
 
-// depositSeals returns a response for each peer that could answer a verification.
+// depositSeals returns a response for each peer that runs.
 func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64) map[uint64]*nodepb.DepositSealResponse {
-	ctx, cancel := context.WithTimeout(context.Background(), sealTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), h.options.PeerTimeout)
 	defer cancel()
 	responses := map[uint64]*nodepb.DepositSealResponse{}
 	var mutex sync.Mutex
@@ -138,7 +136,8 @@ func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64) map[
 				return
 			}
 			// A peer that has just rebooted can be connected before this store has reconnected to it.
-			readiness := grpc.WaitForReady(h.getPeer(storeID).wasConnected.Load())
+			p := h.getPeer(storeID)
+			readiness := grpc.WaitForReady(p.wasConnected.Load() && p.stopTime.Load() == nil)
 			response, err := client.DepositSeal(ctx, &nodepb.DepositSealRequest{Header: h.newHeader(storeID), Groups: groups, Nonce: nonce}, readiness)
 			if status.Code(err) == codes.Unimplemented {
 				response = new(nodepb.DepositSealResponse)
@@ -158,9 +157,6 @@ func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRe
 		return nil, err
 	}
 	h.getPeer(request.Header.FromStoreId).stopTime.Store(new(time.Now()))
-	if h.isStalled(h.health.Load()) {
-		return nil, status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", h.options.StoreID)
-	}
 	response := new(nodepb.DepositSealResponse)
 	for _, group := range request.Groups {
 		if r := h.Replica(group); r != nil && !h.options.IsStopping() && r.holdSeal(request.Header, request.Nonce) {

@@ -10,6 +10,11 @@ import (
 
 // shutDownInOrder is stop after SIGTERM.
 func (s *testStore) shutDownInOrder() {
+	for _, other := range s.cluster.stores {
+		if other.host == nil {
+			waitUntil(s.cluster.t, "the stopped peer's streams have ended", func() bool { return !s.host.getPeer(other.id).wasConnected.Load() })
+		}
+	}
 	s.host.isOrderlyStop.Store(true)
 	s.stop()
 }
