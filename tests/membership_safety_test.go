@@ -92,14 +92,20 @@ func TestEmptyReplacedMachineDoesNotEvictAReplacementThatIsDown(t *testing.T) {
 	subject := c.createAccountWithToken(ledgerAccount)
 	returning := c.loadNodeConfiguration("c1")
 	returning.DataDirectory = t.TempDir()
-	expected, err := c.GetNodeStatus(c.ctx, "a1")
-	require.NoError(t, errors.Join(err, c.KillNodes("c1")))
+	readTopologyVersion := func() (version uint64) {
+		c.waitUntil(func() error {
+			status, err := c.GetNodeStatus(c.ctx, "a1")
+			version = status.GetTopologyVersion()
+			return err
+		})
+		return version
+	}
+	expected := readTopologyVersion()
+	require.NoError(t, c.KillNodes("c1"))
 
 	logPath := c.startOnAnotherHost(returning)
 	c.waitUntil(func() error {
-		actual, err := c.GetNodeStatus(c.ctx, "a1")
-		require.NoError(t, err)
-		require.Equal(t, expected.GetTopologyVersion(), actual.GetTopologyVersion())
+		require.Equal(t, expected, readTopologyVersion())
 		return checkLogMatches(logPath, "does not answer at the address")
 	})
 	c.startNodes("c1")
