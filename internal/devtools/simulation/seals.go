@@ -101,6 +101,9 @@ func (r *run) reuseSeal(target *server, variant string) func() {
 	}
 	sealed.stopWithin(recoveryBound)
 	r.logger.Info("stopped a store during an outage", "node", sealed, "variant", variant)
+	// One voter may hear of an incarnation that is never verified. It then stops the one that has resumed with the other voter.
+	sealed.restartsIfSuperseded = true
+	r.afterRepairs = append(r.afterRepairs, func() { r.waitForRecovery() })
 	if variant == "first-host" {
 		moveBack := combine(sealed.Kill, sealed.Disk.TakeSnapshot(), sealed.Disk.DetachRuntimeDirectory(), endOutage)
 		r.startServers(sealed)
@@ -112,9 +115,6 @@ func (r *run) reuseSeal(target *server, variant string) func() {
 	if variant == "witness-rollback" {
 		older = witnesses
 	}
-	// The absent voter may hear of an incarnation that never reaches the witness. It then stops the one that has claimed the seal.
-	sealed.restartsIfSuperseded = true
-	r.afterRepairs = append(r.afterRepairs, func() { r.waitForRecovery() })
 	rollBack := takeSnapshots(older)
 	switch variant {
 	case "backup":

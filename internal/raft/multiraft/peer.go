@@ -33,7 +33,7 @@ type peer struct {
 	probation probation.Record
 	// incomingStreamCount counts the open SendMessages calls from the peer.
 	incomingStreamCount atomic.Int32
-	// wasConnected is set if there was such a call at the last tick.
+	// wasConnected is set if there was such a call at the last tick, or since.
 	wasConnected atomic.Bool
 	// stopTime is set from the peer's orderly stop until it verifies its disk.
 	stopTime atomic.Pointer[time.Time]

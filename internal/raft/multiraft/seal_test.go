@@ -10,10 +10,9 @@ import (
 
 // shutDownInOrder is stop after SIGTERM.
 func (s *testStore) shutDownInOrder() {
-	for _, other := range s.cluster.stores {
-		if other.host == nil {
-			waitUntil(s.cluster.t, "the stopped peer's streams have ended", func() bool { return !s.host.getPeer(other.id).wasConnected.Load() })
-		}
+	for _, storeID := range s.host.listFellowVoters() {
+		isRunning := s.cluster.stores[storeID].host != nil
+		waitUntil(s.cluster.t, "exactly the running voters are connected", func() bool { return s.host.getPeer(storeID).wasConnected.Load() == isRunning })
 	}
 	s.host.isOrderlyStop.Store(true)
 	s.stop()

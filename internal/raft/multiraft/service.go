@@ -82,6 +82,7 @@ func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch,
 	}
 	receiver := &batchReceiver{host: s.host, header: header, peer: s.host.getPeer(header.FromStoreId), stepped: map[*Replica]struct{}{}}
 	receiver.peer.incomingStreamCount.Add(1)
+	receiver.peer.wasConnected.Store(true)
 	defer receiver.peer.incomingStreamCount.Add(-1)
 	handleBatch := func(batch *nodepb.RaftBatch) error {
 		if repeated := batch.Header; repeated != nil {
