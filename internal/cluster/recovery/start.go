@@ -205,7 +205,10 @@ func (m *Manager) installTopology(ctx context.Context, a *assessment, next *node
 	decider = cmp.Or(a.decider, decider)
 	request := &nodepb.ReplaceTopologyRequest{ExpectedVersion: a.topology.Version, Topology: next}
 	request.Deadline = m.options.Monitor.GetMajority().Read().Latest + int64(planLifetime)
-	request.Recipients = slices.DeleteFunc(listNames(a.members), func(name string) bool { return name == decider.Name })
+	// The decider of a rebuild may know no other node's address. Every node probes it, and none can form a cluster without it.
+	if a.decider == nil {
+		request.Recipients = slices.DeleteFunc(listNames(a.members), func(name string) bool { return name == decider.Name })
+	}
 	client, err := m.dialPeer(decider.Name)
 	if err != nil {
 		return err
