@@ -18,8 +18,8 @@ On anonymous connections the PING frames are charged, so the test makes an authe
 `budget.Slots` applies the budgets' rule, 7/8 of what the others leave, to connections and to each shard's waiting checks. The check of an admin token has no principal yet. Counting it under the token's ID would give
 every invented ID a share, and one share for all would let one caller lock out every other token. So it counts as the token's own if the index, however stale, has it as an admin token, and all others have one share together.
 
-A connection's output queue holds 8 KiB of messages without a charge, and grows to 128 KiB while the principal's budget allows. Closing the connection at a refusal would have ended its running writes; the small queue only slows it.
-PING replies never raise the limit. The HTTP listener's queue of control frames is `net/http`'s, which has no setting for it.
+A connection's output queue holds 4 KiB of messages without a charge, and grows to 128 KiB while the principal's budget allows. Closing the connection at a refusal would have ended its running writes; the small queue only slows it.
+PING replies never raise the limit. The reader first looked at the limit only before a read from the socket, and an independent model-run test still measured 280 KB on four cores, where each read is large. It now looks before each frame. About 60 KB of TLS buffers remain, which the [limit on connections](bug-budgets-ignore-memory-limit.md) covers. The test has 96 connections, because with 16 the rest of the heap moved its result by 70 KB. The HTTP listener's queue of control frames is `net/http`'s, which has no setting for it.
 
 `TestClosedConnectionsReturnToTheirPrincipalsShare` covers the release.
 

@@ -29,3 +29,5 @@ used one shard of 12 (`TestElectionRefillsNoBytesThatOneOfManyShardsUsed`).
 
 Copying the whole debt was too much and an even fraction too little, so each byte debt now records its shards. A new leader adopts exactly its shard's part, and the old one drops that part when a report shows that it has arrived.
 That also removed the time window for late reports. A charge takes time in proportion to the shards that the principal has written on that store.
+The first version added the parts in seconds, although a second is more bytes on a store with more shards. A third independent test found a token at 85% of its burst refused for 15 s after a store's failure.
+Debts are now rescaled with the number of shards (`TestEvenByteDebtStaysTheSameAfterAFailover`).

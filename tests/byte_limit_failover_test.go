@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 )
 
 func TestElectionRefillsNoBytesThatOneOfManyShardsUsed(t *testing.T) {
-	const account, documentBytes, writesPerMinute = "bulk/limited", 4 << 10, 60
-	c := startCluster(t, devcluster.Options{ShardCount: 12})
+	const account, documentBytes, writesPerMinute, shardCount = "bulk/limited", 4 << 10, 60, 12
+	c := startCluster(t, devcluster.Options{ShardCount: shardCount})
 	c.commitWrite(client.CreateAccount{Name: account})
 	c.pinLeader(account, "b1")
 	writer := c.openWriter("bulk/", client.IssueToken{WriteBytesPerMinute: documentBytes * writesPerMinute})
@@ -24,11 +25,13 @@ func TestElectionRefillsNoBytesThatOneOfManyShardsUsed(t *testing.T) {
 			}
 		}
 	}
-	writeUntilRefused()
 	start := time.Now()
+	count := writeUntilRefused()
 	time.Sleep(debtReportDelay)
 	require.NoError(t, c.KillNodes("b1"))
-	c.waitForLeader(account, "a1", "c1")
-	count := writeUntilRefused()
-	require.LessOrEqual(t, count, 1+writesPerMinute*time.Since(start).Minutes())
+	leader := c.waitForLeader(account, "a1", "c1")
+	count += writeUntilRefused()
+	// The new leader enforces the part of the limit of all of its shards.
+	ledShards := slices.DeleteFunc(c.GetLeaders(c.ctx), func(name string) bool { return name != leader })
+	require.LessOrEqual(t, count, 1+writesPerMinute*(float64(len(ledShards))/shardCount+time.Since(start).Minutes()))
 }

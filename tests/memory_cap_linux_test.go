@@ -81,7 +81,7 @@ func fillBudgetsUnderCap(t *testing.T, capBytes int) {
 
 // Each connection sends PING frames without reading, until the gateway has stopped reading too.
 func TestOutputQueuesAreChargedToABudget(t *testing.T) {
-	const connectionCount, maxUnchargedBytes = 16, 128 << 10
+	const connectionCount, maxUnchargedBytes = 96, 128 << 10
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	admin := c.createAccountWithToken("admin/checker", "tessaly:check")
 	c.requireValid(admin.Token)
@@ -103,5 +103,6 @@ func TestOutputQueuesAreChargedToABudget(t *testing.T) {
 	}
 	writers.Wait()
 	actual := (measureUnchargedBytes() - before) / connectionCount
+	t.Logf("uncharged_bytes=%d", actual)
 	require.Less(t, actual, maxUnchargedBytes, "uncharged bytes per connection")
 }

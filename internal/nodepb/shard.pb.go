@@ -1406,7 +1406,7 @@ type ReportDebtsRequest struct {
 	ByteDebts       map[string]float64     `protobuf:"bytes,2,rep,name=byte_debts,json=byteDebts,proto3" json:"byte_debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The charges that each of revocation_debts includes.
 	RevocationCharges map[string]*ChargeCounters `protobuf:"bytes,3,rep,name=revocation_charges,json=revocationCharges,proto3" json:"revocation_charges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The proportions of each of byte_debts, keyed by shard instead of by store.
+	// The proportions of each of byte_debts, keyed by shard instead of by store. They sum to the number of shards that the sender leads.
 	ByteCharges map[string]*ChargeCounters `protobuf:"bytes,4,rep,name=byte_charges,json=byteCharges,proto3" json:"byte_charges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The values of ChargeRevocationsRequest.request_digest that were paid since the last report.
 	PaidDigests   [][]byte `protobuf:"bytes,5,rep,name=paid_digests,json=paidDigests,proto3" json:"paid_digests,omitempty"`

@@ -23,8 +23,8 @@ type debtPartKey struct {
 }
 
 type reportedDebtPart struct {
-	// endSeconds is that of the whole debt.
-	endSeconds, fraction float64
+	// endSeconds is that of the whole debt. Times weight, that gives the part in seconds of one shard's share of the limit.
+	endSeconds, weight float64
 }
 
 // updatePart replaces the charges of one shard, after those of all shards have been lowered to the present debt.
@@ -49,10 +49,33 @@ func (b *byteDebts) addDebt(now time.Duration, principal string, shard uint32, s
 	return charged.getSeconds(now)
 }
 
+// getShareCount returns the number of shards whose shares of the limit the store enforces. It requires b.mutex.
+func (b *byteDebts) getShareCount() float64 { return float64(max(len(b.ledShards), 1)) }
+
+// rescaleDebts keeps the bytes of each debt the same after a change of the share count. It requires b.mutex.
+func (b *byteDebts) rescaleDebts(now time.Duration, previousShareCount float64) {
+	for _, rescaled := range b.debts {
+		rescaled.endSeconds = now.Seconds() + rescaled.getSeconds(now)*previousShareCount/b.getShareCount()
+	}
+}
+
+// buildReport replaces the charges of selected with their reportedDebtPart.weight.
+func (b *byteDebts) buildReport(selected debtSelection) debtSelection {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, counters := range selected.charges {
+		factor := b.getShareCount() / subtractCharges(counters.GetSeconds(), nil)
+		for shard := range counters.GetSeconds() {
+			counters.Seconds[shard] *= factor
+		}
+	}
+	return selected
+}
+
 // adoptPart requires b.mutex. A repeat adds nothing.
 func (b *byteDebts) adoptPart(now time.Duration, key debtPartKey, part reportedDebtPart) {
 	b.findOrAdd(key.principal).updatePart(now, key.shard, func(previousSeconds float64) float64 {
-		return max(previousSeconds, part.fraction*(part.endSeconds-now.Seconds()))
+		return max(previousSeconds, part.weight*(part.endSeconds-now.Seconds())/b.getShareCount())
 	})
 }
 
@@ -62,7 +85,9 @@ func (b *byteDebts) startLeading(now time.Duration, shard uint32) {
 	if b.ledShards == nil {
 		b.ledShards = map[uint64]bool{}
 	}
+	previousShareCount := b.getShareCount()
 	b.ledShards[uint64(shard)] = true
+	b.rescaleDebts(now, previousShareCount)
 	for key, part := range b.reported {
 		if key.shard == uint64(shard) {
 			b.adoptPart(now, key, part)
@@ -72,10 +97,12 @@ func (b *byteDebts) startLeading(now time.Duration, shard uint32) {
 }
 
 // stopLeading keeps the shard's parts until a report shows that another store has them.
-func (b *byteDebts) stopLeading(shard uint32) {
+func (b *byteDebts) stopLeading(now time.Duration, shard uint32) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	previousShareCount := b.getShareCount()
 	delete(b.ledShards, uint64(shard))
+	b.rescaleDebts(now, previousShareCount)
 }
 
 func (b *byteDebts) mergeReport(now time.Duration, secondsByPrincipal map[string]float64, charges map[string]*nodepb.ChargeCounters) {
@@ -86,9 +113,9 @@ func (b *byteDebts) mergeReport(now time.Duration, secondsByPrincipal map[string
 	}
 	for principal, counters := range charges {
 		// The name may alias a request.
-		principal, chargedSeconds := strings.Clone(principal), subtractCharges(counters.GetSeconds(), nil)
-		for shard, seconds := range counters.GetSeconds() {
-			key, part := debtPartKey{principal, shard}, reportedDebtPart{now.Seconds() + secondsByPrincipal[principal], seconds / chargedSeconds}
+		principal := strings.Clone(principal)
+		for shard, weight := range counters.GetSeconds() {
+			key, part := debtPartKey{principal, shard}, reportedDebtPart{now.Seconds() + secondsByPrincipal[principal], weight}
 			if b.ledShards[shard] {
 				b.adoptPart(now, key, part)
 				continue

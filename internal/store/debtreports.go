@@ -70,10 +70,11 @@ func (d *rateDebts) removeEndedDebts(now time.Duration) {
 // arrival, so that a debt does not grow by the latency of each relay.
 func (d *rateDebts) buildFullReport(now time.Duration) *nodepb.ReportDebtsRequest {
 	arrivalTime := now + debtReportTimeout
-	return buildDebtReport(d.revocations.listDebts(arrivalTime), d.bytes.listDebts(now))
+	return d.buildReport(d.revocations.listDebts(arrivalTime), d.bytes.listDebts(now))
 }
 
-func buildDebtReport(revocations, writes debtSelection) *nodepb.ReportDebtsRequest {
+func (d *rateDebts) buildReport(revocations, writes debtSelection) *nodepb.ReportDebtsRequest {
+	writes = d.bytes.buildReport(writes)
 	return &nodepb.ReportDebtsRequest{RevocationDebts: revocations.seconds, RevocationCharges: revocations.charges, ByteDebts: writes.seconds, ByteCharges: writes.charges}
 }
 
@@ -103,7 +104,7 @@ func (s *Store) runDebtReports() {
 			request = s.debts.buildFullReport(s.options.Clock.Monotonic())
 		case <-s.debts.grown:
 			now := s.options.Clock.Monotonic()
-			request = buildDebtReport(s.debts.revocations.takeUnreportedDebts(now), s.debts.bytes.takeUnreportedDebts(now))
+			request = s.debts.buildReport(s.debts.revocations.takeUnreportedDebts(now), s.debts.bytes.takeUnreportedDebts(now))
 		}
 		if request.SizeVT() == 0 {
 			continue

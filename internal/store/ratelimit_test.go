@@ -34,15 +34,17 @@ func TestConcurrentChargesOfTwoStoresAddUp(t *testing.T) {
 func TestGainedShardBringsOnlyItsFractionOfAByteDebt(t *testing.T) {
 	var first, second byteDebts
 	sendReport := func(from, to *byteDebts) {
-		report := from.listDebts(0)
+		report := from.buildReport(from.listDebts(0))
 		to.mergeReport(0, report.seconds, report.charges)
 	}
+	first.startLeading(0, 0)
+	first.startLeading(0, 1)
 	for shard, seconds := range []float64{10, 70} {
-		first.startLeading(0, uint32(shard))
 		first.addDebt(0, "token:a", uint32(shard), seconds)
 	}
 	sendReport(&first, &second)
-	first.stopLeading(0)
+	first.startLeading(0, 3)
+	first.stopLeading(0, 0)
 	second.startLeading(0, 0)
 	second.startLeading(0, 2)
 	for range 2 {
@@ -60,4 +62,16 @@ func TestDelayedEchoOfADebtAddsNothing(t *testing.T) {
 	echo := table.listDebts(0)
 	table.raiseDebts(time.Second, echo.seconds, echo.charges)
 	require.InDelta(t, 29, table.getSeconds(time.Second, "principal"), 0.001)
+}
+
+func TestEvenByteDebtStaysTheSameAfterAFailover(t *testing.T) {
+	var stores [2]byteDebts
+	for index := range stores {
+		stores[index].startLeading(0, uint32(index))
+		stores[index].addDebt(0, "token:a", uint32(index), 50)
+	}
+	report := stores[0].buildReport(stores[0].listDebts(0))
+	stores[1].mergeReport(0, report.seconds, report.charges)
+	stores[1].startLeading(0, 0)
+	require.InDelta(t, 50, stores[1].getSeconds(0, "token:a"), 0.001)
 }

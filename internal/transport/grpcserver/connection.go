@@ -235,6 +235,9 @@ func (c *connection) readFrames() {
 
 // readFrame returns what handleFrame does. An error other than poller.ErrNoInput must close the connection.
 func (c *connection) readFrame() (ready *stream, err error) {
+	if c.output.hasPassedLimit.CompareAndSwap(true, false) {
+		c.prepareToBlock()
+	}
 	c.socket.BeginMessage()
 	frame, err := c.framer.ReadFrame()
 	if err == nil {
@@ -251,7 +254,7 @@ func (c *connection) readFrame() (ready *stream, err error) {
 func (c *connection) prepareToBlock() {
 	c.startHandlers()
 	c.mutex.Lock()
-	if c.output.size() <= maxReaderWriteBytes {
+	if c.output.size() <= min(maxReaderWriteBytes, c.output.getReaderLimit()) {
 		c.flushAndUnlock()
 		return
 	}

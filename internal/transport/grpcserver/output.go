@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 
@@ -29,6 +30,8 @@ type output struct {
 	blockedSenders map[*stream]struct{}
 	// shrunk wakes the reader.
 	shrunk sync.Cond
+	// hasPassedLimit makes the reader wait before its next frame, even a buffered one. It needs no mutex.
+	hasPassedLimit atomic.Bool
 	// addedLimitBytes is what charge has added to the limit, until the queue is empty.
 	addedLimitBytes int
 	charge          connlimit.Charge
@@ -55,7 +58,9 @@ func (o *output) addFrame(frameType http2.FrameType, flags http2.Flags, streamID
 	for _, part := range parts {
 		frames = append(frames, part...)
 	}
-	*o.frames = frames
+	if *o.frames = frames; len(frames) > o.getReaderLimit() {
+		o.hasPassedLimit.Store(true)
+	}
 }
 
 func (o *output) addSettings(settings ...http2.Setting) {

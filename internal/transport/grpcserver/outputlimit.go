@@ -2,10 +2,10 @@ package grpcserver
 
 const (
 	// Senders of messages wait at the output's limit. That is minDataOutputBytes without a charge, and at most maxDataOutputBytes.
-	minDataOutputBytes = 8 << 10
+	minDataOutputBytes = 4 << 10
 	maxDataOutputBytes = 128 << 10
 	// maxOutputBytes is the largest size at which the reader waits.
-	maxOutputBytes = 2*maxDataOutputBytes + maxFrameBytes
+	maxOutputBytes = 2 * maxDataOutputBytes
 	// maxPooledOutputBytes bounds the buffer that a connection without a charge can get from outputPool.
 	maxPooledOutputBytes = 64 << 10
 	// chargePerOutputByte covers the queued frames and those being written, each up to the size at which the reader waits.
@@ -15,7 +15,7 @@ const (
 func (o *output) getDataLimit() int { return minDataOutputBytes + o.addedLimitBytes }
 
 // getReaderLimit returns the size at which the reader waits. Messages alone never reach it.
-func (o *output) getReaderLimit() int { return min(2*o.getDataLimit()+maxFrameBytes, maxOutputBytes) }
+func (o *output) getReaderLimit() int { return min(2*o.getDataLimit(), maxOutputBytes) }
 
 // reserveSpace reports whether byteCount more bytes of messages may be queued, and raises the limit for them if the
 // connection's principal has the memory. Otherwise the messages pass through the smaller queue.

@@ -203,7 +203,8 @@ func (s *stream) canQueueAtOnce(size int) bool {
 func (s *stream) acquireWindow(maxSize int) (int, error) {
 	c := s.connection
 	for !s.isClosed {
-		if size := min(int64(maxSize), s.sendWindow, c.sendWindow); size > 0 && c.output.reserveSpace(1) {
+		if size := min(int64(maxSize), s.sendWindow, c.sendWindow); size > 0 && (c.output.reserveSpace(int(size)) || c.output.reserveSpace(1)) {
+			size = min(size, int64(c.output.getDataLimit()-c.output.size()))
 			s.sendWindow, c.sendWindow = s.sendWindow-size, c.sendWindow-size
 			return int(size), nil
 		}
